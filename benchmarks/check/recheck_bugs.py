@@ -47,11 +47,11 @@ BUGS = [
     ("validity is forgotten", KERNEL, "q->correct & ORIGIN || ", ""),
     ("effort that ran out is not noticed", KERNEL, "if (q->effort <= 0) return TOO_HARD;", ""),
     ("too hard counts as ruled out", KERNEL, "return TOO_HARD;", "return RULED_OUT;"),
-    ("uniform is ignored", "bounds.py", "placement.liars if self._uniform else ", ""),
+    ("uniform is ignored", "bounds.py", "~placement.ignored", "~placement.faulty"),
     ("two sets of targets share a row", "bounds.py", "rule.type, number)", "rule.type, 0)"),
     ("a class holds one fault at most", "placement.py", "free = members & ~nodes", "free = members"),
     ("small groups use every fault", "placement.py", " + NODES_IN_A_VIOLATION", ""),
-    ("the solver gets the wrong liars", "encoding.py", "[n] for n in liars", "[n] for n in faulty"),
+    ("the solver gets the wrong liars", "encoding.py", "liar, placement.liars", "liar, placement.faulty"),
     ("a solver's pause counts as a pass", "violations.py", "used += turn", "return None"),
 ]
 

@@ -80,7 +80,9 @@ def test_every_placement_is_listed_once_up_to_its_classes():
         for faulty in combinations(nodes, 4)
         for liars in combinations(faulty, 2)
     }
-    assert sorted(tuple(shape(*p)) for p in full_placements(wiring, faults, 1000)) == sorted(every)
+    assert sorted(tuple(shape(p.liars, p.faulty)) for p in full_placements(wiring, faults, 1000)) == sorted(
+        every
+    )
     assert full_placements(wiring, faults, 10) is None
     assert full_placements(wiring, Faults(3, 3, False), 1000) is None
 

@@ -206,7 +206,7 @@ def test_every_played_violation_has_a_solution_with_the_same_faulty_nodes():
         run = Run(wiring, random_adversary(rng, wiring, faults))
         run.finish(patient=True)
         run.finish()
-        if run.violation(faults) is None:
+        if run.violation(faults.uniform) is None:
             continue
         tried += 1
         encoding = Encoding(wiring, faults)

@@ -42,7 +42,7 @@ def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | Non
             rounds = run.finish(patient=True)
             circles = _circles(wiring, encoding.claimed(), run.fired)
             run.finish()
-            if violation := run.violation(faults):
+            if violation := run.violation(faults.uniform):
                 return violation
             fresh = [circle for circle in circles if circle not in forbidden]
             if not fresh:

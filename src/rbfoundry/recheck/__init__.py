@@ -3,6 +3,6 @@
 It shares no code with the checker, the parser or the step function, so that one bug cannot fool both.
 """
 
-from rbfoundry.recheck.decide import Recheck, build_id, recheck
+from rbfoundry.recheck.decide import Recheck, build_id, recheck, recheck_plan
 
-__all__ = ["Recheck", "build_id", "recheck"]
+__all__ = ["Recheck", "build_id", "recheck", "recheck_plan"]

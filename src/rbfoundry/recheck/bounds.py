@@ -1,9 +1,8 @@
 """Rules out violations one placement of the faults at a time, by branch and bound (native/bounds.c).
 
 It is a shortcut that can only say "no violation here". What it leaves open or finds too hard goes to the SAT
-solver. Steps 1, 2, 8 and 10 of export/ENCODING.md.j2 let it look for a final state, in which crashers too
-have heard every correct node and taken every step, with every allowed fault used and each class's faulty
-nodes first.
+solver. Steps 1 and 2 of export/ENCODING.md.j2 let it look for a final state, in which crashers too have heard
+every correct node and taken every step. Steps 8, 10 and 11 say which placements are enough.
 
 A step is *taken* with a value if one of its triggers holds for the value in that state and, for a `send`, the
 lock holds the value. Each branch decides whether one step is taken with 0, and three bounds follow:
@@ -28,8 +27,8 @@ from collections import defaultdict
 from typing import Any
 
 from rbfoundry.recheck._native import ffi, lib
-from rbfoundry.recheck.placement import Placement, full_placements
-from rbfoundry.recheck.reader import Faults, ranks
+from rbfoundry.recheck.placement import full_placements
+from rbfoundry.recheck.reader import Faults, Listed, Placement, ranks
 from rbfoundry.recheck.wiring import Inbox, Wiring
 
 MOST_PLACEMENTS = 50_000
@@ -56,8 +55,8 @@ def _rows(wiring: Wiring) -> dict[tuple[int, int], int]:
 class Bounds:
     """`left` holds the placements that are still to be tried. It is None if they are not all listed."""
 
-    def __init__(self, wiring: Wiring, faults: Faults) -> None:
-        self._wiring, self._uniform = wiring, faults.uniform
+    def __init__(self, wiring: Wiring, faults: Faults | Listed) -> None:
+        self._wiring = wiring
         self._row_of = _rows(wiring)
         self._types: dict[str, int] = {}
         self._arrays: list[Any] = []  # The question points into them.
@@ -121,9 +120,9 @@ class Bounds:
         if not self.left:
             return None
         question, placement, everyone = self._question, self.left[-1], self._wiring.everyone
-        question.liars, question.faulty = placement
+        question.liars, question.faulty = placement.liars, placement.faulty
         question.correct = everyone & ~placement.faulty
-        question.counted = everyone & ~(placement.liars if self._uniform else placement.faulty)
+        question.counted = everyone & ~placement.ignored
         question.effort = self._effort
         answer = lib.rule_out(question)
         self._spent += self._effort - question.effort

@@ -1,4 +1,4 @@
-"""The re-checker's own `messages` and `steps`."""
+"""The re-checker's own `messages`, and its `steps` where any nodes may be the faulty ones."""
 
 from rbfoundry.recheck.placement import choose_nodes, nodes_in
 from rbfoundry.recheck.program import FALSE, Program
@@ -10,7 +10,8 @@ from rbfoundry.recheck.wiring import Inbox, Wiring
 Fired = dict[tuple[int, int], int]
 
 
-def count_messages(wiring: Wiring) -> int:
+def messages_of(wiring: Wiring) -> list[tuple[int, int]]:
+    """The sender and receiver of each message in a run without faults."""
     run = Run(wiring, Adversary())
     run.finish()
     return run.messages()

@@ -9,9 +9,9 @@ there are no rounds and no bound on them. The numbered steps are those of the pr
 from collections.abc import Hashable
 from itertools import pairwise, product
 
-from rbfoundry.recheck.placement import Placement, choose_nodes, needs_every_fault
+from rbfoundry.recheck.placement import choose_nodes, needs_every_fault, standing_for
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, Rule, ranks
+from rbfoundry.recheck.reader import Faults, Listed, Placement, Rule, ranks
 from rbfoundry.recheck.wiring import Feeds, Inbox, Wiring
 
 Lock = tuple[int, str]
@@ -21,7 +21,7 @@ Lock = tuple[int, str]
 class Encoding:
     """`unsafe` is true where integrity or consistency fails, and `stuck` where a node is left without 0."""
 
-    def __init__(self, wiring: Wiring, faults: Faults) -> None:
+    def __init__(self, wiring: Wiring, faults: Faults | Listed) -> None:
         self.wiring, self.faults = wiring, faults
         self.program = Program()
         # Only a liar can bring a value other than 0 into being.
@@ -38,15 +38,19 @@ class Encoding:
         self._offers: dict[tuple[Feeds, int], list[int]] = {}
         self._arrivals: dict[Feeds, list[int]] = {}
         self._tests: dict[tuple[int, Inbox, int], int] = {}
-        self._place_faults()
+        # By node: whether it lies, crashes, does either, and whether its deliveries do not count.
+        self.liar, self.crasher, self.faulty, self.ignored = ([FALSE] * wiring.n for _ in range(4))
+        if isinstance(faults, Listed):
+            self._place_as_listed(faults)
+        else:
+            self._place_anywhere(faults)
         self._derive_acts()
         self._sort_classes()
         self.unsafe, self.stuck = self._violations()
 
-    def _place_faults(self) -> None:
-        program, faults = self.program, self.faults
+    def _place_anywhere(self, faults: Faults) -> None:
+        program = self.program
         self.faulty = self.liar = choose_nodes(program, self.wiring, faults.total)
-        self.crasher = [FALSE] * self.wiring.n
         if faults.crashes:
             self.liar = choose_nodes(program, self.wiring, faults.liars)
             for node, (faulty, liar) in enumerate(zip(self.faulty, self.liar, strict=True)):
@@ -56,11 +60,32 @@ class Encoding:
         if needs_every_fault(self.wiring, faults):
             program.forbid(-program.at_least(self.faulty, faults.total))
             program.forbid(-program.at_least(self.liar, faults.liars))
+        self.ignored = self.liar if faults.uniform else self.faulty
+
+    def _place_as_listed(self, faults: Listed) -> None:
+        program, placements = self.program, standing_for(self.wiring, faults.placements)
+        for node in range(self.wiring.n):
+            if any(one.faulty >> node & 1 for one in placements):
+                self.faulty[node] = program.choice()
+                self.ignored[node] = program.choice()
+            if any(one.liars >> node & 1 for one in placements):
+                self.liar[node] = program.choice()
+            if faults.crashes:
+                self.crasher[node] = program.all([self.faulty[node], -self.liar[node]])
+        program.forbid(*(-self.placed(one) for one in placements))
 
     def placed(self, placement: Placement) -> int:
-        """Whether these nodes are the liars and the faulty ones, for a placement that uses every fault."""
-        liars, faulty = [*ranks(placement.liars)], [*ranks(placement.faulty)]
-        return self.program.all([*(self.liar[n] for n in liars), *(self.faulty[n] for n in faulty)])
+        """Whether exactly these nodes lie, are faulty and have deliveries that do not count."""
+        sets = (
+            (self.liar, placement.liars),
+            (self.faulty, placement.faulty),
+            (self.ignored, placement.ignored),
+        )
+        return self.program.all(
+            literal if nodes >> node & 1 else -literal
+            for by_node, nodes in sets
+            for node, literal in enumerate(by_node)
+        )
 
     def families(self) -> list[list[list[int]]]:
         """Ways to group each value's sends of a type: by the types that they test, and by their triggers.
@@ -196,7 +221,7 @@ class Encoding:
 
     def _violations(self) -> tuple[int, int]:
         program = self.program
-        ignored = list(enumerate(self.liar if self.faults.uniform else self.faulty))
+        ignored = list(enumerate(self.ignored))
         zero, one = (
             [program.all([self._acts.get((node, "", 0, value), FALSE), -skip]) for node, skip in ignored]
             for value in (0, 1)

@@ -2,19 +2,13 @@
 
 from itertools import combinations_with_replacement
 from math import comb
-from typing import NamedTuple
 
 from rbfoundry.recheck.program import FALSE, TRUE, Program
-from rbfoundry.recheck.reader import Faults, ranks
+from rbfoundry.recheck.reader import ORIGIN, Faults, Listed, Placement, ranks
 from rbfoundry.recheck.wiring import Wiring
 
 # A violation speaks of the origin and of at most two nodes' deliveries.
 NODES_IN_A_VIOLATION = 3
-
-
-class Placement(NamedTuple):
-    liars: int
-    faulty: int
 
 
 def needs_every_fault(wiring: Wiring, faults: Faults) -> bool:
@@ -50,18 +44,61 @@ def _with_more(wiring: Wiring, chosen: int, count: int) -> list[int]:
     return ways
 
 
-def full_placements(wiring: Wiring, faults: Faults, most: int) -> list[Placement] | None:
+def _is_covered(one: Placement, listed: set[Placement], everyone: int) -> bool:
+    """Whether any violation under this placement is one under a larger one too (step 11 of the proof)."""
+    liars, faulty, uniform = one
+    if not uniform and Placement(liars, faulty, True) in listed:
+        return True
+    honest = not faulty & ORIGIN
+    # A violation speaks of two nodes, or of the origin and one node if the origin is correct.
+    lacking = 2 if honest else 3
+    for node in ranks(everyone & ~liars & ~(ORIGIN if honest else 0)):
+        larger = (
+            Placement.of(lying, faulty | 1 << node, flag)
+            for lying in (liars | 1 << node, liars)
+            for flag in {uniform, True}
+        )
+        lacking -= any(other != one and other in listed for other in larger)
+        if not lacking:
+            return True
+    return False
+
+
+def _first_in_class(wiring: Wiring, one: Placement) -> Placement:
+    """The placement's twin in which each class starts with its liars, followed by its crashers."""
+    liars = faulty = 0
+    for members in wiring.classes:
+        if one.faulty & members:
+            nodes = [1 << node for node in ranks(members)]
+            liars |= sum(nodes[: (one.liars & members).bit_count()])
+            faulty |= sum(nodes[: (one.faulty & members).bit_count()])
+    return Placement(liars, faulty, one.uniform)
+
+
+def standing_for(wiring: Wiring, placements: tuple[Placement, ...]) -> list[Placement]:
+    """Placements under which the rules fail exactly if they fail under one of those given.
+
+    A twin need not be a real placement, so the real ones are compared with each other before twins are taken.
+    """
+    listed = set(placements)
+    needed = (one for one in placements if not _is_covered(one, listed, wiring.everyone))
+    return sorted({_first_in_class(wiring, one) for one in needed})
+
+
+def full_placements(wiring: Wiring, faults: Faults | Listed, most: int) -> list[Placement] | None:
     """Those that use every fault, in the order within classes that `choose_nodes` keeps.
 
-    It is None if they are not enough to look at, or might be more than `most`.
+    It is None if they are not enough to look at, or might be more than `most`. A list is always enough.
     """
+    if isinstance(faults, Listed):
+        return standing_for(wiring, faults.placements)
     liars, crashes, classes = faults.liars, faults.crashes, len(wiring.classes)
     if not needs_every_fault(wiring, faults):
         return None
     if comb(classes + liars - 1, liars) * comb(classes + crashes - 1, crashes) > most:
         return None
     return [
-        Placement(lying, faulty)
+        Placement.of(lying, faulty, faults.uniform)
         for lying in _with_more(wiring, 0, liars)
         for faulty in _with_more(wiring, lying, crashes)
     ]

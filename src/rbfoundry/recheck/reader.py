@@ -4,7 +4,7 @@ A set of nodes is a bit mask over ranks. The product's parser explains mistakes;
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 MAX_NODES = 32
@@ -24,7 +24,27 @@ class UnreadableError(ValueError):
     """The text or the fault model is outside the language or its limits."""
 
 
+class Placement(NamedTuple):
+    """The liars, all the faulty nodes, and whether the crashers' deliveries count."""
+
+    liars: int
+    faulty: int
+    uniform: bool
+
+    @classmethod
+    def of(cls, liars: int, faulty: int, uniform: bool) -> "Placement":
+        """The one way to write it: without a crasher, `uniform` says nothing."""
+        return cls(liars, faulty, uniform and liars != faulty)
+
+    @property
+    def ignored(self) -> int:
+        """The nodes whose deliveries do not count."""
+        return self.liars if self.uniform else self.faulty
+
+
 class Faults(NamedTuple):
+    """Any `liars` nodes may lie, and any `crashes` others may crash."""
+
     liars: int
     crashes: int
     uniform: bool
@@ -32,6 +52,22 @@ class Faults(NamedTuple):
     @property
     def total(self) -> int:
         return self.liars + self.crashes
+
+
+class Listed(NamedTuple):
+    """Only these placements occur. The numbers are the most liars, crashers and faulty nodes of any."""
+
+    placements: tuple[Placement, ...]
+    liars: int
+    crashes: int
+    total: int
+
+    @classmethod
+    def of(cls, placements: Collection[Placement]) -> "Listed":
+        counts = [(one.liars, one.faulty & ~one.liars, one.faulty) for one in placements]
+        return cls(
+            tuple(sorted(placements)), *(max(map(int.bit_count, c)) for c in zip(*counts, strict=True))
+        )
 
 
 class Test(NamedTuple):
@@ -61,7 +97,7 @@ def ranks(mask: int) -> Iterator[int]:
 class _Line:
     """A cursor over one line's tokens."""
 
-    def __init__(self, number: int, text: str, n: int, f: int, sets: dict[str, int]) -> None:
+    def __init__(self, number: int, text: str, n: int, f: int | None, sets: dict[str, int]) -> None:
         self.number, self.n, self.f, self.sets = number, n, f, sets
         self.tokens = ["", *reversed(_TOKEN.findall(text))]
 
@@ -113,8 +149,10 @@ class _Line:
             value = self.expression()
             self.expect(")")
             return value
-        if token in ("n", "f"):
-            return self.n if token == "n" else self.f
+        if token == "n":
+            return self.n
+        if token == "f" and self.f is not None:
+            return self.f
         if not (token.isascii() and token.isdigit()):
             raise self.refuse("a number")
         return int(token)
@@ -188,7 +226,7 @@ def _read_roles(lines: list[_Line], n: int, sets: dict[str, int]) -> None:
         raise lines[-1].refuse(f"roles that add up to {n - 1}")
 
 
-def read(text: str, n: int, faults: Faults) -> tuple[Rule, ...]:
+def read(text: str, n: int, faults: Faults | Listed) -> tuple[Rule, ...]:
     """The rules of `text` in a group of `n`, one action each, without those that run nowhere."""
     if not 1 <= n <= MAX_NODES or min(faults.liars, faults.crashes) < 0:
         raise UnreadableError(f"expected 1 to {MAX_NODES} nodes and no negative number of faults")
@@ -198,7 +236,8 @@ def read(text: str, n: int, faults: Faults) -> tuple[Rule, ...]:
         raise UnreadableError("expected 'protocol NAME' first")
     everyone = (1 << n) - 1
     sets = {"origin": ORIGIN, "all": everyone, "others": everyone - ORIGIN}
-    lines = [_Line(number, line, n, faults.total, sets) for number, line in code[1:]]
+    f = None if isinstance(faults, Listed) else faults.total
+    lines = [_Line(number, line, n, f, sets) for number, line in code[1:]]
     role_count = sum(line.tokens[-1] == "role" for line in lines)
     try:
         _read_roles(lines[:role_count], n, sets)

@@ -6,7 +6,7 @@ Every `failed` from the re-checker is a violation in the final state of such a r
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from rbfoundry.recheck.reader import ORIGIN, Faults, ranks
+from rbfoundry.recheck.reader import ORIGIN, ranks
 from rbfoundry.recheck.wiring import Inbox, Wiring
 
 
@@ -95,18 +95,18 @@ class Run:
                 nodes |= fired
         return nodes
 
-    def messages(self) -> int:
-        """How many messages with the value 0 were sent, those to oneself aside."""
+    def messages(self) -> list[tuple[int, int]]:
+        """The sender and receiver of each message with the value 0, those to oneself aside."""
         reached: dict[tuple[int, str], int] = {}
         for rule, fired in zip(self.wiring.rules, self.fired[0], strict=True):
             for node in ranks(fired if rule.targets else 0):
                 reached[node, rule.type] = reached.get((node, rule.type), 0) | rule.targets[node]
-        return sum((targets & ~(1 << node)).bit_count() for (node, _), targets in reached.items())
+        return [(node, to) for (node, _), targets in reached.items() for to in ranks(targets) if to != node]
 
-    def violation(self, faults: Faults) -> str | None:
+    def violation(self, uniform: bool) -> str | None:
         """A property that some choice of deliveries violates, once the run is finished."""
         correct = self.wiring.everyone & ~self.adversary.faulty
-        counted = self.wiring.everyone & ~self.adversary.liars if faults.uniform else correct
+        counted = self.wiring.everyone & ~self.adversary.liars if uniform else correct
         zero, one = self.may_deliver(0) & counted, self.may_deliver(1) & counted
         if one and not self.adversary.liars & ORIGIN:
             return "integrity"

@@ -9,9 +9,9 @@ import time
 
 from rbfoundry.recheck.bounds import Bounds
 from rbfoundry.recheck.encoding import Encoding
-from rbfoundry.recheck.placement import Placement, nodes_in
+from rbfoundry.recheck.placement import nodes_in
 from rbfoundry.recheck.program import TRUE
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.reader import Faults, Listed, Placement
 from rbfoundry.recheck.run import Adversary, Run
 from rbfoundry.recheck.solver import NoAnswerError, OutOfTimeError, Solver, check_clock
 from rbfoundry.recheck.wiring import Wiring
@@ -27,7 +27,7 @@ SHORTEST_TURN_SECONDS = 0.05
 class Questions:
     """Asks the SAT solver for a violating run."""
 
-    def __init__(self, wiring: Wiring, faults: Faults) -> None:
+    def __init__(self, wiring: Wiring, faults: Faults | Listed) -> None:
         self._encoding = encoding = Encoding(wiring, faults)
         self._solver = Solver(encoding.program, 0, encoding.families())
         self._refuted: set[int] = set()
@@ -46,7 +46,7 @@ class Questions:
         run = Run(encoding.wiring, adversary)
         run.finish(patient=True)
         run.finish()
-        if violation := run.violation(encoding.faults):
+        if violation := run.violation(uniform=nodes_in(solution, encoding.ignored) != adversary.faulty):
             return violation
         raise NoAnswerError("a solution did not play to a violation")
 
@@ -62,7 +62,7 @@ class Questions:
         return None
 
 
-def find_violation(wiring: Wiring, faults: Faults, deadline: float) -> str | None:
+def find_violation(wiring: Wiring, faults: Faults | Listed, deadline: float) -> str | None:
     """A property that a run violates, or None when it has been shown that there is no such run."""
     bounds, questions = Bounds(wiring, faults), functools.cache(lambda: Questions(wiring, faults))
     used = 0.0

@@ -7,7 +7,7 @@ from pysat.solvers import Cadical195
 
 from rbfoundry.recheck.export.cnf import TooLargeError, claim, dimacs
 from rbfoundry.recheck.export.models import TEMPLATES
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.reader import Faults, Listed
 
 ENCODER = (
     "reader.py",
@@ -49,7 +49,7 @@ def _encoder() -> dict[str, str]:
     }
 
 
-def claim_files(text: str, n: int, faults: Faults, seconds: float) -> dict[str, str]:
+def claim_files(text: str, n: int, faults: Faults | Listed, seconds: float) -> dict[str, str]:
     """By file name. There is no proof if it takes too long, and nothing at all if the CNF is too large."""
     try:
         clauses = claim(text, n, faults)

@@ -12,7 +12,7 @@ from pathlib import Path
 from rbfoundry.recheck.clauses import Clauses
 from rbfoundry.recheck.encoding import Encoding
 from rbfoundry.recheck.program import FALSE, Program
-from rbfoundry.recheck.reader import Faults, read
+from rbfoundry.recheck.reader import Faults, Listed, read
 from rbfoundry.recheck.wiring import Wiring
 
 # Ordering a cycle takes a third of the cube of its size in clauses.
@@ -61,7 +61,7 @@ def _order_cycles(program: Program) -> None:
             _order(program, members)
 
 
-def claim(text: str, n: int, faults: Faults) -> list[list[int]]:
+def claim(text: str, n: int, faults: Faults | Listed) -> list[list[int]]:
     """Clauses that have a solution exactly when some run of the protocol violates a property."""
     encoding = Encoding(Wiring(n, read(text, n, faults)), faults)
     encoding.program.forbid(-encoding.unsafe, -encoding.stuck)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import jinja2
 
-from rbfoundry.recheck.reader import Faults, Rule, ranks, read
+from rbfoundry.recheck.reader import Faults, Listed, Rule, ranks, read
 
 
 def _promela_set(mask: int) -> str:
@@ -33,7 +33,7 @@ TEMPLATES = jinja2.Environment(
 TEMPLATES.filters.update(promela_set=_promela_set, tla_set=_tla_set, targets=_targets)
 
 
-def model_files(text: str, n: int, faults: Faults) -> dict[str, str]:
+def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
     """By file name: both models, TLC's settings, and a script that runs Spin and reads its report."""
     rules = read(text, n, faults)
     named = [kind for rule in rules for kind in (*(test.type for test in rule.tests), rule.type) if kind]
