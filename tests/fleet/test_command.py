@@ -1,6 +1,7 @@
 """What `fleet` prints, saves and exits with, given a cluster's answers."""
 
 import csv
+import json
 from contextlib import nullcontext
 from unittest.mock import Mock
 
@@ -59,7 +60,7 @@ def test_progress_says_what_holds_the_requests_up(run, monkeypatch):
     shown = []
     monkeypatch.setattr(fleet, "status_line", lambda: nullcontext(shown.append))
     assert "waiting, since the workers' disks" in run(delay="the workers' disks are full").output
-    assert "1 of 1 groups wait for an answer; the workers' disks are full" in shown
+    assert "waiting for 1 of 1 group; the workers' disks are full" in shown
 
 
 def test_a_withdrawal_is_reported_though_no_worker_can_search(run):
@@ -95,3 +96,22 @@ def test_a_rollout_whose_output_was_lost_is_reported_again(run, tmp_path, monkey
     assert (row["Rollout"], row["Folder"]) == ("new", "out/north/epoch-1")
     assert "out/north/epoch-1" in (tmp_path / "report/report.html").read_text()
     assert "1 unchanged" in run("--rollout", "out").output
+
+
+def test_the_verdict_comes_first(run):
+    assert run().stdout.startswith("1 of 1 group has a confirmed protocol.\nGroups: 1 found.")
+
+
+def test_a_provisional_group_is_searched_and_not_rolled_out(run, tmp_path):
+    file = tmp_path / "fleet.csv"
+    file.write_text(file.read_text().replace("\n", ",40\n").replace("Address,40", "Address,Max latency (ms)"))
+    done = run("--rollout", "out", "--json")
+    said = json.loads(done.stdout)
+    (group,), (change,) = said["groups"], said["rollout"]
+    assert (done.exit_code, group["outcome"], change["state"]) == (20, "provisional", "blocked")
+    assert group["protocol"]
+    assert not (tmp_path / "out/north").exists()
+    assert "Max latency (ms)" in (tmp_path / "report/report.html").read_text()
+    (tmp_path / "fleet.mapping.toml").write_text('column."Max latency (ms)" = "ignore"')
+    assert run("--rollout", "out").exit_code == 0
+    assert (tmp_path / "out/north/epoch-1").exists()

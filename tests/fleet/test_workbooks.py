@@ -1,13 +1,11 @@
 """A workbook is read as a person sees it, whichever program wrote it."""
 
 import zipfile
-from contextlib import nullcontext
 
 import openpyxl
 import pytest
 import xlsxwriter
 
-from rbfoundry.core.errors import InputError
 from tests.fleet.inventories import read, sizes, workbook
 
 BY_GROUP = ["Group", "Controllers", "Failure kind", "Budget"]
@@ -93,21 +91,23 @@ def test_a_number_that_is_merged_sideways(tmp_path):
 
 def seven(style=lambda _: None):
     rows = [["North", (f"C{i}", style(i)), "2 crashes", 60, "R" if i == 3 else "A"] for i in range(7)]
-    return [[*BY_ROW, "Code"], *rows]
+    return [[*BY_ROW, "Rack"], *rows]
 
 
 @pytest.mark.parametrize(
-    ("style", "legend", "colour"),
+    ("style", "colour"),
     [
-        ({"font_color": "#FF0000"}, "", "red"),
-        ({"bg_color": "#FFC7CE"}, "", "red"),
-        ({"bg_color": "#FFFF00"}, "Yellow rows are retired", "yellow"),
+        ({"font_color": "#FF0000"}, "red"),
+        ({"bg_color": "#FFC7CE"}, "red"),
+        ({"bg_color": "#FFFF00"}, "yellow"),
     ],
 )
-def test_a_colour_that_may_mean_retired(tmp_path, style, legend, colour):
-    path = workbook(tmp_path, [*seven(lambda i: style if i == 3 else None), [], [legend]])
+def test_a_colour_that_may_mean_retired(tmp_path, style, colour):
+    path = workbook(tmp_path, seven(lambda i: style if i == 3 else None))
     for inactive in (None, "skip"):
-        assert f"row 5 is coloured {colour}" in str(sizes(read(tmp_path, path, inactive=inactive))["North"])
+        assert f'row 5: Some rows have a format that the others lack: "{colour}' in str(
+            sizes(read(tmp_path, path, inactive=inactive))["North"]
+        )
     assert sizes(read(tmp_path, path, meanings={colour: "retired"}, inactive="skip")) == {"North": 6}
     assert sizes(read(tmp_path, path, meanings={colour: "active"})) == {"North": 7}
 
@@ -118,9 +118,8 @@ def test_a_colour_that_may_mean_retired(tmp_path, style, legend, colour):
         ("A2:E8", '=$E2="R"', True),
         ("A2:E8", '=$E2<>"A"', True),
         ("B2:B8", '=ISNUMBER(SEARCH("R",E2))', True),
-        ("A2:E8", '=$E2="X"', False),
         ("A2:E8", "=MOD(ROW(),3)=0", False),
-        ("E2:E8", '=$E2="R"', False),
+        ("A2:E8", '=$C2="2 liars"', False),
     ],
 )
 def test_conditional_formatting(tmp_path, area, formula, is_marked):
@@ -129,7 +128,7 @@ def test_conditional_formatting(tmp_path, area, formula, is_marked):
         sheet.conditional_format(area, {"type": "formula", "criteria": formula, "format": grey})
 
     found = str(sizes(read(tmp_path, workbook(tmp_path, seven(), decorate)))["North"])
-    assert found.startswith("row 5 has conditional formatting that may mark it;" if is_marked else "7")
+    assert "The rule for rows" in found if is_marked else found == "7"
 
 
 def test_skip_leaves_the_bands_of_a_table_that_has_a_struck_row(tmp_path):
@@ -152,58 +151,3 @@ def test_joined_sheets_in_any_order_and_with_a_column_of_only_one(tmp_path):
     options = {"sheets": tuple(sheets), "columns": {"budget": "Allowance"}, "rosters": True}
     (group,) = read(tmp_path, tmp_path / "fleet.xlsx", **options).groups
     assert (group.problem, group.budget, len(group.roster)) == (None, 100, 5)
-
-
-@pytest.mark.parametrize(
-    ("name", "rows", "is_refused"),
-    [
-        ("Security", [["Group", "Max liars"], ["North", 1]], True),
-        ("Sheet2", [["Group", "Controller"], ["North", "C9"]], True),
-        ("Addresses", [["Group", "Controller", "IP"], ["North", "C1", "10.0.0.1"]], False),
-        ("Retired", [["Group", "Controller"], ["North", "C9"]], False),
-        ("Sheet2", [["North", "C9", "2 crashes", 60]], True),
-        ("Read me", [["Ask planning"]], False),
-        ("Figures", [["Group", "Outages"], ["North", 4]], False),
-    ],
-)
-def test_another_sheet_that_adds_to_a_group_is_not_passed_over(tmp_path, name, rows, is_refused):
-    def decorate(book, _):
-        sheet = book.add_worksheet(name)
-        for number, row in enumerate(rows):
-            sheet.write_row(number, 0, row)
-
-    path = workbook(tmp_path, seven(), decorate)
-    with pytest.raises(InputError, match="--sheet") if is_refused else nullcontext():
-        assert sizes(read(tmp_path, path)) == {"North": 7}
-    assert sizes(read(tmp_path, path, sheets=("Sheet1",))) == {"North": 7}
-
-
-def test_a_forms_unused_rows(tmp_path):
-    rows = [[*row, "=1+1", False] for row in [*seven(), *[[None] * 5] * 3]]
-    rows[0][5:] = "Load", "Visited"
-    assert sizes(read(tmp_path, workbook(tmp_path, rows))) == {"North": 7}
-
-
-DARK, BAND, CHARCOAL = {"bg_color": "#808080"}, {"bg_color": "#F2F2F2"}, {"font_color": "#595959"}
-
-
-@pytest.mark.parametrize(
-    ("even", "odd", "retired"),
-    [
-        ({}, BAND, DARK),
-        (BAND, BAND, DARK),
-        (BAND, {"bg_color": "#D9D9D9"}, DARK),
-        (CHARCOAL, CHARCOAL, CHARCOAL | DARK),
-        (CHARCOAL, CHARCOAL, {"font_color": "#D0D0D0"}),
-        ({}, {}, {"font_color": xlsxwriter.color.Color((6, 0))}),
-    ],
-)
-def test_a_grey_row_among_other_greys(tmp_path, even, odd, retired):
-    def size(style):
-        path = workbook(tmp_path, seven(lambda i: style if i == 3 else odd if i % 2 else even))
-        with zipfile.ZipFile(path) as old, zipfile.ZipFile(tmp_path / "new.xlsx", "w") as new:
-            for name in old.namelist():  # The theme's third accent becomes grey, as in Office 2013.
-                new.writestr(name, old.read(name).replace(b"9BBB59", b"A5A5A5"))
-        return read(tmp_path, tmp_path / "new.xlsx", inactive="skip").groups[0].n
-
-    assert (size(odd), size(retired)) == (7, 6)

@@ -109,6 +109,7 @@ def _rule(table: Table, column: int, sort: str, values: Sequence[str]) -> Callab
         }
         names, aliases = {one for one, _ in pairs}, {one for _, one in pairs}
         is_alias = len(pairs) == len(names) and len(aliases) in (1, len(names))
+        is_alias &= all(one == alias or alias not in names for one, alias in pairs)
         sort = "id" if is_alias or "group" in table.chosen else "unknown"
     if sort in _NAMES:
         # Where nearly all cells are codes or capitalised, one in plain words is a remark.

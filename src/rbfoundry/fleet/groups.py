@@ -16,6 +16,7 @@ Groups = Mapping[str, list[Entry]]
 
 _OWNERS = re.compile(r"(location|owner|operator|company|tenant|city|town|country)( name)?")
 _MOST_ALIKE = 4  # More names that are alike are a scheme.
+RIGHT_NAME = {"NAME": "its right name, which is its own if it is a group by itself"}
 _ONE_GROUP = {"one": "all rows with this name are one group"}
 
 
@@ -34,8 +35,7 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
         small, large = sorted((groups[one], groups[other]), key=len)
         text = f"The group {quoted(small[0].name)} may be the same as {quoted(large[0].name)}."
         if not any(reading.interview.known("name", rows[0].name) for rows in (small, large)):
-            choices = {"NAME": "its right name, which is its own if it is a group by itself"}
-            reading.ask(("name", small[0].name), small[0].place(), text, choices, (one, other))
+            reading.ask(("name", small[0].name), small[0].place(), text, RIGHT_NAME, (one, other))
     _shared(groups, reading)
 
 
@@ -58,8 +58,7 @@ def _places(table: Table, groups: Groups, reading: Reading) -> None:
         spread = {}
         for group, entries in groups.items():
             cells = [fold(entry.row.cell(column)) for entry in entries if entry.table is table]
-            filled: list[str] = list(accumulate(cells, lambda above, cell: cell or above))
-            places = Counter(filter(None, filled))
+            places = Counter(place for place in accumulate(cells, _or_above) if place)
             if len(places) > 1 and not any(entry["size"] for entry in entries):
                 spread[group] = places.most_common(2)[1][1]
         is_rare = 2 * len(spread) <= len(groups) > 1
@@ -69,6 +68,10 @@ def _places(table: Table, groups: Groups, reading: Reading) -> None:
             text = f"The group {quoted(first.name)} has more than one {quoted(table.title(column))}."
             choices = {"ignore": "a group may span them", "region": "each has its own group of that name"}
             reading.ask(("column", table.title(column)), first.place(column), text, choices, [group])
+
+
+def _or_above(above: str, cell: str) -> str:
+    return cell or above
 
 
 def _runs(table: Table, reading: Reading) -> None:

@@ -99,6 +99,8 @@ class Headers:
                 ]
             fits = fits[:2] if role == "controller" and is_by_group else fits
             best = sorted(chain(*fits)) if role == "status" else next(filter(None, fits), [])
+            if role == "group":  # "Group name" goes before "Group ID".
+                best.sort(key=lambda one: "name" not in title_words(titles[one]))
             if role in table.chosen:
                 table.sorts |= dict.fromkeys(best if role in (*VALUES, "status") else (), "settled")
             elif best:
@@ -130,6 +132,8 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
             sort == "size" and 2 * names > len(sample) and "size" not in name and "controller" not in present
         ):
             sorts[column] = "controller"
+        elif sort == "name" and "group" in present and 2 * sum(map(_has_digit, sample)) < len(sample):
+            sorts[column] = "describing" if has_members else "unknown"  # They may be people's names.
         elif sort == "quantity" and not has_members:
             sorts[column] = "size"
         elif name == "count" and present.isdisjoint(("kind", "crashes", "liars")):
@@ -143,6 +147,10 @@ def numbers_the_rows(values: Sequence[str]) -> bool:
     numbers = [int(value.rstrip(".")) if re.fullmatch(r"\d{1,9}\.?", value) else -1 for value in values]
     rises = [later > earlier or later == 1 < earlier for earlier, later in pairwise(numbers)]
     return min(numbers) >= 0 and all(rises) and (numbers[0] <= 1 or len(numbers) > 3)
+
+
+def _has_digit(text: str) -> bool:
+    return any(map(str.isdigit, text))
 
 
 def _is_a_group(title: str) -> bool:

@@ -22,7 +22,7 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.groups import check_groups, check_name, homes
+from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_name, homes
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.labels import is_footer, is_label
 from rbfoundry.fleet.looks import check_looks
@@ -110,8 +110,9 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         check_looks(table, reading)
     _count(tables, entries, reading)
     read = {key: _group(its, reading) for key, its in entries.items() if any(one.fate != OUT for one in its)}
-    if not read and not interview.open:
-        raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}")
+    if not read:
+        why = "".join(f"; {one.place}: {one.text}" for one in list(interview.open.values())[:1])
+        raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}{why}")
     for entry in (entry for table in tables for entry in table.entries):
         reading.claims.row(entry.table.sheet, entry.row, entry.fate, with_cells=False)
     questions = list(interview.open.values())
@@ -202,6 +203,11 @@ def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Readin
     members = {
         key: some for key, its in entries.items() if (some := [e for e in its if e.fate == "controller"])
     }
+    sized = {key for key, its in entries.items() if any(one["size"] or one["controller"] for one in its)}
+    for its in (its for key, its in entries.items() if sized and key not in sized):
+        if its[0].table.roles.keys().isdisjoint(("size", "controller")):
+            text = f"The group {quoted(its[0].name)} has requirements, but no table gives its controllers."
+            reading.ask(("name", its[0].name), its[0].place(), text, RIGHT_NAME)
     stems = homes(members)
     for some in members.values():
         count_members(some, stems, reading)

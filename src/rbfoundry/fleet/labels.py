@@ -87,7 +87,6 @@ _STAMP = re.compile(
 _A_ROOM = re.compile(r"\w+ (room|house|yard|road|lane|street|valley|tower)\b")
 _SEVERAL = re.compile(rf"(?<![\w-])(\d ?[x\xd7]|[x\xd7] ?\d|\d+ (?i:{UNIT})s)(?![\w.-])")
 _DIGITS, _ZEROS = re.compile(r"\d+"), str.maketrans("123456789", "0" * 9)
-_MOST_NAMES = 6
 
 
 def words(text: str) -> list[str]:
@@ -136,7 +135,7 @@ def is_equipment(text: str, own: Collection[str] = ()) -> bool:
     return known and "+" not in text and is_name(text, {*own, *EQUIPMENT})
 
 
-def is_label(text: str, groups: Collection[str], stems: Collection[str]) -> bool:
+def is_label(text: str, groups: Collection[str], stems: Collection[str], most_names: int = 6) -> bool:
     """Whether a title or a footer has only words for a document, dates, codes and a few capitalised names.
 
     `groups` are the groups' folded names, and `stems` those of the controllers'.
@@ -161,7 +160,7 @@ def is_label(text: str, groups: Collection[str], stems: Collection[str]) -> bool
             if word.islower() or has_subject or _is_alarming(lower) or _OF_A_SENTENCE.fullmatch(lower):
                 return False
             names += lower not in own
-    return names <= (0 if own else _MOST_NAMES)
+    return names <= (0 if own else most_names)
 
 
 def is_footer(text: str) -> bool:

@@ -22,6 +22,7 @@ _NOT_ONE = re.compile(
     r"|(?<![a-z])(lan|wan|eth|nic|port|mgmt|prp|copy|old|new)[ab]?(?![a-z])"
 )
 _PARTS = re.compile(r"[1-9]\d*|[^\W\d_]+")
+_COMPARED = 4 * MAX_NODES  # names; a longer list is no group anyway
 _HOW_MANY = {"NUMBER": "how many controllers such a cell names, which may be 0"}
 _REPEAT = {"once": "the rows are one controller", "each": "each row is a controller of its own"}
 
@@ -39,7 +40,7 @@ def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Readi
         listed = [] if is_simple else _listed(entry, len(entries) == 1)
         is_plain = is_simple or bool(listed)
         if not is_plain and "\n" not in entry["controller"]:
-            is_plain = _is_plain(entry, name, names) and (not usual or _fits(name, usual, entry))
+            is_plain = _is_plain(entry, name, names[:_COMPARED]) and (not usual or _fits(name, usual, entry))
         if name == str(len(names) - 1) and str(len(names) - 2) not in names and name == names[-1]:
             is_plain = False  # It may be a total.
         entry.controllers = len(listed) or 1
@@ -58,7 +59,7 @@ def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Readi
         marks += _identifiers(entry, serials if entry.table is entries[0].table else [])
         earlier = next((seen[mark] for mark in marks if mark in seen), None)
         seen |= {mark: entry for mark in marks if mark not in seen}
-        if earlier and entry.controllers and _is_repeat(entry, earlier, names, reading):
+        if earlier and entry.controllers and _is_repeat(entry, earlier, names[:_COMPARED], reading):
             entry.controllers, entry.fate = 0, "repeat"
 
 

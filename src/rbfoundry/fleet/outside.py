@@ -26,7 +26,7 @@ _PICK_LISTS = re.compile(r"(pick ?|drop ?down |validation )?lists?|look ?ups?|va
 _NUMBER = re.compile(r"(?<![\w./:-])\d+(?:,\d{3})*(?![\w./:-])")
 _TALLY_WORDS = re.compile(
     r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?"
-    r"|entries|items|affected|selected)\b"
+    r"|labels|entries|items|affected|selected)\b"
 )
 
 
@@ -130,18 +130,9 @@ class Outside:
     def _is_harmless(self, note: Note, tables: list[Table]) -> bool:
         if note.what == "picture or shape":  # a logo
             return bool(tables) and note.row <= tables[0].header.number
-        if note.what.startswith("rule"):  # Its colours repeat what the cells that it tests say.
-            is_own = note.what == "rule for cells"
+        if note.what.startswith("rule"):
             return note.what != "rule that strikes out" and all(
-                table.naming not in note.columns
-                if is_own
-                else note.columns
-                <= {i for role in (*VALUES, "status", "group") for i in table.roles.get(role, ())}
-                and not re.search(
-                    r"\d" if table.roles["group"][0] not in note.columns else '"', _bare(note.text)
-                )
-                for table in tables
-                if note.columns
+                _repeats_cells(note, table) for table in tables
             )
         return note.what not in ("part", "form control", "comment") and self.is_label(note.text)
 
@@ -172,7 +163,11 @@ class Outside:
             numbers += [(None, int(found.replace(",", ""))) for found in _NUMBER.findall(cell)]
             rest.append(_TALLY_WORDS.sub(" ", _NUMBER.sub(" ", cell)))
         is_bare = numbers and not rest and one.position > since + 1
-        if not (is_bare or TALLY.search(one.row.text)) or not self.is_label(" | ".join(rest)):
+        said = " | ".join(rest)
+        for cell in table.entries[one.position - 1].row.cells if table and one.position else ():
+            said = said.replace(cell, " ") if len(cell) > 2 else said  # the region that a subtotal is for
+        # Any other name may be that of a group, such as "Total Refinery".
+        if not (is_bare or TALLY.search(one.row.text)) or not is_label(said, (), self._stems, most_names=0):
             return False
 
         def scopes() -> Iterator[dict[int | None, set[int]]]:
@@ -202,7 +197,7 @@ def _may_stand_in_a_table(one: Loose) -> bool:
     if one.position < len(entries) and not entries[one.position]["group"] and "page" not in text.lower():
         return False  # It may be meant as the heading of the rows below.
     return is_footer(text) and not named_in(
-        text, [entry.group for entry in entries[max(one.position - 1, 0) :][:2]]
+        text, [entry.group for entry in entries[max(one.position - 1, 0) : one.position + 1]]
     )
 
 
@@ -211,9 +206,14 @@ def _is_text(one: Loose) -> bool:
     return not one.table or sum(map(bool, one.row.cells)) < 3
 
 
-def _bare(formula: str) -> str:
-    """Without its references to cells."""
-    return re.sub(r"\$?[A-Z]{1,3}\$?\d+", "", formula)
+def _repeats_cells(rule: Note, table: Table) -> bool:
+    """Whether conditional formatting only colours what is read anyway, and so cannot single out a row."""
+    if rule.what == "rule for cells":
+        return table.naming not in rule.columns
+    read = {column for role in (*VALUES, "status") for column in table.roles.get(role, ())}
+    is_by_group = rule.columns == {table.roles["group"][0]} and '"' not in rule.text
+    is_banding = not rule.columns and bool(re.search(r"MOD\(|ISEVEN|ISODD", rule.text))
+    return is_by_group or is_banding or bool(rule.columns and rule.columns <= read)
 
 
 def _figures(entries: Sequence[Entry], column: int | None) -> set[int]:

@@ -1,5 +1,6 @@
 """What the steps of reading an inventory share: the options, a table, its rows, and the open questions."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -40,6 +41,7 @@ class Table:
     chosen: set[str]  # the roles that the engineer gave a column, or none
     entries: list["Entry"] = field(default_factory=list)
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
+    _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:
         """A title that stands twice is told apart by a number."""
@@ -51,6 +53,12 @@ class Table:
     def columns(self) -> list[tuple[str, ...]]:
         """The cells of the entries, once they are all known."""
         return list(zip_longest(*(entry.row.cells for entry in self.entries), fillvalue=""))
+
+    def filled_above(self, entry: "Entry", column: int) -> "Entry | None":
+        if column not in self._filled:
+            self._filled[column] = [one for one in self.entries if one.row.cell(column)]
+        index = bisect_left(self._filled[column], entry.row.number, key=lambda one: one.row.number)
+        return self._filled[column][index - 1] if index else None
 
     @cached_property
     def naming(self) -> int:

@@ -54,8 +54,7 @@ class Values:
         first = self._entries[0]
         table = first.table
         for column in table.roles.get(role, ()) if table.is_merged and role not in ("size", "count") else ():
-            rows = (entry for entry in reversed(table.entries) if entry.row.number < first.row.number)
-            if above := next((entry for entry in rows if entry.row.cell(column)), None):
+            if above := table.filled_above(first, column):
                 text = f"The column {quoted(table.title(column))} is blank below another group's value."
                 key, place = ("blank", table.title(column)), first.place(column)
                 if not (answer := self._reading.ask(key, place, text, _BLANK, [first.group])):

@@ -71,6 +71,11 @@ class Result:
             return "cancelled"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
 
+    @property
+    def unproven(self) -> str | None:
+        """A note on a cheaper find that the answer leaves out."""
+        return answers.unproven_in_words(self.request) if self.request else None
+
     @cached_property
     def why_not(self) -> str | None:
         if self.request is None or self.answer is None or self.group.problem:

@@ -82,7 +82,8 @@ _SORTS = {
         _made_of(
             f"{_FAULT}|fail", "kind|type|model|mode|class|assumption|scenario", may=f"{_LIMIT}|of|to|first"
         ).pattern
-        + "|failure|fault|threat|kind|(must |to )?(tolerate|survive|withstand)s?|requirement|protects? against"
+        + "|failure|fault|threat|kind|(must |to )?(tolerate|survive|withstand)s?"
+        + "|requirement|protects? against"
     ),
     "count": re.compile(
         _made_of(f"{_FAULT}|f|tolerance|tolerated", may=_COUNTING).pattern + "|count|how many"

@@ -153,8 +153,6 @@ def command(
     if dry_run:
         _print_groups(inventory, mapping)
         return
-    if not inventory.groups:
-        raise InputError(f"{file} has no group that can be read; see why with --dry-run")
 
     folder = _writable(out or Path(f"{file.stem}-report"), file)
     with ExitStack() as stack:
@@ -165,6 +163,9 @@ def command(
         try:
             changes = writer.write(results, renew) if writer else []
             answers = write_report(folder, printable(file.name), inventory, results, changes)
+        except KeyboardInterrupt:
+            click.echo("Interrupted. The next run reports what this one wrote.", err=True)
+            raise
         except OSError as error:
             raise InputError(
                 f"cannot write {error.filename or 'the report or the rollout'}: {error.strerror}. "
@@ -335,7 +336,7 @@ def _print_groups(inventory: Inventory, mapping: Path) -> None:
 
 
 def _tally(words: Iterable[str]) -> str:
-    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common()) or "none"
+    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common())
 
 
 def _to_json(result: Result) -> dict[str, object]:
@@ -343,6 +344,7 @@ def _to_json(result: Result) -> dict[str, object]:
     return result.group.to_json() | {
         "outcome": result.outcome,
         "reason": result.why_not,
+        "unproven": result.unproven,
         "lower_bound": result.request
         and lower_bound(result.request.question.models(), result.group.max_steps),
         "request": (result.request and result.request.id) or None,
@@ -372,3 +374,10 @@ def _print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:
             advice = "run again with a --time above 0" if live == "not run" else "run again"
             said = "it has had no live run" if live == "not run" else f"its live run is {live}"
             paragraph(f"{result.group.name} is not confirmed, since {said}: {advice}.", "- ")
+    left_out: dict[str, list[str]] = {}
+    for result in results:
+        if result.unproven:
+            left_out.setdefault(result.unproven, []).append(result.group.name)
+    for note, names in left_out.items():
+        others = f" and {counted(len(names) - 1, 'other group')}" * (len(names) > 1)
+        paragraph(f"{names[0]}{others}: {note}", "note: ")

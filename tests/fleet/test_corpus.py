@@ -1,0 +1,54 @@
+"""Some 1,800 inventories, most of them written to mislead a reader. Each is read rightly or asked about.
+
+`xzcat data/corpus.jsonl.xz` shows a line for each: its `bytes` (as Latin-1) or a workbook's `parts`, and the
+`options`. `right` has the size, fault model, budget and steps of each group that the file settles. Any other
+group must get a problem. A file that is `clear` must be read with no problem at all. The labels are
+model-labelled.
+"""
+
+import json
+import lzma
+import zipfile
+from datetime import date
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet import columns
+from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+
+SHARES = 8
+
+
+def wrongs(case, path):
+    if "parts" in case:
+        with zipfile.ZipFile(path, "w") as archive:
+            for name, text in case["parts"].items():
+                archive.writestr(name, text.encode("latin-1"))
+    else:
+        path.write_bytes(case["bytes"].encode("latin-1"))
+    try:
+        groups = read_inventory(path, ReadOptions(**case["options"])).groups
+    except InputError as error:
+        return [str(error)] * case["clear"]
+    read = {one.name: [one.n, one.fault, one.budget, one.max_steps] for one in groups if not one.problem}
+    found = [
+        f"{name} is read as {values}" for name, values in read.items() if case["right"].get(name) != values
+    ]
+    if len(read) == len(groups) > 0:
+        found += [f"{name} is missing" for name in case["right"] if name not in read]
+    return found + [one.problem for one in groups if one.problem and case["clear"]]
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_each_is_read_rightly_or_asked_about(tmp_path, monkeypatch, share):
+    monkeypatch.setattr(columns, "date", Mock(today=lambda: date(2027, 1, 8)))
+    lines = lzma.decompress((Path(__file__).parent / "data/corpus.jsonl.xz").read_bytes()).splitlines()
+    cases = {number: json.loads(lines[number - 1]) for number in range(share + 1, len(lines) + 1, SHARES)}
+    found = {
+        f"line {number}, {case['name']}": wrongs(case, tmp_path / "file") for number, case in cases.items()
+    }
+    assert len(found) > 200
+    assert {name: wrong for name, wrong in found.items() if wrong} == {}
