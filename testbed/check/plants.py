@@ -112,6 +112,26 @@ PLANTS = [
     Plant("placement-ignores-next", PROTOCOL, "if self.uses_next:", "if False:"),
     Plant("placement-ignores-senders", PROTOCOL, ", (test.senders for test in rule.tests))", ")"),
     Plant("placement-uniform-ignored", SPACE, "index < space->uniform_count", "false"),
+    Plant("network-flag-ignored", PLACEMENTS, "setdefault((uniform, liars", "setdefault((liars"),
+    Plant(
+        "network-crashers-uncounted",
+        PLACEMENTS,
+        "for faulty in (liars, crashers)]",
+        "for faulty in (liars,)]",
+    ),
+    Plant(
+        "network-all-uniform-or-none",
+        SPACE,
+        "index < space->uniform_count",
+        "space->uniform_count == space->placement_count",
+    ),
+    Plant("network-key-ignores-placements", CANONICAL, 'f"placements {self.placements}"', '"placements"'),
+    Plant(
+        "network-outage-takes-no-single-node",
+        "core/adversary.py",
+        "choices | {1 << rank for rank in ranks(term.nodes)}",
+        "choices",
+    ),
     Plant("symmetry-ignores-at", SPACE, "tell_apart(type->write_alike, space->n, rule->at);", ""),
     Plant("symmetry-ignores-to", SPACE, "tell_apart(type->hear_alike, space->n, rule->to);", ""),
     Plant(

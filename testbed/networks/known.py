@@ -42,3 +42,9 @@ def known_plans(name):
         if path.exists()
         for plan in json.loads(path.read_text())["plans"]
     ]
+
+
+def load_plan(case):
+    """The problem of a known answer, in its ranks."""
+    faults = case["fault"] if isinstance(case["fault"], list) else [case["fault"]]
+    return Problem.on_network(case["network"], faults, case["ranks"])

@@ -7,11 +7,13 @@ from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import Charges
 from rbfoundry.proof import prove as proving
 from rbfoundry.proof.agreement import agree, conflict
-from rbfoundry.proof.prove import confirm, prove
+from rbfoundry.proof.prove import check_plan, confirm, confirm_plan, prove, prove_plan
 from rbfoundry.recheck import Recheck, build_id
 from testbed.known import source
+from testbed.networks.known import known_plans
 
 MODEL = Model(7, liars=2)
 RIGHT, WRONG = source("bracha"), source("wrong-one-witness")
@@ -75,3 +77,33 @@ def test_two_undecided_results_neither_agree_nor_conflict():
 
 def test_the_rechecker_never_makes_a_pass_by_itself():
     assert prove(RIGHT, MODEL, max_states=5).reason is Reason.STATE_LIMIT
+
+
+PLAN = known_plans("triangle-9")[0]
+
+
+def test_a_plan_is_proven_when_both_agree_on_all_five_costs():
+    verdict, charges = prove_plan(PLAN.source, PLAN.problem)
+    assert (verdict.outcome, verdict.rechecked) == ("verified", True)
+    assert (*charges, verdict.messages, verdict.steps) == PLAN.costs
+
+
+@pytest.mark.parametrize("cost", Charges._fields)
+def test_a_disagreement_on_a_plans_charges_is_saved_with_its_network(cost, tmp_path):
+    first = check_plan(PLAN.source, PLAN.problem)
+    wrong = first._replace(charges=first.charges._replace(**{cost: 1}))
+    verdict, _ = confirm_plan(PLAN.source, PLAN.problem, wrong)
+    assert (verdict.reason, verdict.rechecked) == (Reason.DISAGREEMENT, False)
+    (path,) = tmp_path.rglob("*.json")
+    assert json.loads(path.read_text())["problem"]["network_text"] == PLAN.problem.network_text
+
+
+def test_a_verdict_is_not_confirmed_for_other_ranks():
+    plan = known_plans("mesh-12")[0]
+    with pytest.raises(ValueError, match="not for this problem"):
+        confirm_plan(plan.source, plan.problem.from_origin("d1"), check_plan(plan.source, plan.problem))
+
+
+def test_a_plan_that_runs_out_of_time_is_inconclusive_and_keeps_its_price():
+    verdict, charges = prove_plan(PLAN.source, PLAN.problem, seconds=1e-9)
+    assert (verdict.reason, charges.price, charges.delay) == (Reason.TIME_LIMIT, PLAN.costs[0], None)

@@ -51,7 +51,6 @@ class _Outline:
         self.liars: int = attack.faulty.liars
         self.crashers: int = attack.faulty.crashers
         self.correct = self.protocol.everyone & ~self.liars & ~self.crashers
-        self.is_listed = isinstance(space.model, Adversary)
         self.firings: list[_Firing] = []
         self.sends: dict[tuple[int, int], list[_Firing]] = {}  # by (type, value), in order
         self.deliveries: tuple[list[_Firing], list[_Firing]] = ([], [])  # those that count, by value
@@ -138,15 +137,13 @@ class _Slice:
             self.receivers.setdefault(outline.first_send(node, rule.type, 1 - value).time, 0)
 
     def trace(self) -> Trace:
-        """The kept steps alone. Under a threshold, a node is listed as faulty only if the run needs it to be.
+        """The kept steps alone. A node is listed as faulty only if the run needs it to be.
 
-        On a network, part of a placement need not be a placement.
+        That is a placement on a network too, where any of a placement's liars alone make one.
         """
-        steps, outline = self._steps(None), self.outline
-        if outline.is_listed:
-            return Trace(tuple(ranks(outline.liars)), tuple(ranks(outline.crashers)), tuple(steps))
+        steps = self._steps(None)
         heard = {step.sender for step in steps if isinstance(step, Receive)}
-        return Trace(tuple(liar for liar in ranks(outline.liars) if liar in heard), (), tuple(steps))
+        return Trace(tuple(liar for liar in ranks(self.outline.liars) if liar in heard), (), tuple(steps))
 
     def final_trace(self) -> tuple[Trace, bool]:
         """The kept steps, then all that correct nodes owe. Also says whether every one of them delivers 0."""

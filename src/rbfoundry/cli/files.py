@@ -1,18 +1,23 @@
 """Reads the files that several commands take. An error names the file."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
 from rbfoundry.cli.terminal import printable
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.parse import parse, read_source
 
-MAX_TRACE_BYTES = 16 << 20
+MAX_SAVED = 16 << 20  # characters in a command's saved output
+
+_Names = Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
 
 
 class Failure(NamedTuple):
@@ -23,25 +28,126 @@ class Failure(NamedTuple):
     violation: Any
 
 
-def read_protocol(path: Path | str, model: Model) -> tuple[str, Protocol]:
-    text = read_source(path)
+class PlanFailure(NamedTuple):
+    """The same for a plan on a network."""
+
+    faults: tuple[str, ...]
+    ranks: tuple[str, ...]
+    adversary: Adversary | None
+    trace: Trace
+    violation: Any
+
+
+class Plan(NamedTuple):
+    source: str
+    ranks: tuple[str, ...] | None = None
+
+
+class _SavedPlan(msgspec.Struct):
+    source: str
+    ranks: _Names
+    origin: str | None = None
+
+
+class _Answer(msgspec.Struct):
+    plans: list[_SavedPlan] | None = None
+
+
+class _NamedFaults(msgspec.Struct):
+    faults: _Names
+
+
+class _FailedPlan(msgspec.Struct):
+    model: _NamedFaults
+    ranks: _Names
+    adversary: list[Any] | None = None
+
+
+@contextmanager
+def naming(place: object) -> Iterator[None]:
+    """Puts the place before the message of any bad input."""
     try:
-        return text, parse(text, model)
+        yield
     except InputError as error:
-        raise InputError(f"{printable(str(path))}: {error}") from None
+        raise InputError(f"{printable(str(place))}: {error}") from None
+
+
+def read_protocol(path: Path | str, model: Faults) -> tuple[str, Protocol]:
+    text = read_source(path)
+    with naming(path):
+        return text, parse(text, model)
+
+
+def read_plans(path: Path | str) -> list[Plan]:
+    """The plans in what `search --json` printed, or else the one in a protocol file, which has no ranks."""
+    name = printable(str(path))
+    text = _read_text(path, f"{name}: ")
+    if not text.lstrip().startswith("{"):
+        return [Plan(text)]
+    expected = f"{name}: expected a protocol, or the output of `search --network --json`"
+    try:
+        plans = msgspec.json.decode(text, type=_Answer).plans
+    except (RecursionError, msgspec.DecodeError) as error:
+        raise InputError(f"{expected}: {error}") from None
+    if not plans:
+        raise InputError(f"{expected}: this has no plans")
+    for number, plan in enumerate(plans, 1):
+        if plan.origin not in (None, plan.ranks[0]):
+            raise InputError(f"{name}: plan {number}: its origin is not the first of its ranks")
+    return [Plan(plan.source, plan.ranks) for plan in plans]
 
 
 def read_failure(path: Path, model: Model | None = None) -> Failure:
-    """`model` stands in if the file names none."""
-    expected = f"{printable(str(path))}: expected the output of a failed `check --json`"
+    """One under a threshold model. `model` stands in if the file names none."""
+    with _failed_check(path) as saved:
+        if _is_of_plan(saved):
+            raise InputError("this is of a plan on a network")
+        return _threshold_failure(saved, model)
+
+
+def read_any_failure(path: Path) -> Failure | PlanFailure:
+    with _failed_check(path) as saved:
+        if not _is_of_plan(saved):
+            return _threshold_failure(saved, None)
+        plan = msgspec.convert(saved, _FailedPlan)
+        adversary = None if plan.adversary is None else Adversary.from_json(len(plan.ranks), plan.adversary)
+        trace = Trace.from_json(saved["trace"])
+        return PlanFailure(plan.model.faults, plan.ranks, adversary, trace, saved.get("violation"))
+
+
+def _is_of_plan(saved: dict[str, Any]) -> bool:
+    return isinstance(saved.get("model"), dict) and "faults" in saved["model"]
+
+
+def _threshold_failure(saved: dict[str, Any], model: Model | None) -> Failure:
+    model = msgspec.convert(saved["model"], Model) if "model" in saved else model
+    if model is None:
+        raise InputError("this has no model")
+    return Failure(model, Trace.from_json(saved["trace"]), saved.get("violation"))
+
+
+@contextmanager
+def _failed_check(path: Path) -> Iterator[dict[str, Any]]:
+    """The first object with a trace, since `check` prints one for each file or plan. Errors name the file."""
+    expected = f"{printable(str(path))}: expected the output of a failed `check --json`: "
+    text = _read_text(path, expected)
     try:
-        with path.open("rb") as file:
-            saved = msgspec.json.decode(file.read(MAX_TRACE_BYTES).decode("utf-8-sig"), type=dict[str, Any])
-        if saved.get("trace") is None:
+        objects = msgspec.json.Decoder(dict[str, Any]).decode_lines(text)
+        if (saved := next((one for one in objects if one.get("trace") is not None), None)) is None:
             raise InputError("this has no trace")
-        model = msgspec.convert(saved["model"], Model) if "model" in saved else model
-        if model is None:
-            raise InputError("this has no model")
-        return Failure(model, Trace.from_json(saved["trace"]), saved.get("violation"))
-    except (OSError, InputError, UnicodeDecodeError, RecursionError, msgspec.DecodeError) as error:
-        raise InputError(f"{expected}: {error}") from None
+        yield saved
+    except (KeyError, TypeError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise InputError(f"{expected}{error}") from None
+
+
+def _read_text(path: Path | str, heading: str) -> str:
+    try:
+        with open(path, encoding="utf-8-sig") as file:
+            text = file.read(MAX_SAVED + 1)
+    except OSError as error:
+        raise InputError(f"{heading}{error.strerror}") from None
+    except UnicodeDecodeError:
+        raise InputError(f"{heading}not UTF-8 text; save it as UTF-8") from None
+    if len(text) > MAX_SAVED:
+        raise InputError(f"{heading}longer than the limit of {MAX_SAVED:,} characters")
+    return text

@@ -1,6 +1,7 @@
 """Options that several commands share, so that each is spelled and explained once."""
 
 import math
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
@@ -8,6 +9,8 @@ import click
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
+from rbfoundry.core.network_file import read_network
+from rbfoundry.core.problem import Problem
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -17,11 +20,14 @@ folder_option = partial(click.option, metavar="DIR", type=FOLDER)
 _FAULT_HELP = "crash:C, byzantine:B or byzantine:B,crash:C; add ,uniform to count crashers' deliveries."
 
 
-def only_one(_context: click.Context, _option: click.Parameter, models: tuple[str, ...]) -> str | None:
+def only_one(
+    _context: click.Context | None, _option: click.Parameter | None, models: tuple[str, ...]
+) -> str | None:
     """Left to itself, click keeps the last of several, and a pass would seem to cover them all."""
     if len(models) > 1:
         given = " and ".join(map(repr, models))
-        raise click.BadParameter(f"got {given}, but this command takes one fault model: run it once for each")
+        advice = f"got {given}, but this command takes one fault model: run it once for each"
+        raise click.BadParameter(advice, param_hint="'--fault'")
     return models[0] if models else None
 
 
@@ -31,6 +37,24 @@ def _a_number(_context: click.Context, _option: click.Parameter, seconds: float 
     return seconds
 
 
+def _names(_context: click.Context, _option: click.Parameter, text: str | None) -> tuple[str, ...] | None:
+    return None if text is None else tuple(name.strip() for name in text.split(","))
+
+
+def problem_of(
+    n: int | None, network: Path | None, faults: Sequence[str], ranks: Sequence[str] | None = None
+) -> Problem:
+    if network is not None:
+        if n is not None:
+            raise InputError("--network replaces --n, since the file lists the nodes: give only one of them")
+        return Problem.on_network(read_network(network), faults, ranks)
+    if n is None:
+        raise click.UsageError("Missing option '--n' or '--network'.")
+    if ranks is not None:
+        raise InputError("--ranks names the nodes of a network, so it needs --network in place of --n")
+    return Problem.of_size(n, faults)
+
+
 time_option = partial(click.option, "--time", "seconds", metavar="SECONDS", callback=_a_number)
 n_option = click.option("--n", type=int, required=True, help=f"Nodes in the group, up to {MAX_NODES}.")
 fault_option = click.option(
@@ -38,5 +62,24 @@ fault_option = click.option(
 )
 faults_option = click.option(
     "--fault", "faults", metavar="MODEL", required=True, multiple=True, help=f"{_FAULT_HELP} May be repeated."
+)
+# A command that takes either kind of group has these three, and passes their values to `problem_of`.
+size_option = click.option("--n", type=int, help=f"Nodes in the group, up to {MAX_NODES}. Or give --network.")
+network_option = file_option(
+    "--network", metavar="NET", help="The group's sites, links and domains, as TOML."
+)
+group_faults_option = click.option(
+    "--fault",
+    "faults",
+    metavar="MODEL",
+    required=True,
+    multiple=True,
+    help=f"{_FAULT_HELP} With --network, a term may end in @DOMAIN, and outage:K@DOMAIN takes whole units.",
+)
+ranks_option = click.option(
+    "--ranks",
+    metavar="NODE,...",
+    callback=_names,
+    help="With --network: every node in the plan's order, the origin first.  [default: the file's order]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")

@@ -4,8 +4,9 @@ Bit `s` of a family says whether it holds the set whose mask is `s`. With 16 nod
 adds a node to every set at once.
 """
 
+import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cache
 
 from rbfoundry.core.protocol import ranks
@@ -53,6 +54,52 @@ def subsets(family: Family, n: int) -> Family:
     for rank in range(n):
         family |= (family & holding(rank, n)) >> (1 << rank)
     return family
+
+
+def has(family: Family, nodes: int) -> bool:
+    return bool(family >> nodes & 1)
+
+
+def holding_all(nodes: int, n: int) -> Family:
+    """Every set that holds these nodes."""
+    return with_any(1 << nodes, (1 << n) - 1 & ~nodes, n)
+
+
+def complements(family: Family, n: int) -> Family:
+    return int(f"{family:0{1 << n}b}"[::-1], 2)
+
+
+def unions(family: Family, others: Family, n: int) -> Family:
+    """Every union of a set from each. It is quick if `others` treats many nodes alike."""
+
+    @cache
+    def joined(rest: Family, nodes: int) -> Family:
+        if rest <= ONLY_EMPTY:
+            return family * rest
+        without, within = _halves(rest, nodes)
+        return joined(without, nodes - 1) | with_all(joined(within, nodes - 1), 1 << nodes - 1, n)
+
+    return joined(others, n)
+
+
+def cheapest(family: Family, prices: Sequence[float]) -> tuple[float, int]:
+    """The least sum of a set's nodes' prices, and that set. With no set, the sum is infinite."""
+
+    @cache
+    def least(rest: Family, nodes: int) -> tuple[float, int]:
+        if not rest or rest & ONLY_EMPTY:
+            return 0 if rest else math.inf, 0
+        without, within = _halves(rest, nodes)
+        price, members = least(within, nodes - 1)
+        return min(least(without, nodes - 1), (price + prices[nodes - 1], members | 1 << nodes - 1))
+
+    return least(family, len(prices))
+
+
+def _halves(family: Family, n: int) -> tuple[Family, Family]:
+    """The sets without the last of `n` nodes, and those with it, less that node."""
+    half = 1 << n - 1
+    return family & (1 << half) - 1, family >> half
 
 
 def largest(sets: Iterable[int], n: int) -> list[int]:

@@ -1,5 +1,6 @@
 """What a verified verdict proves, and what it takes for granted, in words for a design review."""
 
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
@@ -15,12 +16,35 @@ def review(protocol: Protocol, model: Model) -> dict[str, list[str]]:
     }
 
 
+def review_plan(adversary: Adversary) -> dict[str, list[str]]:
+    """The same for a plan on a network."""
+    crashing = [placement for placement in adversary.placements if placement.crashers]
+    counted = [adversary.placement(liars, crashers) for liars, crashers, _ in crashing]
+    scope = (
+        f"For one broadcast from the plan's origin, in each of the {len(adversary.placements):,} placements "
+        f"of {adversary.fault} and in whatever order messages arrive:"
+    )
+    limit = "The faulty controllers are exactly those of one placement. Beyond that, nothing is promised."
+    return {
+        "What is proven": [
+            scope,
+            *_properties(bool(counted) and all(each and each.uniform for each in counted)),
+        ],
+        "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,))],
+    }
+
+
 def proven(model: Model) -> list[str]:
-    counts_crashers = model.uniform and model.crashes > 0
-    who = "healthy or crashing" if counts_crashers else "healthy"
     return [
         f"For one broadcast among exactly {model.n} controllers with {faults_in_words(model)}, whichever "
         "controllers fail (the origin too) and in whatever order messages arrive:",
+        *_properties(model.uniform and model.crashes > 0),
+    ]
+
+
+def _properties(counts_crashers: bool) -> list[str]:
+    who = "healthy or crashing" if counts_crashers else "healthy"
+    return [
         "Validity: if the origin is healthy, every healthy controller delivers its message.",
         f"Integrity: unless the origin lies, no {who} controller delivers anything but the origin's message.",
         f"Consistency: no two {who} controllers deliver different messages, and none delivers twice.",
@@ -31,11 +55,16 @@ def proven(model: Model) -> list[str]:
 def assumed(*models: Model) -> list[str]:
     limit = ", or ".join(dict.fromkeys(faults_in_words(model) for model in models))
     mixture = " A mixture of these is not covered." if len(models) > 1 else ""
-    lies = [] if any(model.liars for model in models) else ["No controller lies: one that does can break it."]
     return [
         f"The group has exactly {models[0].n} controllers and suffers {limit}.{mixture} "
         "Beyond that, nothing is promised.",
-        *lies,
+        *_always_assumed(any(model.liars for model in models)),
+    ]
+
+
+def _always_assumed(has_liars: bool) -> list[str]:
+    return [
+        *([] if has_liars else ["No controller lies: one that does can break it."]),
         "A message between two healthy controllers arrives in the end. No time limit is proven.",
         "Links are authenticated: a controller knows who sent each message.",
         "Healthy controllers follow the rules exactly. One that restarts and forgets counts as faulty.",

@@ -29,8 +29,8 @@ class MissingLinkError(InputError):
     """A rule sends between nodes that have no link."""
 
 
-def missing_links(protocol: Protocol, network: Network) -> list[tuple[int, int]]:
-    """The pairs of ranks with no link between which some rule sends, even one that never fires."""
+def missing_links(protocol: Protocol, network: Network) -> list[tuple[str, str]]:
+    """The pairs of nodes with no link between which some rule sends, even one that never fires."""
     reach = [0] * network.n
     for rule in protocol.rules:
         for sender in ranks(rule.at):
@@ -41,17 +41,19 @@ def missing_links(protocol: Protocol, network: Network) -> list[tuple[int, int]]
         for receiver in ranks(receivers)
         if network.links[sender][receiver] is None
     }
-    return sorted(pairs)
+    return [(network.nodes[one], network.nodes[other]) for one, other in sorted(pairs)]
 
 
 def require_links(protocol: Protocol, network: Network) -> None:
     if pairs := missing_links(protocol, network):
-        named = [f"{network.nodes[one]} and {network.nodes[other]}" for one, other in pairs[:_MOST_NAMED]]
-        more = f", and {len(pairs) - _MOST_NAMED} more" if len(pairs) > _MOST_NAMED else ""
-        raise MissingLinkError(
-            f"the plan needs {'a link' if len(pairs) == 1 else 'links'} that the network does not have: "
-            f"between {', between '.join(named)}{more}"
-        )
+        raise MissingLinkError(links_in_words(pairs))
+
+
+def links_in_words(pairs: list[tuple[str, str]]) -> str:
+    named = ", ".join(f"between {one} and {other}" for one, other in pairs[:_MOST_NAMED])
+    more = f", and {len(pairs) - _MOST_NAMED} more" if len(pairs) > _MOST_NAMED else ""
+    links = "a link" if len(pairs) == 1 else "links"
+    return f"the plan needs {links} that the network does not have: {named}{more}"
 
 
 def traffic(protocol: Protocol) -> dict[tuple[int, int], int]:
@@ -63,23 +65,33 @@ def traffic(protocol: Protocol) -> dict[tuple[int, int], int]:
     return counts
 
 
+def undelayed(protocol: Protocol, network: Network) -> Charges:
+    """The charges that need no placements, and so are always quick. Raises MissingLinkError."""
+    require_links(protocol, network)
+    links, price, sends = _present(network), 0, [0] * network.n
+    for (sender, receiver), count in traffic(protocol).items():
+        price += count * links[sender][receiver].price
+        sends[sender] += count
+    return Charges(price, None, max(sends))
+
+
 def charges(
     protocol: Protocol, adversary: Adversary, network: Network, deadline: Deadline = NEVER
 ) -> Charges:
     """All three are over the plan's ranks. Raises MissingLinkError or TimeUpError."""
-    require_links(protocol, network)
-    links = [{other: link for other, link in enumerate(row) if link} for row in network.links]
-    price, sends = 0, [0] * network.n
-    for (sender, receiver), count in traffic(protocol).items():
-        price += count * links[sender][receiver].price
-        sends[sender] += count
-    programs = [Program(protocol, rank) for rank in range(protocol.n)]
+    quick, programs = undelayed(protocol, network), [Program(protocol, rank) for rank in range(protocol.n)]
     slowest = 0
     for every_lane, alive in silent_lanes(protocol, adversary):
-        if (delay := _TimedRun(programs, links, every_lane, alive).last_delivery(deadline)) is None:
-            return Charges(price, None, max(sends))
+        if (
+            delay := _TimedRun(programs, _present(network), every_lane, alive).last_delivery(deadline)
+        ) is None:
+            return quick
         slowest = max(slowest, delay)
-    return Charges(price, slowest, max(sends))
+    return quick._replace(delay=slowest)
+
+
+def _present(network: Network) -> list[dict[int, Link]]:
+    return [{other: link for other, link in enumerate(row) if link} for row in network.links]
 
 
 class _TimedRun:

@@ -3,6 +3,8 @@
 from typing import Protocol
 
 from rbfoundry.core.verdict import Outcome, Verdict
+from rbfoundry.language.tariff import Charges
+from rbfoundry.recheck import Recheck
 
 
 class Opinion(Protocol):
@@ -33,6 +35,15 @@ def conflict(verdict: Verdict, second: Opinion) -> str | None:
         f"{verdict.steps} steps, but the re-checker ({second.build}) says {second.outcome} with "
         f"{second.messages} messages and {second.steps} steps"
     )
+
+
+def conflict_on_charges(build: str, charges: Charges, second: Recheck) -> str | None:
+    """How the two differ on a plan's price, delay or most sends. None if the re-checker did not decide."""
+    theirs = second.price, second.delay, second.most_sends
+    if Outcome(second.outcome) is Outcome.INCONCLUSIVE or charges == theirs:
+        return None
+    one, other = ("price {}, delay {} and most sends {}".format(*said) for said in (charges, theirs))
+    return f"the checker ({build}) says {one}, but the re-checker ({second.build}) says {other}"
 
 
 def _both_decided(verdict: Verdict, second: Opinion) -> bool:

@@ -5,16 +5,21 @@ import logging
 import os
 import secrets
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import asdict, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from rbfoundry.check import check
+from rbfoundry.check.conclude import conclude, out_of_time
+from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.deadline import Deadline, TimeUpError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.parse import parse
-from rbfoundry.proof.agreement import agree, conflict
-from rbfoundry.recheck import Recheck, recheck
+from rbfoundry.language.tariff import Charges, charges, undelayed
+from rbfoundry.proof.agreement import agree, conflict, conflict_on_charges
+from rbfoundry.recheck import Recheck, recheck, recheck_plan
 from rbfoundry.system.durable import write_file
 
 DEFAULT_SECONDS = 600.0
@@ -24,6 +29,13 @@ Record = Callable[[dict[str, Any]], object]
 """Saves a disagreement: its `source`, and the `checker`'s and `rechecker`'s results as JSON."""
 
 _log = logging.getLogger(__name__)
+
+
+class PlanVerdict(NamedTuple):
+    """A plan's verdict, which holds under any tariff, and what the plan costs under one."""
+
+    verdict: Verdict
+    charges: Charges
 
 
 def save_disagreement(record: dict[str, Any]) -> Path:
@@ -58,15 +70,80 @@ def confirm(
     """Put a checker's verdict on `text` to the re-checker. It stands only if they agree, costs too."""
     if verdict.outcome is Outcome.INCONCLUSIVE:
         return verdict
-    if verdict.outcome is Outcome.FAILED:
-        seconds = min(seconds or SECONDS_FOR_A_FAILURE, SECONDS_FOR_A_FAILURE)
     model = verdict.model
-    second = recheck(text, model.n, model.liars, model.crashes, model.uniform, seconds)
-    judged = judge(verdict, second)
+    second = recheck(text, model.n, model.liars, model.crashes, model.uniform, _time_for(verdict, seconds))
+    return _reported(judge(verdict, second), verdict, second, {"source": text}, record)
+
+
+def prove_plan(
+    text: str,
+    problem: Problem,
+    *,
+    checker: Callable[..., Verdict] = check,
+    seconds: float | None = DEFAULT_SECONDS,
+    record: Record = save_disagreement,
+    **options: Any,
+) -> PlanVerdict:
+    """The same as `prove`, for the plan that has this text and the problem's ranks."""
+    first = check_plan(text, problem, checker=checker, seconds=seconds, **options)
+    return confirm_plan(text, problem, first, seconds=seconds, record=record)
+
+
+def check_plan(
+    text: str,
+    problem: Problem,
+    *,
+    checker: Callable[..., Verdict] = check,
+    seconds: float | None = DEFAULT_SECONDS,
+    **options: Any,
+) -> PlanVerdict:
+    """The checker's side alone. Raises InputError, which is a MissingLinkError if that is the cause."""
+    deadline, protocol = Deadline(seconds), parse(text, problem.adversary)
+    try:
+        charged = charges(protocol, problem.adversary, problem.network, deadline)
+    except TimeUpError:
+        stopped = out_of_time(deadline, "while working out the delay")
+        verdict = conclude(protocol, problem.adversary, Reduction.FULL, stopped)
+        return PlanVerdict(verdict, undelayed(protocol, problem.network))
+    return PlanVerdict(checker(protocol, problem.adversary, seconds=seconds, **options), charged)
+
+
+def confirm_plan(
+    text: str,
+    problem: Problem,
+    first: PlanVerdict,
+    *,
+    seconds: float | None = DEFAULT_SECONDS,
+    record: Record = save_disagreement,
+) -> PlanVerdict:
+    """The re-checker gets only text, and works out the placements and all five costs by itself."""
+    verdict = first.verdict
+    if verdict.faults != problem.adversary:
+        raise ValueError("the verdict is not for this problem's faults and ranks")
+    if verdict.outcome is Outcome.INCONCLUSIVE:
+        return first
+    second = recheck_plan(
+        text, problem.network_text, problem.faults, problem.ranks, _time_for(verdict, seconds)
+    )
+    case = {"source": text, "problem": asdict(problem), "charges": first.charges._asdict()}
+    judged = _reported(judge(verdict, second, first.charges), verdict, second, case, record)
+    return PlanVerdict(judged, first.charges)
+
+
+def _time_for(verdict: Verdict, seconds: float | None) -> float | None:
+    if verdict.outcome is Outcome.FAILED:
+        return min(seconds or SECONDS_FOR_A_FAILURE, SECONDS_FOR_A_FAILURE)
+    return seconds
+
+
+def _reported(
+    judged: Verdict, verdict: Verdict, second: Recheck, case: dict[str, Any], record: Record
+) -> Verdict:
+    """`judged`, after a disagreement has been saved and has raised the alarm."""
     if judged.reason is not Reason.DISAGREEMENT:
         return judged
     detail = judged.detail
-    both = {"format": 1, "source": text, "checker": verdict.to_json(), "rechecker": second._asdict()}
+    both = {"format": 1, **case, "checker": verdict.to_json(), "rechecker": second._asdict()}
     try:
         if isinstance(place := record(both), Path):
             detail += f"; both results are saved in {place}"
@@ -76,12 +153,17 @@ def confirm(
     return verdict.doubted(Reason.DISAGREEMENT, detail)
 
 
-def judge(verdict: Verdict, second: Recheck) -> Verdict:
-    """What follows from both results for one text. The caller saves a disagreement and raises the alarm."""
+def judge(verdict: Verdict, second: Recheck, charged: Charges | None = None) -> Verdict:
+    """What follows from both results for one text. The caller saves a disagreement and raises the alarm.
+
+    A plan's charges must agree too.
+    """
+    if detail := conflict(verdict, second) or (
+        charged and conflict_on_charges(verdict.build, charged, second)
+    ):
+        return verdict.doubted(Reason.DISAGREEMENT, detail)
     if agree(verdict, second):
         return replace(verdict, recheck_build=second.build)
-    if detail := conflict(verdict, second):
-        return verdict.doubted(Reason.DISAGREEMENT, detail)
     if verdict.outcome is Outcome.VERIFIED:
         return verdict.doubted(Reason.NOT_RECHECKED, f"the checker found no violation, but {second.reason}")
     return verdict

@@ -2,21 +2,38 @@
 
 import json
 import sys
-from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import click
 
 from rbfoundry import api
-from rbfoundry.check import check
 from rbfoundry.check.conclude import Stopped, conclude
+from rbfoundry.cli.check_plans import check_plans
+from rbfoundry.cli.checking import (
+    EXIT_CODES,
+    LOCAL_MIB,
+    LOCAL_SECONDS,
+    Show,
+    local_checker,
+    print_outcome,
+    print_story,
+)
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import read_protocol
-from rbfoundry.cli.options import fault_option, json_option, n_option, time_option
-from rbfoundry.cli.terminal import bullets, paragraph, printable, status_line
+from rbfoundry.cli.options import (
+    group_faults_option,
+    json_option,
+    network_option,
+    only_one,
+    problem_of,
+    ranks_option,
+    size_option,
+    time_option,
+)
+from rbfoundry.cli.terminal import bullets, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.accounts import Reduction
@@ -25,25 +42,18 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims, facts
-from rbfoundry.explain.story import story
 from rbfoundry.explain.words import counted, faults_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.proof.prove import confirm
 from rbfoundry.shard.progress import Progress
 
-EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
-_COLOURS = {"verified": "green", "failed": "red", "inconclusive": "yellow"}
-_PROGRESS = "{:,} states, frontier {:,}"
-_LOCAL_SECONDS = 600.0
-_LOCAL_MIB = 2048
-
-Show = Callable[[object], None]
-
 
 @click.command()
 @click.argument("files", metavar="FILE...", nargs=-1, required=True, type=click.Path(path_type=Path))
-@n_option
-@fault_option
+@size_option
+@network_option
+@group_faults_option
+@ranks_option
 @click.option("--no-recheck", is_flag=True, help="Test the checker alone. Do not rely on its verdict.")
 @click.option(
     "--reduce",
@@ -54,13 +64,13 @@ Show = Callable[[object], None]
 @click.option("--max-states", metavar="K", type=click.IntRange(0), help="Stop at K states, as inconclusive.")
 @time_option(
     type=click.FloatRange(0, min_open=True),
-    help=f"Limit on the check, and again on the re-check.  [default: {_LOCAL_SECONDS:g}]",
+    help=f"Limit on the check, and again on the re-check.  [default: {LOCAL_SECONDS:g}]",
 )
 @click.option(
     "--memory",
     metavar="MIB",
     type=click.IntRange(1),
-    help=f"Limit on the visited set, or on each shard's.  [default: {_LOCAL_MIB}]",
+    help=f"Limit on the visited set, or on each shard's.  [default: {LOCAL_MIB}]",
 )
 @click.option("--shards", metavar="W", type=click.IntRange(1), help="Split the visited set over W workers.")
 @click.option(
@@ -68,13 +78,31 @@ Show = Callable[[object], None]
 )
 @json_option
 def command(
-    files: tuple[Path, ...], n: int, fault: str, cluster: str | None, as_json: bool, **options: Any
+    files: tuple[Path, ...],
+    n: int | None,
+    network: Path | None,
+    faults: tuple[str, ...],
+    ranks: tuple[str, ...] | None,
+    cluster: str | None,
+    as_json: bool,
+    **options: Any,
 ) -> None:
     """Check protocol files against every run and every placement of faults.
 
-    Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive).
+    With --network, a FILE is a plan, or the saved output of `search --json`, whose plans are each checked
+    against the network as it is now. --fault may then be repeated.
+
+    Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive). It exits with 2 if a
+    saved plan no longer fits the network.
     """
-    model = Model.parse(n, fault)
+    if network is None:
+        only_one(None, None, faults)
+    problem = problem_of(n, network, faults, ranks)
+    if not problem.is_threshold:
+        if cluster is not None:
+            raise InputError("a plan is checked on this machine, so --network cannot go with --cluster")
+        _exit(check_plans(files, problem, options, has_ranks=ranks is not None, as_json=as_json))
+    model = Model.parse(problem.n, faults[0])
     if cluster is not None and (options["no_recheck"] or options["seconds"] or options["memory"]):
         raise InputError(
             "--no-recheck, --time and --memory are for this machine, so cannot go with --cluster"
@@ -96,20 +124,16 @@ def command(
             else:
                 _print_verdict(path, protocol, verdict)
             codes.add(EXIT_CODES[verdict.outcome])
+    _exit(codes)
+
+
+def _exit(codes: set[int]) -> NoReturn:
     sys.exit(min(codes - {0}, default=0))
 
 
 def _decide_here(text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show) -> Verdict:
-    seconds = options["seconds"] or _LOCAL_SECONDS
-    limits = {"reduce": Reduction(options["reduce"]), "max_states": options["max_states"], "seconds": seconds}
-    limits["max_bytes"] = (options["memory"] or _LOCAL_MIB) << 20
-    if options["shards"]:
-        # With numpy and the transport, this import would double the time of a small check.
-        from rbfoundry.worker.shards.local import check_sharded
-
-        verdict = check_sharded(protocol, model, shards=options["shards"], progress=show, **limits)
-    else:
-        verdict = check(protocol, model, progress=lambda *now: show(_PROGRESS.format(*now)), **limits)
+    seconds = options["seconds"] or LOCAL_SECONDS
+    verdict = local_checker(options, show)(protocol, model, seconds=seconds)
     if options["no_recheck"]:
         return verdict
     show("re-checking")
@@ -147,17 +171,8 @@ def _print_verdict(path: Path, protocol: Protocol, verdict: Verdict) -> None:
     cost = f"{counted(verdict.messages, 'message')}, {counted(verdict.steps or 0, 'step')}"
     if remark := facts.idle_uniform(model):
         click.echo(f"note: {remark}", err=True)
-    if verdict.trace and verdict.violation:
-        bullets("How it goes wrong", story(protocol, model, verdict.trace, verdict.violation))
-        paragraph("Add --json for every step, which `rbfoundry replay` and `live --trace` can run.\n", "  ")
-        result = f"violates {verdict.violation}"
-    elif verdict.outcome != "verified":
-        result = f"{verdict.detail}. That is not a pass"
-    elif verdict.rechecked:
+    print_story(protocol, verdict)
+    if verdict.outcome == "verified" and verdict.rechecked:
         for title, sentences in claims.review(protocol, model).items():
             bullets(title, sentences)
-        result = f"{cost}; {counted(verdict.states, 'state')} explored, and independently re-checked"
-    else:
-        result = f"{cost}; {counted(verdict.states, 'state')} explored, NOT re-checked, so do not rely on it"
-    outcome = click.style(verdict.outcome.upper(), fg=_COLOURS[verdict.outcome], bold=True)
-    click.echo(f"{outcome}: " + printable(f"{path} at n={model.n} with {faults_in_words(model)}: {result}."))
+    print_outcome(verdict, f"{path} at n={model.n} with {faults_in_words(model)}", cost)

@@ -6,14 +6,16 @@ from pathlib import Path
 import click
 
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.files import read_failure, read_protocol
-from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import bullets, listing, print_json
+from rbfoundry.cli.files import Failure, PlanFailure, naming, read_any_failure, read_plans, read_protocol
+from rbfoundry.cli.options import json_option, network_option, problem_of
+from rbfoundry.cli.terminal import bullets, listing, print_json, printable
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.verdict import faults_to_json
 from rbfoundry.explain.saved import Counterexample, replayed, saved_counterexample
-from rbfoundry.explain.story import step_in_words, story
+from rbfoundry.explain.story import by_name, step_in_words, story
 from rbfoundry.language.parse import parse
 
 VIOLATED = 10
@@ -29,12 +31,14 @@ VIOLATED = 10
     help="The saved output of a failed `check --json`, to replay against FILE.",
 )
 @click.option("--steps", "every_step", is_flag=True, help="Also list every single step.")
+@network_option
 @cluster_options
 @json_option
 def command(
     subject: str,
     trace_file: Path | None,
     every_step: bool,
+    network: Path | None,
     cluster: str | None,
     data: Path | None,
     as_json: bool,
@@ -43,22 +47,34 @@ def command(
 
     Takes the KEY of a saved failure, or a protocol FILE with --trace. Exits with 10 when the run shows its
     violation, as `check` does, and with 2 when it does not replay.
+
+    For a plan, FILE may also be the saved output of `search`. Its trace names the ranks and the faults. With
+    --network, the trace's faulty nodes must be a placement on that network as it is now.
     """
-    if trace_file:
-        source, protocol, model, broken = _from_file(subject, trace_file)
+    failure = read_any_failure(trace_file) if trace_file else None
+    ranks: tuple[str, ...] = ()
+    if isinstance(failure, PlanFailure):
+        source, protocol, model, broken = _from_plan(subject, failure, network)
+        ranks = failure.ranks
+    elif network:
+        raise InputError("--network goes with --trace and the saved output of `check --network --json`")
+    elif failure:
+        source, protocol, model, broken = _from_file(subject, failure)
     elif subject.lower().endswith(".rbp"):
         raise InputError(f"to replay {subject}, pass --trace with the saved output of `check --json`")
     else:
         source, protocol, model, broken = _from_ledger(subject.lower(), cluster, data)
 
-    told = story(protocol, model, *broken)
+    who = by_name(ranks)
+    told = story(protocol, model, *broken, who)
     if as_json:
-        found = {"violation": broken.violation, "model": model, "trace": broken.trace.to_json()}
+        found = {"violation": broken.violation, **faults_to_json(model), "trace": broken.trace.to_json()}
+        found |= {"ranks": ranks} if ranks else {}
         print_json({"verdict": "failed", **found, "source": source, "story": told})
     else:
         listing(source)
         if every_step:
-            bullets("Steps", map(step_in_words, broken.trace.steps))
+            bullets("Steps", (step_in_words(step, who) for step in broken.trace.steps))
         bullets("How it breaks", told)
         click.echo(
             f"REPLAYED: all {len(broken.trace.steps)} steps are allowed, "
@@ -67,11 +83,27 @@ def command(
     sys.exit(VIOLATED)
 
 
-Replayed = tuple[str, Protocol, Model, Counterexample]
+Replayed = tuple[str, Protocol, Faults, Counterexample]
 
 
-def _from_file(path: str, trace_file: Path) -> Replayed:
-    model, trace, violation = read_failure(trace_file)
+def _from_plan(path: str, failure: PlanFailure, network: Path | None) -> Replayed:
+    adversary = (
+        problem_of(None, network, failure.faults, failure.ranks).adversary if network else failure.adversary
+    )
+    if adversary is None:
+        raise InputError("the trace does not say what its fault models' domains hold: pass --network")
+    plans = read_plans(path)
+    with naming(path):
+        if (
+            source := next((plan.source for plan in plans if plan.ranks in (None, failure.ranks)), None)
+        ) is None:
+            raise InputError(f"no plan here has the trace's ranks, {printable(','.join(failure.ranks))}")
+        protocol = parse(source, adversary)
+    return source, protocol, adversary, replayed(protocol, adversary, failure.trace, failure.violation)
+
+
+def _from_file(path: str, failure: Failure) -> Replayed:
+    model, trace, violation = failure
     source, protocol = read_protocol(path, model)
     return source, protocol, model, replayed(protocol, model, trace, violation)
 

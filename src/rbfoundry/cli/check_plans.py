@@ -1,0 +1,117 @@
+"""`check --network`: plans from protocol files or from saved answers, against the network as it is now."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import click
+
+from rbfoundry.cli.checking import EXIT_CODES, LOCAL_SECONDS, local_checker, print_outcome, print_story
+from rbfoundry.cli.files import Plan, naming, read_plans
+from rbfoundry.cli.terminal import bullets, print_json, printable, status_line
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.verdict import faults_to_json
+from rbfoundry.explain.claims import review_plan
+from rbfoundry.explain.words import counted
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.fit import Misfit, misfit
+from rbfoundry.language.lint import slips
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import require_links
+from rbfoundry.proof.prove import PlanVerdict, check_plan, confirm_plan
+
+NO_LONGER_FITS = 2
+
+
+class _Fitting(NamedTuple):
+    """`problem` has the plan's ranks."""
+
+    problem: Problem
+    protocol: Protocol
+
+
+def check_plans(
+    files: Sequence[Path], problem: Problem, options: dict[str, Any], *, has_ranks: bool, as_json: bool
+) -> set[int]:
+    """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
+    plans = [
+        (path, plan, _read(path, plan, problem, has_ranks)) for path in files for plan in read_plans(path)
+    ]
+    for warning in problem.warnings:
+        click.echo(f"warning: {warning}", err=as_json)
+    codes, is_reviewed = set(), False
+    for path, plan, fit in plans:
+        ranks = plan.ranks or problem.ranks
+        subject = f"{path} from {ranks[0]} under {problem.adversary.fault}"
+        fields: dict[str, Any] = {
+            "origin": ranks[0],
+            "ranks": ranks,
+            "warnings": problem.warnings,
+            "file": str(path),
+        }
+        if isinstance(fit, Misfit):
+            codes.add(NO_LONGER_FITS)
+            _print_misfit(
+                fit, subject, fields | {"model": faults_to_json(problem.adversary)["model"]}, as_json
+            )
+            continue
+        notes = slips(fit.protocol, fit.problem.adversary)
+        for note in notes:
+            click.echo(printable(f"note: {path} from {ranks[0]}: {note}"), err=True)
+        verdict, charges = result = _decide(plan.source, fit.problem, options)
+        codes.add(EXIT_CODES[verdict.outcome])
+        if as_json:
+            fields |= {"floodable": floodable(fit.protocol, verdict.faults), "notes": notes}
+            print_json(verdict.to_json() | charges._asdict() | fields)
+            continue
+        print_story(fit.protocol, verdict, ranks)
+        if verdict.outcome == "verified" and verdict.rechecked and not is_reviewed:
+            is_reviewed = True  # It reads the same for every plan.
+            for title, sentences in review_plan(problem.adversary).items():
+                bullets(title, sentences)
+        print_outcome(verdict, subject, _costs(result))
+    return codes
+
+
+def _read(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> _Fitting | Misfit:
+    """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
+    if plan.ranks is None:
+        with naming(path):
+            protocol = parse(plan.source, problem.adversary)
+            require_links(protocol, problem.network)
+            return _Fitting(problem, protocol)
+    if has_ranks:
+        raise InputError(f"the plans in {printable(str(path))} have their own ranks, so leave out --ranks")
+    with naming(f"{path}: the plan from {plan.ranks[0][:64]}"):
+        if found := misfit(plan.source, plan.ranks, problem):
+            return found
+        ranked = problem.ranked(plan.ranks)
+        return _Fitting(ranked, parse(plan.source, ranked.adversary))
+
+
+def _decide(text: str, problem: Problem, options: dict[str, Any]) -> PlanVerdict:
+    seconds = options["seconds"] or LOCAL_SECONDS
+    with status_line() as show:
+        first = check_plan(text, problem, checker=local_checker(options, show), seconds=seconds)
+        if options["no_recheck"]:
+            return first
+        show("re-checking")
+        return confirm_plan(text, problem, first, seconds=seconds)
+
+
+def _print_misfit(found: Misfit, subject: str, fields: dict[str, Any], as_json: bool) -> None:
+    if as_json:
+        print_json({"verdict": "error", "reason": "does-not-fit", **found._asdict(), **fields})
+    else:
+        outcome = click.style("DOES NOT FIT", fg="red", bold=True)
+        click.echo(f"{outcome}: " + printable(f"{subject}: {found.detail}."))
+
+
+def _costs(result: PlanVerdict) -> str:
+    verdict, (price, delay, most_sends) = result
+    return (
+        f"price {price}, delay {delay} ms, {counted(verdict.messages, 'message')} of which one node sends at "
+        f"most {most_sends}, {counted(verdict.steps or 0, 'step')}"
+    )

@@ -1,0 +1,162 @@
+"""The theorems by which a network has no plan at any price: N1, N2, N5 and the first half of N3.
+
+docs/bounds.md proves each under the name that it has here. The origin is rank 0. A placement is *honest* if
+the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers may not.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property, lru_cache
+from typing import NamedTuple
+
+from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.families import (
+    ONLY_EMPTY,
+    Family,
+    cheapest,
+    complements,
+    family_of,
+    has,
+    holding,
+    holding_all,
+    sets_of,
+    subsets,
+    unions,
+    with_all,
+    with_any,
+)
+from rbfoundry.core.protocol import ORIGIN, ranks
+
+
+class Cover(NamedTuple):
+    """Theorem N1: two honest placements' faulty nodes, and liars who include the origin, hold every node."""
+
+    one: int
+    other: int
+    liars: int
+
+
+class Cut(NamedTuple):
+    """Theorem N2 or N3: all that `target` hears from the origin passes through `silent` or `lying` nodes."""
+
+    theorem: str
+    target: int
+    silent: int
+    lying: int
+
+
+class Divide(NamedTuple):
+    """Theorem N5: the faulty nodes of an honest placement, and those of a uniform one, hold every node."""
+
+    slow: int
+    rest: int
+
+
+class _Deceit(NamedTuple):
+    """Nodes may be silent in one placement, while others lie in another."""
+
+    silent: Family
+    lying: Family
+    both: Family
+
+
+class Obstacles:
+    """What follows from one adversary, for any links."""
+
+    def __init__(self, adversary: Adversary) -> None:
+        self.n = n = adversary.n
+        self.everyone = (1 << n) - 1
+        self._faulty = family_of((placement.faulty for placement in adversary.placements), n)
+        self._lying = family_of((placement.liars for placement in adversary.placements), n)
+        self.honest = self._faulty & ~holding(0, n)
+        self._uniform = [placement for placement in adversary.placements if placement.uniform]
+        self._deceits: dict[tuple[int, int], _Deceit] = {}
+        self._unusable: dict[int, int] = {}
+
+    @cached_property
+    def cover(self) -> Cover | None:
+        n = self.n
+        rests = subsets(unions(self.honest, self.honest, n), n)
+        for liars in sorted(sets_of(self._lying & holding(0, n) & complements(rests, n)), key=int.bit_count):
+            rest = self.everyone & ~liars
+            sides = self.honest & ~holding_all(rest, n)  # Each leaves out a node that does not lie.
+            if pairs := sets_of(sides & complements(subsets(with_all(sides, liars, n), n), n)):
+                one = min(pairs, key=int.bit_count)
+                return Cover(one, sets_of(sides & holding_all(rest & ~one, n))[0], liars)
+        return None
+
+    @cached_property
+    def divide(self) -> Divide | None:
+        n, unheard = self.n, subsets(self.honest, self.n)
+        for liars, crashers, _ in self._uniform:
+            correct = self.everyone & ~liars & ~crashers
+            if has(unheard, correct) and (
+                slow := self.honest & holding_all(correct, n) & ~holding_all(crashers, n)
+            ):
+                return Divide(first := sets_of(slow)[0], self.everyone & ~first)
+        return None
+
+    def cut(self, neighbours: Sequence[int], groups: Sequence[int]) -> Cut | None:
+        """`groups` are the sets of nodes, none with the origin, to which Theorem N3 is applied."""
+        for target, reaching in enumerate(self._reaching(neighbours)):
+            deceit = self._deceit(target, 0)
+            if target and (cuts := deceit.both & ~reaching):
+                return self._divided("N2", 1 << target, cheapest(cuts, [1] * self.n)[1], deceit)
+        for group in groups:
+            writers = 0
+            for rank in ranks(group):
+                writers |= neighbours[rank] & ~group
+            for deceit in self._deceits_of(group):
+                if has(deceit.both, writers):
+                    return self._divided("N3", group, writers, deceit)
+        return None
+
+    def enough_writers(self, group: int) -> Family:
+        """The sets of nodes outside a group that Theorem N3 allows to be all that write to it."""
+        allowed = with_any(ONLY_EMPTY, self.everyone & ~group, self.n)
+        for deceit in self._deceits_of(group):
+            allowed &= ~deceit.both
+        return allowed
+
+    def enough_entries(self, group: int) -> Family:
+        """The sets of its nodes that may be all that hear from outside, and so all that write to the rest."""
+        allowed = with_any(ONLY_EMPTY, group, self.n)
+        for rank in ranks(group):
+            allowed &= ~self._deceit(rank, 0).both
+        return allowed
+
+    def _deceits_of(self, group: int) -> list[_Deceit]:
+        if group not in self._unusable:
+            # A placement is usable unless it holds each node that is correct in one of these.
+            slow = self.honest & holding_all(group, self.n)
+            self._unusable[group] = sum(1 << rank for rank in range(self.n) if slow & ~holding(rank, self.n))
+        return [self._deceit(rank, self._unusable[group]) for rank in ranks(group)]
+
+    def _deceit(self, target: int, unusable: int) -> _Deceit:
+        """Over the placements that spare `target`, and also the origin or one of `unusable`."""
+        if (target, unusable) not in self._deceits:
+            n = self.n
+            barred = holding(target, n) | holding_all(unusable | ORIGIN, n)
+            silent, lying = subsets(self._faulty & ~barred, n), self._lying & ~barred
+            self._deceits[target, unusable] = _Deceit(silent, lying, unions(silent, lying, n))
+        return self._deceits[target, unusable]
+
+    def _reaching(self, neighbours: Sequence[int]) -> list[Family]:
+        """For each node, the sets of nodes that some path to it from the origin avoids."""
+        reaching = [0] * self.n
+        reaching[0], waiting = complements(holding(0, self.n), self.n), [0]
+        for rank in waiting:
+            for other in ranks(neighbours[rank]):
+                if (grown := reaching[other] | reaching[rank] & ~holding(other, self.n)) != reaching[other]:
+                    reaching[other] = grown
+                    waiting.append(other)
+        return reaching
+
+    def _divided(self, theorem: str, target: int, nodes: int, deceit: _Deceit) -> Cut:
+        choices = sets_of(deceit.lying & with_any(ONLY_EMPTY, nodes, self.n))
+        lying = next(liars for liars in choices if has(deceit.silent, nodes & ~liars))
+        return Cut(theorem, target, nodes & ~lying, lying)
+
+
+@lru_cache(maxsize=32)
+def obstacles(adversary: Adversary) -> Obstacles:
+    return Obstacles(adversary)

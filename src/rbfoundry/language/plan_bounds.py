@@ -1,0 +1,147 @@
+"""The least that a plan can cost on a network, by Theorems N3 and N4 of docs/bounds.md."""
+
+import heapq
+import math
+from collections.abc import Callable
+from functools import lru_cache
+from typing import NamedTuple
+
+from rbfoundry.core.adversary import Adversary, Kind
+from rbfoundry.core.families import Family, cheapest, holding
+from rbfoundry.core.model import Model
+from rbfoundry.core.network import Network
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.language.obstacles import Cover, Cut, Divide, obstacles
+from rbfoundry.language.theorems import Bound, strongest_bound
+
+Obstacle = Cover | Cut | Divide | Bound
+"""A `Bound` is that of a theorem for thresholds, and has no `messages`."""
+
+
+class Slowest(NamedTuple):
+    """With the nodes `silent` faulty, no path reaches the rank `target` in less than `delay`."""
+
+    delay: int
+    target: int
+    silent: int
+
+
+class Floors(NamedTuple):
+    """`dearest` is the set of nodes that accounts for most of `price`, and `its_price` is how much."""
+
+    price: int
+    messages: int
+    slowest: Slowest
+    dearest: int
+    its_price: int
+
+
+def lowest_price(problem: Problem, max_delay: int | None = None, max_sends: int | None = None) -> int | None:
+    """Of a plan from the problem's origin within these limits, or None if a theorem allows none."""
+    if obstacle_to(problem.adversary, problem.network):
+        return None
+    least = floors(problem)
+    too_slow = max_delay is not None and max_delay < least.slowest.delay
+    too_busy = max_sends is not None and max_sends * problem.n < least.messages
+    return None if too_slow or too_busy else least.price
+
+
+def obstacle_to(adversary: Adversary, network: Network) -> Obstacle | None:
+    """Why there is no plan at any price, if a theorem says so."""
+    known = obstacles(adversary)
+    groups = [1 << rank for rank in range(1, network.n)] + _sites(network)
+    found = known.cover or known.cut([network.neighbours(rank) for rank in range(network.n)], groups)
+    threshold = _threshold_bound(adversary)
+    return found or (threshold if threshold and threshold.messages is None else known.divide)
+
+
+@lru_cache(maxsize=8192)
+def floors(problem: Problem) -> Floors:
+    """Only for a problem that has no obstacle."""
+    network, known = problem.network, obstacles(problem.adversary)
+    lowest = min(link.price for row in network.links for link in row if link and link.price)
+
+    def link_price(writers: int, readers: int) -> float:
+        links = (network.links[one][other] for one in ranks(writers) for other in ranks(readers))
+        return min((link.price for link in links if link), default=math.inf)
+
+    def least(allowed: Family, price_of: Callable[[int], float]) -> int:
+        return int(cheapest(allowed, [price_of(1 << rank) for rank in range(network.n)])[0])
+
+    def cover(group: int, less: int = 0) -> int:
+        return least(known.enough_writers(group), lambda writer: link_price(writer, group) - less)
+
+    def fewest_writers(node: int) -> int:
+        return least(
+            known.enough_writers(node), lambda writer: 1 if link_price(writer, node) < math.inf else math.inf
+        )
+
+    def excess(site: int) -> int:
+        """What the messages into it cost beyond the lowest price, by their senders or their receivers."""
+        outside = known.everyone & ~site
+        return max(
+            cover(site, lowest),
+            least(known.enough_entries(site), lambda entry: link_price(outside, entry) - lowest),
+        )
+
+    nodes = [1 << rank for rank in range(1, network.n)]
+    threshold = _threshold_bound(problem.adversary)
+    messages = max(sum(map(fewest_writers, nodes)), (threshold and threshold.messages) or 0)
+    by_node = {node: cover(node) for node in nodes}
+    by_site = {site: excess(site) for site in _sites(network)}
+    price, shares = max(
+        (sum(by_node.values()), by_node),
+        (messages * lowest + sum(by_site.values()), by_site if any(by_site.values()) else by_node),
+        key=lambda bound: bound[0],
+    )
+    dearest = max(shares, key=shares.__getitem__)
+    slowest = _slowest(network, known.honest)
+    return Floors(max(price, _tree_price(network)), messages, slowest, dearest, shares[dearest])
+
+
+def _sites(network: Network) -> list[int]:
+    return [site & ~ORIGIN for site in network.sites.values() if site != ORIGIN]
+
+
+def _threshold_bound(adversary: Adversary) -> Bound | None:
+    """Where every term is over single nodes, the theorems for thresholds hold as they stand."""
+    singles = {1 << rank for rank in range(adversary.n)}
+    models = []
+    for terms, uniform in adversary.models:
+        if any(set(term.units) != singles for term in terms):
+            return None
+        liars = sum(term.most for term in terms if term.kind is Kind.BYZANTINE)
+        models.append(Model(adversary.n, liars, sum(term.most for term in terms) - liars, uniform))
+    return strongest_bound(models)
+
+
+def _tree_price(network: Network) -> int:
+    """By Prim's method."""
+    joined, total, edges = 0, 0, [(0, 0)]
+    while edges:
+        price, rank = heapq.heappop(edges)
+        if not joined >> rank & 1:
+            joined, total = joined | 1 << rank, total + price
+            for other, link in enumerate(network.links[rank]):
+                if link:
+                    heapq.heappush(edges, (link.price, other))
+    return total
+
+
+def _slowest(network: Network, honest: Family) -> Slowest:
+    """By Dijkstra's method, for all the honest placements' sets of faulty nodes at once."""
+    unreached = [honest & ~holding(rank, network.n) for rank in range(network.n)]
+    arriving, times = {(0, 0): honest}, [(0, 0)]
+    last = 0, 0, honest
+    while times:
+        time, rank = heapq.heappop(times)
+        if fresh := arriving.pop((time, rank)) & unreached[rank]:
+            unreached[rank] &= ~fresh
+            last = time, rank, fresh
+            for other, link in enumerate(network.links[rank]):
+                if link and (onward := fresh & unreached[other]):
+                    if (arrival := (time + link.delay, other)) not in arriving:
+                        heapq.heappush(times, arrival)
+                    arriving[arrival] = arriving.get(arrival, 0) | onward
+    return Slowest(last[0], last[1], cheapest(last[2], [1] * network.n)[1])

@@ -1,0 +1,180 @@
+"""Why a request on a network is impossible, by its nodes and links, and a small change that lifts it."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from itertools import combinations, islice
+from typing import NamedTuple
+
+from rbfoundry.core.adversary import FaultModel, Kind
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Link, Network
+from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import ranks
+from rbfoundry.language.obstacles import Cover, Cut, Divide
+from rbfoundry.language.plan_bounds import Obstacle, floors, obstacle_to
+
+MOST_MILDER_MODELS = 30  # that are tried in search of a change
+_MOST_NAMED = 8  # links in one suggestion
+
+Pair = tuple[str, str]
+
+
+class Refusal(NamedTuple):
+    origin: str
+    reason: str
+
+
+def impossible_plans(
+    origins: Sequence[Problem],
+    budget: int | None = None,
+    max_delay: int | None = None,
+    max_sends: int | None = None,
+) -> Refusal | None:
+    """The first origin that a theorem rules out, if any. `origins` share a network and its faults.
+
+    A suggested change is one after which no theorem rules out any of them, for that cause.
+    """
+    for problem in origins:
+        if obstacle := obstacle_to(problem.adversary, problem.network):
+            theorem, why = _obstacle_in_words(obstacle, problem)
+            return _refusal(
+                problem, theorem, why, [*_more_links(problem, origins), *islice(_milder_faults(origins), 1)]
+            )
+    least = [floors(problem) for problem in origins]
+    for problem, (price, messages, (delay, target, silent), dearest, its_price) in zip(
+        origins, least, strict=True
+    ):
+        network, origin = problem.network, problem.ranks[0]
+        if max_delay is not None and max_delay < delay:
+            avoiding = f" that avoids {_named(network, silent)}, which may be faulty," if silent else ""
+            why = (
+                f"a delay of {max_delay} ms is too short, since the fastest path of links from {origin} to "
+                f"{network.nodes[target]}{avoiding} takes {delay} ms"
+            )
+            return _refusal(
+                problem, "N4", why, [f"a delay of {max(each.slowest.delay for each in least)} ms or more"]
+            )
+        if budget is not None and budget < price:
+            why = (
+                f"a budget of {budget} is below {price}, the lowest price of a broadcast from {origin}: "
+                f"it takes {messages} or more messages, and those to {_named(network, dearest)} alone cost "
+                f"at least {its_price}"
+            )
+            return _refusal(problem, "N3", why, [f"a budget of {max(each.price for each in least)} or more"])
+        if max_sends is not None and max_sends * problem.n < messages:
+            why = f"a broadcast from {origin} takes {messages} or more messages, over {max_sends} a node"
+            enough = -(-max(each.messages for each in least) // problem.n)
+            return _refusal(problem, "N3", why, [f"a limit of {enough} or more on one node's sends"])
+    return None
+
+
+def _refusal(problem: Problem, theorem: str, why: str, changes: list[str]) -> Refusal:
+    nearest = f". The nearest request that this does not rule out: {'; or '.join(changes)}" if changes else ""
+    return Refusal(problem.ranks[0], f"{why} (theorem {theorem}){nearest}")
+
+
+def _obstacle_in_words(obstacle: Obstacle, problem: Problem) -> tuple[str, str]:
+    network, origin = problem.network, problem.ranks[0]
+    if isinstance(obstacle, Cover):
+        one, other, liars = (_named(network, nodes) for nodes in obstacle)
+        return "N1", (
+            f"three sets of nodes make up the whole group: {one}, which may fail; {other}, which may fail; "
+            f"and {liars}, which may lie. The first two must each deliver a broadcast from {origin} without "
+            "hearing from the other, and the liars can lead them to different values"
+        )
+    if isinstance(obstacle, Divide):
+        slow, rest = (_named(network, nodes) for nodes in obstacle)
+        return "N5", (
+            f"{rest} must deliver a broadcast from {origin} without hearing from {slow}, which may be "
+            "faulty, and can then fail before anyone else hears of it, which `uniform` does not allow"
+        )
+    if not isinstance(obstacle, Cut):
+        return obstacle.theorem, obstacle.why
+    theorem, target, silent, lying = obstacle
+    reached = _named(network, target)
+    if not silent | lying:
+        return theorem, f"no path of links leads from {origin} to {reached}"
+    through = _named(network, silent | lying, "or")
+    where = f"every path of links from {origin} to {reached} passes through {through}"
+    if theorem == "N3":
+        where = f"every link into {reached} comes from {through}"
+    if not lying:
+        return theorem, f"{where}, which may {'all ' * (silent.bit_count() > 1)}be faulty"
+    without = f", and {_named(network, silent)} may be silent" if silent else ""
+    return theorem, (
+        f"{where}. Since {_named(network, lying)} may lie{without}, {reached} cannot tell the true value "
+        "from a forged one"
+    )
+
+
+def _named(network: Network, nodes: int, word: str = "and") -> str:
+    *firsts, last = network.names(nodes)
+    return f"{', '.join(firsts)} {word} {last}" if firsts else last
+
+
+def _more_links(refused: Problem, origins: Sequence[Problem]) -> Iterator[str]:
+    """One new link, one between two sites, or else a set of links of which none can be spared."""
+    file = parse_network(refused.network_text)
+
+    def lifts(pairs: Sequence[Pair]) -> bool:
+        return not any(
+            obstacle_to(each.adversary, _with_links(each.network, pairs)) for each in (refused, *origins)
+        )
+
+    absent = [
+        (file.nodes[i], file.nodes[j]) for i, j in combinations(range(file.n), 2) if not file.links[i][j]
+    ]
+    if not absent or not lifts(absent):
+        return
+    choices = {f"a link between {one} and {other}": [(one, other)] for one, other in absent}
+    for (site, members), (far_site, far_members) in combinations(file.sites.items(), 2):
+        ends = file.names(members), file.names(far_members)
+        pairs = [(one, other) for one, other in absent if one in ends[0] and other in ends[1]]
+        choices |= {f"links between the sites {site} and {far_site}": pairs} if pairs else {}
+    if change := next((change for change, pairs in choices.items() if lifts(pairs)), None):
+        yield change
+        return
+    needed = absent
+    for pair in absent:
+        if lifts(fewer := [other for other in needed if other != pair]):
+            needed = fewer
+    listed = ", ".join(f"{one} to {other}" for one, other in needed[:_MOST_NAMED])
+    yield f"{len(needed)} more links: {listed}{' and others' * (len(needed) > _MOST_NAMED)}"
+
+
+def _with_links(network: Network, pairs: Sequence[Pair]) -> Network:
+    links = [list(row) for row in network.links]
+    for one, other in (map(network.nodes.index, pair) for pair in pairs):
+        links[one][other] = links[other][one] = Link(1, 1)
+    return replace(network, links=tuple(map(tuple, links)))
+
+
+def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
+    """Fault models that have no obstacle, those with the fewest changes first."""
+    tried = [origins[0].adversary.models]
+    for models in islice(tried, MOST_MILDER_MODELS):
+        faults = tuple(dict.fromkeys(model.fault for model in models))
+        with suppress(InputError):  # Dropping a term may leave some node in no unit.
+            milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
+            if not any(obstacle_to(each.adversary, each.network) for each in milder):
+                yield f"milder faults, {' or '.join(faults)}"
+        for index, model in enumerate(models):
+            changed = ((*models[:index], less, *models[index + 1 :]) for less in _one_step_milder(model))
+            tried += [each for each in changed if each not in tried]
+
+
+def _one_step_milder(model: FaultModel) -> Iterator[FaultModel]:
+    if model.uniform:
+        yield model._replace(uniform=False)
+    for index, term in enumerate(model.terms):
+        singles = tuple(1 << rank for rank in ranks(term.nodes))
+        is_grouped = any(unit.bit_count() > 1 for unit in term.units)
+        changes = [[term._replace(kind=Kind.OUTAGE)]] * (term.kind is Kind.CRASH and is_grouped)
+        changes += [[term._replace(most=term.most - 1)]] * (term.most > 1)
+        changes += [[term._replace(domain="", units=singles)]] * is_grouped
+        changes += [[term._replace(kind=Kind.CRASH)]] * (term.kind is Kind.BYZANTINE)
+        changes += [[]] * (len(model.terms) > 1)
+        for change in changes:
+            yield model._replace(terms=(*model.terms[:index], *change, *model.terms[index + 1 :]))

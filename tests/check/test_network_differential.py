@@ -1,0 +1,23 @@
+from collections import Counter
+
+from rbfoundry.language.parse import parse
+from testbed.networks.differential import walk
+from testbed.networks.known import ANSWERS, COSTS, load_plan
+from testbed.networks.twin import twin
+
+
+def test_the_twin_gives_the_known_answers():
+    cases = [case for case in ANSWERS if case["verdict"] != "error" and len(case["ranks"]) <= 7]
+    assert len(cases) > 60
+    for case in cases:
+        problem = load_plan(case)
+        opinion = twin(parse(case["source"], problem.adversary), problem)
+        assert (opinion.outcome, *opinion.costs) == (case["verdict"], *map(case.get, COSTS))
+
+
+def test_the_checker_the_rechecker_and_the_twin_agree_on_near_misses():
+    results = [result for seed in range(20) for result in walk(f"quick/{seed}")]
+    assert [result.disagreement for result in results if result.disagreement] == []
+    facts = Counter(fact for result in results for fact in result.facts)
+    assert min(facts["verified"], facts["failed"]) > 200
+    assert all(facts[fact] for fact in ("with liars, verified", "catches roles", "catches largest"))
