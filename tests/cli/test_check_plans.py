@@ -58,9 +58,7 @@ def test_a_failure_is_told_by_name_and_replays(plan, tmp_path):
     (trace := tmp_path / "trace.json").write_text(json.dumps(verdict, indent=1))
     for subject, more in ((plan, ()), (ANSWER, ("--network", PAIR))):
         replayed = run("replay", subject, "--trace", trace, "--steps", *more)
-        assert (
-            replayed.returncode == 10 and "REPLAYED" in replayed.stdout and "Node a2 " in replayed.stdout
-        )
+        assert replayed.returncode == 10 and "REPLAYED" in replayed.stdout and "Node a2 " in replayed.stdout
     as_json = json.loads(run("replay", plan, "--trace", trace, "--json").stdout)
     assert all(as_json[field] == verdict[field] for field in ("model", "ranks", "trace", "violation"))
     trace.write_text(json.dumps(verdict | {"trace": verdict["trace"] | {"liars": [], "crashers": [1, 5]}}))

@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
-from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.protocol import ORIGIN, Action, Rule, Test, ranks
 from rbfoundry.core.step import Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace, TraceError
