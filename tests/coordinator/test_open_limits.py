@@ -1,36 +1,35 @@
-"""Known faults of requests and jobs. Each has a file in journal/bugs."""
+"""What requests do where no rule could do better. Each has a file in journal/bugs."""
 
-import pytest
-
-from rbfoundry.catalog.records import LiveJob
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.coordinator.retries import LONGEST_RETRY_SECONDS
 from rbfoundry.net import timing
 from tests.catalog.bench import evidence
-from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP, asked
+from tests.coordinator.test_closing import EVERYTHING
+from tests.coordinator.test_tasks import with_a_find_left_out
 from tests.coordinator.world import TICK, World
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("nothing tells a run that can never finish from one that trouble keeps from finishing")
-def test_a_request_ends_though_no_worker_can_ever_finish_its_live_run():
-    world = World(2)
+def test_a_request_whose_live_run_no_worker_can_finish_says_why_and_ends_with_a_repair_or_a_cancel():
+    world = World(2, EVERYTHING)
     world.offer(evidence("bracha"))
     world.setbacks = dict.fromkeys(world.stamps, "unable")
-    world.submit("r", seconds=0.1)
+    world.submit("r", seconds=0.1), world.submit("impatient", seconds=0.1)
     world.run(600)
-    assert world.request("r").closed
+    assert not world.request("r").closed
+    assert "is held up: it went wrong" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    assert world.do(c.Cancel("impatient", api.Engineer("ada"))).answer.protocols[0].proofs[0].live is None
+    del world.setbacks["w1"]
+    world.run(2 * LONGEST_RETRY_SECONDS)
+    assert world.request("r").answer.protocols[0].proofs[0].live.outcome == "confirmed"
 
 
-@known("a proof on shards may take days, so a request that has a protocol allows it at most 10 s")
-def test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards():
-    world = asked(seconds=3)
-    world.find(TWO_STEP)
-    world.run(2)
-    world.quick, world.on_shards = (LiveJob,), True
-    world.find(FAIR)
-    world.run(2 * timing.GAIN_GRACE)
+def test_an_answer_names_a_cheaper_find_whose_proof_needs_shards_until_that_is_proved():
+    world = with_a_find_left_out()
+    assert (world.request("r").unproven, world.request("r").cheaper) == (api.Unproven(30, 2), None)
+    assert world.submit("at-once", seconds=0).unproven == api.Unproven(30, 2)
+    assert world.submit("too-slow", seconds=0, max_steps=1).unproven is None
     world.quick = EVERYTHING
     world.run(timing.CALM + TICK)
-    assert world.costs("r") == [(30, 2)]
+    assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
+    assert world.costs("r") == [(48, 2)]

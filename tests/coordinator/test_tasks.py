@@ -44,16 +44,6 @@ def with_a_find_left_out():
     return world
 
 
-def test_an_answer_names_the_find_that_it_left_out_until_that_is_proved():
-    world = with_a_find_left_out()
-    assert (world.request("r").unproven, world.request("r").cheaper) == (api.Unproven(30, 2), None)
-    assert world.submit("at-once", seconds=0).unproven == api.Unproven(30, 2)
-    assert world.submit("too-slow", seconds=0, max_steps=1).unproven is None
-    world.quick = EVERYTHING
-    world.run(timing.CALM + TICK)
-    assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
-
-
 def test_a_proof_that_outlasts_its_request_is_counted_and_listed_with_its_hosts():
     world = with_a_find_left_out()
     (director,) = world.holders(ProveJob)

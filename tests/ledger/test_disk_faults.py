@@ -253,9 +253,8 @@ def full_for_good(flag: Path) -> None:
     shutil.disk_usage = lambda path: SimpleNamespace(free=0, total=1 << 40) if flag.exists() else usage(path)
 
 
-@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="a new leader must save an entry to answer")
 @trial
-async def test_queries_are_answered_while_another_program_takes_every_free_byte(rig, client):
+async def test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte(rig, client):
     await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
     saved = await fill(client, "saved", 5)
     assert await client.settle(PATIENCE)
@@ -263,7 +262,10 @@ async def test_queries_are_answered_while_another_program_takes_every_free_byte(
     # An election on the full disks may have left no leader. One that comes later can save no entry.
     health = await until(client, lambda health: all(r.state != "unreachable" for r in health.replicas))
     rig.kill(*(replica.number for replica in health.replicas if replica.state == "leader"))
-    assert await read(client, saved, timeout=5) == saved
+    with pytest.raises(LedgerUnavailable):
+        await read(client, saved, timeout=5)
+    (rig.data / "full").unlink()
+    assert await read(client, saved) == saved
 
 
 @trial

@@ -1,14 +1,21 @@
-"""What the ledger does not do yet, or cannot. Each has its file in journal/bugs/."""
+"""What the ledger does where its promises end, and one thing that it does not do yet. See journal/bugs/."""
+
+import signal
 
 import pytest
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity
+from rbfoundry.ledger.disk import REPLICAS, Identity
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.promises import Violation
+from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
 from tests.catalog.bench import Bench, evidence
+from tests.ledger.test_processes import fill, rig, start_settled, trial
 from tests.ledger.test_storage import with_no_floor
+
+__all__ = ["rig"]
 
 
 def started() -> tuple[World, int, list[int]]:
@@ -29,19 +36,31 @@ def cut(world: World, some: list[int]) -> None:
     world.cut.update({link: 1e9 for a in some for b in range(REPLICAS) for link in ((a, b), (b, a))})
 
 
-@pytest.mark.xfail(strict=True, reason="the restarted disk cannot be told from an old one")
-def test_with_two_machines_lost_a_third_may_restart():
+def test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all_five_run():
     world, _, followers = started()
     for index in followers[:3]:
         world.crash(index)
     world.restart(followers[2])
+    assert not goes_on(world)
+    world.restart(followers[0]), world.restart(followers[1])
     assert goes_on(world)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=Violation, reason="nothing in reach shows that the operator's word is wrong"
+    strict=True, raises=LedgerUnavailable, reason="a new process remembers nothing of the last"
 )
-def test_attesting_an_old_image_of_a_disk_loses_nothing():
+@trial
+async def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(1, 2)
+    saved = await fill(client, "saved", 5)
+    rig.kill(3, signal_number=signal.SIGTERM)
+    rig.start(3)
+    assert await read(client, saved, timeout=3) == saved
+
+
+def on_an_old_image() -> tuple[World, int, list[int], list[int]]:
+    """Three replicas saved records. Two of them are down, and the third has lost those records."""
     world, leader, (old, other, *behind) = started()
     copy = world.disks[old].after_power_loss(world.chance)
     cut(world, behind)
@@ -51,27 +70,41 @@ def test_attesting_an_old_image_of_a_disk_loses_nothing():
     world.disks[old] = copy
     world.restart(old)
     world.cut.clear()
-    world.identity = Identity(world.identity.origin, 1)
-    for process in (world.processes[index] for index in (old, *behind)):
-        world.give(process, process.machine.attest, world.identity)
+    return world, old, behind, [leader, other]
+
+
+def test_an_old_image_of_a_disk_loses_nothing_unless_it_is_attested():
+    world, _, _, down = on_an_old_image()
+    assert not goes_on(world)
+    for index in down:
+        world.restart(index)
     assert goes_on(world)
 
 
-@pytest.mark.xfail(strict=True, reason="a backup cannot know of a later dispute")
-def test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup():
-    bracha, original, backup = evidence("bracha"), Bench(), Bench()
-    original.offer(bracha), backup.offer(bracha)
-    original.live(bracha.verdict.key, "violated")
-    backup.do(c.Restored("new"), "operator")
-    backup.offer(bracha)
-    assert backup.standing(bracha.verdict.key) == original.standing(bracha.verdict.key)
+def test_attesting_an_old_image_of_a_disk_loses_what_only_that_disk_had_of_those_in_reach():
+    world, old, behind, _ = on_an_old_image()
+    world.identity = Identity(world.identity.origin, 1)
+    with pytest.raises(Violation):
+        for process in (world.processes[index] for index in (old, *behind)):
+            world.give(process, process.machine.attest, world.identity)
+        goes_on(world)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a power cut leaves the same files in a sound folder of formats 1 to 3"
-)
-def test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed(tmp_path):
-    log = max((folder := with_no_floor(tmp_path)).glob("log-*"))
+def test_a_restored_ledger_knows_no_later_dispute_and_so_proves_and_runs_each_protocol_again():
+    bracha, restored = evidence("bracha"), Bench()
+    restored.offer(bracha), restored.live(key := bracha.verdict.key, "confirmed")
+    restored.do(c.Restored("new"), "operator")
+    assert restored.standing(key) == "unconfirmed"
+    restored.offer(bracha)
+    assert restored.standing(key) == "verified"
+    assert restored.submit("r", seconds=0).answer.protocols[0].proofs[0].live is None
+    assert f"live/{key}" in [job.id for job in restored.jobs]
+    restored.live(key, "violated")
+    assert restored.standing(key) == "disputed"
+
+
+def test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_opens_as_one_that_may_be_old(tmp_path):
+    log = max((folder := with_no_floor(tmp_path, count=6)).glob("log-*"))
     log.write_bytes(log.read_bytes()[:-1])
-    with pytest.raises(DiskUnusable):
-        Volume(folder).close()
+    (volume := Volume(folder)).close()
+    assert (volume.log.last.op, volume.floor, volume.settled) == (5, 0, False)

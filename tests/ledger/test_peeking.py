@@ -9,6 +9,8 @@ import uvloop
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
+from rbfoundry.catalog.records import decode, encode
+from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.storage.folder import origin_of
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
@@ -61,6 +63,22 @@ def test_a_replica_that_was_killed_knows_what_it_had_not_flushed(tmp_path):
     on(tmp_path, body)
 
 
+def test_a_replica_knows_a_revocation_that_it_holds_though_a_power_cut_took_its_floor(tmp_path):
+    async def body(rig, catalog):
+        await start_settled(rig, catalog.ledger, *ALL, prepare=never_flush)
+        floor = (rig.folders[0] / "floor").read_bytes()
+        with closing(rig.client(Role.WORKER)) as worker, pytest.raises(Rejected):
+            await worker.submit(encode(c.Revoke("by a worker")), timeout=PATIENCE)
+        await revoke(catalog, "lost")
+        rig.kill(*ALL)
+        (rig.folders[0] / "floor").write_bytes(floor)
+        assert (await alone(rig, catalog, 1)).revoked == ["lost"]
+        [applied] = await catalog.ledger.peek(encode(c.GetChanges(None, leading=False)), PATIENCE)
+        assert decode(applied, c.Changes).revoked == []
+
+    on(tmp_path, body)
+
+
 def test_a_replica_that_copied_a_snapshot_knows_what_came_before_and_after(tmp_path):
     async def body(rig, catalog):
         await start_settled(rig, catalog.ledger, *ALL, prepare=keep_little_log)
@@ -91,7 +109,7 @@ def test_attested_replicas_know_what_came_before_and_after(tmp_path):
     on(tmp_path, body)
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_a_replica_in_mid_upgrade_knows_what_its_release_had_saved(version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")

@@ -206,6 +206,64 @@ def test_a_chmod_that_changes_nothing_under_a_current_replica_makes_no_copy(tmp_
     assert not volume.copied
 
 
+def acknowledge(volume, view=1):
+    volume.log.append([Entry(view, b"entry")])
+    (job := volume.log.begin_sync()).run()
+    volume.log.end_sync(job)
+    volume.note_synced()
+
+
+@pytest.mark.parametrize("differ_in", ["content", "time"])
+@pytest.mark.parametrize("keeps_times", [True, False])
+@pytest.mark.parametrize("in_place", [True, False])
+def test_a_copy_of_only_the_files_that_differ_is_known_for_one(tmp_path, differ_in, keeps_times, in_place):
+    folder, old = layout.format_ledger(tmp_path)[0], tmp_path / "old"
+    with contextlib.closing(Volume(folder)) as volume:
+        volume.settle(), acknowledge(volume)
+        shutil.copytree(folder, old)
+        time.sleep(0.05)  # File times move in steps of some milliseconds.
+        acknowledge(volume)
+    look = {"content": lambda file: file.read_bytes(), "time": lambda file: file.stat().st_mtime_ns}[
+        differ_in
+    ]
+    for file in (file for file in old.iterdir() if file.is_file() and look(file) != look(folder / file.name)):
+        if not in_place:
+            (folder / file.name).unlink()
+        (shutil.copy2 if keeps_times else shutil.copyfile)(file, folder / file.name)
+    for _ in range(2):
+        (volume := Volume(folder)).close()
+        assert (volume.log.last.op, volume.copied) == (1, True)
+    with contextlib.closing(Volume(folder)) as volume:
+        volume.settle()
+    (volume := Volume(folder)).close()
+    assert not volume.copied
+
+
+@pytest.mark.parametrize("event", ["nothing", "cut", "emptied", "torn end", "chmod", "chmod while it runs"])
+def test_what_befalls_a_current_log_makes_no_copy(tmp_path, event):
+    def chmod(mode):
+        time.sleep(0.05)  # File times move in steps of some milliseconds.
+        for file in filter(lambda path: path.is_file(), folder.iterdir()):
+            file.chmod(mode or file.stat().st_mode)
+
+    with contextlib.closing(volume := Volume(folder := layout.format_ledger(tmp_path)[0])):
+        volume.settle(), acknowledge(volume), acknowledge(volume, view=2)
+        if event == "cut":
+            volume.log.truncate(1)
+        elif event == "emptied":
+            volume.discard()
+        elif event == "torn end":
+            volume.log.append([Entry(2, b"never synced")])
+            os.truncate(log := max(folder.glob("log-*")), log.stat().st_size - 1)
+        elif event == "chmod while it runs":
+            chmod(None), volume.settle()
+    if event == "chmod":
+        chmod(0o640)
+    for _ in range(2):
+        (volume := Volume(folder)).close()
+        assert not volume.copied
+
+
 def with_no_floor(data, count=6):
     """A folder of format 3 with an empty floor, whose entries are in its log alone."""
     folder = layout.format_ledger(data)[0]

@@ -138,11 +138,26 @@ def test_a_stray_disk_of_another_ledger_bars_a_good_token_only_while_it_alone_an
     assert rig.client.whoami().name == "ada"
 
 
-@pytest.mark.xfail(strict=True, reason="a revocation that no replica in reach has applied cannot be known")
-def test_a_coordinator_that_cannot_read_the_revocations_refuses_a_revoked_token(rig):
+def test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_status(rig, monkeypatch):
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
     rig.coordinator.read_at = -math.inf  # The ledger has the revocation, and is out of reach.
-    with pytest.raises((api.Unauthorized, api.Unavailable)):
+    assert rig.client.whoami().name == "ada"
+    for call in rig.client.requests, rig.client.atlas, lambda: rig.client.cancel_task("any"):
+        with pytest.raises(api.Unavailable):
+            call()
+    rig.ledger.query.assert_not_called(), rig.ledger.submit.assert_not_called()
+    rig.revoke()
+    with pytest.raises(api.Unauthorized):
         rig.client.whoami()
+
+
+def test_a_revocation_that_was_logged_and_never_saved_bars_its_token_only_until_the_ledger_answers(rig):
+    rig.coordinator.read_at = -math.inf
+    rig.ledger.peek.return_value = [Mock(revoked=[token_id(rig.token)], restored_as="")]
+    with pytest.raises(api.Unauthorized):
+        rig.client.whoami()
+    rig.coordinator.read_at = math.inf
+    assert rig.client.whoami().name == "ada"
 
 
 def test_a_wait_ends_with_its_connection(rig):

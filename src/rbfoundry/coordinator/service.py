@@ -49,9 +49,12 @@ class Service:
         self._tokens = Tokens(coordinator.layout.credentials)
         self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
         """What single replicas have said while there was no quorum."""
+        self._peeked_at = -math.inf
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
+        if coordinator.read_at > self._peeked_at:  # The ledger has spoken since, and knows better.
+            self._peeked_revoked = frozenset()
         if self._peeked_revoked:
             self._tokens.holder(token, self._peeked_revoked)
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as)
@@ -67,13 +70,15 @@ class Service:
     async def try_to_catch_up(self, token: str, began: float) -> None:
         """For a call that needs no quorum. One that there is must still be heard.
 
-        Otherwise any replica will do, since a revocation is never undone. What replicas say of a restore may
-        change, since one may hold another ledger's disk, so that is held against this call's token alone.
+        Otherwise any replica that has logged a revocation will do, so any three know of all that are saved.
+        What replicas say of a restore may change, since one may hold another ledger's disk, so that is held
+        against this call's token alone.
         """
         if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
             return
         states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
         self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
+        self._peeked_at = time.monotonic()
         if origins := [state.restored_as for state in states if state.cursor.version]:
             self._peeked_origin = max(origins, key=origins.count)
         if self._coordinator.read_at == -math.inf:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable
 from typing import Any, TypeVar, cast
 
 from rbfoundry import api
-from rbfoundry.catalog.commands import Command, Query, SaveVerdicts, error_of, result_type
+from rbfoundry.catalog.commands import Command, Query, Revoke, SaveVerdicts, error_of, result_type
 from rbfoundry.catalog.records import decode, encode
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.credentials import Credentials, Role
@@ -36,10 +36,13 @@ class CatalogClient:
         return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
 
     async def peek(self, query: Query[R], timeout: float) -> list[R]:
-        """The answers of the replicas in reach, which may be old."""
-        return [
-            decode(answer, result_type(query)) for answer in await self.ledger.peek(encode(query), timeout)
-        ]
+        """The answers of the replicas in reach, which may be old.
+
+        Every revocation in a replica's log counts, since the replica may not have heard that it is saved.
+        """
+        revocations = encode(Revoke(""))[:-1]
+        answers = await self.ledger.peek(encode(query), timeout, revocations)
+        return [decode(answer, result_type(query)) for answer in answers]
 
 
 async def _outcome(call: Awaitable[bytes], message: Command[R] | Query[R]) -> R:

@@ -101,12 +101,12 @@ class LedgerClient:
 
         return await self._call(request, self._room, timeout, wait)
 
-    async def peek(self, query: bytes, timeout: float) -> list[bytes]:
+    async def peek(self, query: bytes, timeout: float, as_if_saved: bytes = b"") -> list[bytes]:
         """What each replica in reach would answer from its own state. It needs no quorum, and may be old."""
 
         async def ask(channel: Channel) -> list[bytes]:
             with contextlib.suppress(Unreachable, Refused, Rejected):
-                outcome: Outcome = await channel.call(wire.Peek(query), Outcome, timeout)
+                outcome: Outcome = await channel.call(wire.Peek(query, as_if_saved), Outcome, timeout)
                 return [outcome.unwrap()]
             return []
 

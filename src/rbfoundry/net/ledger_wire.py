@@ -36,9 +36,13 @@ class Query(_Wire, frozen=True):
 
 
 class Peek(_Wire, frozen=True):
-    """A query of what one replica has applied, which may be old. Answered with an Outcome."""
+    """A query of what one replica has applied, which may be old. Answered with an Outcome.
+
+    The commands in its log that start with the bytes `as_if_saved` count as applied.
+    """
 
     payload: bytes
+    as_if_saved: bytes = b""
 
 
 class Locate(_Wire, frozen=True):

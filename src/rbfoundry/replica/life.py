@@ -19,6 +19,7 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
+from rbfoundry.ledger.peeking import Peeker
 from rbfoundry.ledger.service import Read, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
@@ -80,7 +81,7 @@ class Life:
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
-        self.lender = Lender(volume)
+        self.lender, self._peeker = Lender(volume), Peeker(volume.log)
         self._measure_space()
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
@@ -135,8 +136,7 @@ class Life:
     def peek(self, peek: wire.Peek, role: Role) -> Outcome:
         if not self._ended:
             with self._step():
-                result = self._service.state.query(peek.payload, role)
-                return result if isinstance(result, Outcome) else Outcome(result.answer)
+                return self._peeker.peek(self._service.state, peek.payload, role, peek.as_if_saved)
         raise Refused("the replica's disk failed")
 
     async def locate(self, suspect: int | None = None) -> wire.Redirect:
@@ -252,6 +252,10 @@ class Life:
         machine = self.machine
         try:
             messages = machine.flush()
+            if self._settle_due and machine.standing is Standing.RECOVERED:
+                self._settle_due = False
+                self._volume.settle()
+            self._volume.note_synced()
             for receiver, message in messages:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:
@@ -262,9 +266,6 @@ class Life:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
             self._volume.note_commit(machine.commit)
-            if self._settle_due and machine.standing is Standing.RECOVERED:
-                self._settle_due = False
-                self._volume.settle()
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
             if messages:
                 self._loop.call_soon(self._apply)

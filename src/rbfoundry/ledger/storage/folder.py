@@ -25,6 +25,7 @@ from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 META_FILE = "meta"
 FLOOR_FILE = "floor"
 SEAL_FILE = "seal"
+WATERMARK_FILE = "watermark"
 NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
@@ -92,8 +93,8 @@ def write_floor(folder: Path, op: int) -> None:
 def fingerprint(folder: Path) -> str:
     """What no copy of the files keeps, though an image of the whole disk does.
 
-    Every commit changes `floor`, so even a copy of only the files that differ replaces it. A new file may get
-    an old one's inode, but not its time of birth. A copy into the same files shows in the seal.
+    A new file may get an old one's inode, but not its time of birth. A copy into the same files shows in the
+    seal, and one of only the files that differ in the watermark.
     """
     floor = folder / FLOOR_FILE
     return f"{floor.stat().st_ino}-{born_ns(floor)}"
@@ -107,9 +108,11 @@ def read_seal(folder: Path) -> Seal | None:
     return Seal(found.st_ctime_ns, (found.st_mode, found.st_uid, found.st_gid, found.st_nlink))
 
 
-def is_copy(folder: Path, label: Label) -> bool:
+def is_copy(folder: Path, label: Label, backdated: bool) -> bool:
+    """A change of mode, owner or links also moves the times, and makes the log look `backdated`."""
     was, now = label.seal, read_seal(folder)
-    is_overwritten = was is not None and now is not None and now != was and now.access == was.access
+    same_access = was is not None and now is not None and now.access == was.access
+    is_overwritten = same_access and (now != was or backdated)
     return is_overwritten or label.home not in (None, fingerprint(folder))
 
 
@@ -154,7 +157,7 @@ def lock(folder: Path, *, wait: bool = False) -> int:
 
 def own_files(folder: Path) -> list[Path]:
     """What a replica has put in its folder. It never moves or deletes anything else."""
-    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, LOG_FILES, STATE_FOLDERS)
+    return files_named(folder, META_FILE, FLOOR_FILE, SEAL_FILE, WATERMARK_FILE, LOG_FILES, STATE_FOLDERS)
 
 
 def files_named(folder: Path, *patterns: str) -> list[Path]:

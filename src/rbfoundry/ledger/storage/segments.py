@@ -17,7 +17,7 @@ import re
 import struct
 import zlib
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from rbfoundry.ledger.disk import DiskUnusable, Entry, Position
@@ -140,6 +140,7 @@ class SegmentLog:
         Without a floor, only the log's end may be torn: a bad record before a sound one is damage.
         """
         self._folder = folder
+        self.before_cut: Callable[[Position], None] = lambda end: None
         self._segments: list[_Segment] = []
         self._generation = 0
         self._new_file = False
@@ -216,7 +217,15 @@ class SegmentLog:
             segment.note(entry.view, len(entry.body))
         self.last = segment.last
 
+    @property
+    def synced_position(self) -> Position:
+        return self._position(self.synced)
+
+    def _position(self, op: int) -> Position:
+        return Position(self.view_at(op) or 0, op)
+
     def truncate(self, op: int) -> None:
+        self.before_cut(self._position(min(self.synced, op)))
         while self._segments[-1].base.op > op:
             self._segments.pop().delete()
         sync_path(self._folder)

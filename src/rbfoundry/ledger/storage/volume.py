@@ -11,11 +11,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import DiskUnusable, Meta, Position
+from rbfoundry.ledger.disk import START, DiskUnusable, Meta, Position
 from rbfoundry.ledger.state import applied_position, basis, is_of_earlier_format, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.ledger.storage.watermark import Watermark
 from rbfoundry.system.durable import sync_path, write_file
 
 VERIFIED_AT_OPEN = 96 << 20
@@ -55,6 +56,9 @@ class Volume:
         floor = layout.read_floor(folder, label)
         self.floor = floor or 0
         """The entries up to this op are committed, and synced here."""
+        self._watermark = Watermark(folder)
+        if layout.is_copy(folder, label, self._watermark.log_was_backdated()):
+            label = replace(label, home=layout.NOWHERE)  # Opening it removes some of the signs.
         self._relabel(label)  # Its last sync may have failed, and left it in the page cache alone.
 
         self.table = RocksTable(layout.state_folder(folder, label))
@@ -64,6 +68,11 @@ class Volume:
         applied = applied_position(self.table)
         self.log = SegmentLog(folder, applied, floor)
         undo.callback(self.log.close)
+        if self.settled and self.log.last < (self._watermark.position or START):
+            self._relabel(label := replace(label, home=layout.NOWHERE))
+        self.copied = label.home == layout.NOWHERE
+        self.log.before_cut = self._watermark.note
+        self.note_synced()
         if label.format != FORMAT_VERSION:  # From now on an earlier release refuses the folder.
             note_upgrade(self.table, label.format)
             self.table.flush(wait=True)
@@ -72,16 +81,14 @@ class Volume:
         elif not applied.op and not basis(self.table) and self._began_in_earlier_format():
             # An upgrade flushes a basis. Applying that log again could give another state than it gave then.
             raise DiskUnusable("its state is missing, and an earlier release wrote its log")
-        self.copied = layout.is_copy(folder, label)
         self._floor_file = os.open(folder / layout.FLOOR_FILE, os.O_WRONLY)
         undo.callback(os.close, self._floor_file)
         self._durable = self._flushing = applied.op
         for leftover in layout.files_named(folder, layout.STATE_FOLDERS, _COPIES):
             if leftover != self.table.folder:
                 shutil.rmtree(leftover, ignore_errors=True)
-        for draft in layout.files_named(
-            folder, rf"\.({layout.META_FILE}|{layout.FLOOR_FILE}|{layout.SEAL_FILE})\.\w+\.tmp"
-        ):
+        small_files = layout.META_FILE, layout.FLOOR_FILE, layout.SEAL_FILE, layout.WATERMARK_FILE
+        for draft in layout.files_named(folder, rf"\.({'|'.join(small_files)})\.\w+\.tmp"):
             draft.unlink()
 
     def _began_in_earlier_format(self) -> bool:
@@ -103,13 +110,19 @@ class Volume:
 
     def settle(self) -> None:
         """Take this folder for the original from now on. It writes only if that is news."""
+        self._watermark.create()
         seal = layout.read_seal(self.folder)
         if self.copied or seal is None or seal != self._label.seal:
             if seal is None:
                 write_file(self.folder / layout.SEAL_FILE, b"")
+            self._watermark.accept_log()
             home, seal = layout.fingerprint(self.folder), layout.read_seal(self.folder)
             self._relabel(replace(self._label, home=home, seal=seal))
         self.copied = False
+
+    def note_synced(self) -> None:
+        """Call it before acknowledging, so that a copy which lacks an acknowledged entry is known for one."""
+        self._watermark.note(self.log.synced_position)
 
     def note_commit(self, commit: int) -> None:
         """Record how long the log must be, so that a damaged one is not taken for one that a crash cut short.
@@ -174,6 +187,7 @@ class Volume:
         try:
             sync_path(table.folder)
             applied = applied_position(table)
+            self._watermark.note(min(applied, self.log.synced_position))
             self._relabel(replace(self._label, state=self._label.state + 1))
         except BaseException:
             table.close()
@@ -196,6 +210,7 @@ class Volume:
 
         The folder opens after any step, as it was or as that of a replica which has missed everything.
         """
+        self._watermark.note(START)
         os.pwrite(self._floor_file, layout.floor_record(0), 0)
         os.fsync(self._floor_file)
         self.incoming_folder()
