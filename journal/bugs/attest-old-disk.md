@@ -1,6 +1,6 @@
 # An `attest` that names an old disk loses saved records
 
-Status: fixed, except for an image of a whole disk, and some copies of only the files that differ
+Status: fixed. An image of a whole disk is a limit
 
 Rank 1. Found by the review of the project's own records, on release 0.4.0.
 
@@ -47,3 +47,23 @@ recovered once. Starting all five, with empty replacements, still works. `meta` 
 `test_an_entry_in_another_log_shows_that_its_leaders_disk_is_old`. `test_only_a_copy_is_taken_for_one` is in test_storage.py.
 `test_attesting_an_old_image_of_a_disk_loses_nothing` in
 [test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail, and so is the case `but for floor` of the test of a copy.
+
+## In 0.6.0
+
+The copy of only the files that differ is now noticed. Such a copy can compare contents or times, keep times or not, and write in place or not. All eight ways passed for the original
+when `floor` had not changed, and none does now.
+
+| Design | Result |
+|---|---|
+| Change `floor` before each acknowledgement | Not built. It catches a copy that replaces the file, but not one that writes in place |
+| Rename an empty file to the synced position | Not built. It catches every way, but a running replica would rename it at each write, and any copy of a running cluster's folder would fail on a file that had vanished |
+| Keep the position in an extended attribute | Not built. `rsync -X` and Python's `copy2` put it back, and not every file system has them |
+| Keep it as an empty file's time of modification | Kept, as `watermark`. A tool that leaves the file alone, or sets the present time, leaves it ahead of the log. One that puts its time back does so to the log too, whose two times then differ |
+
+The watermark is set after the log's sync and is not synced itself, so a power cut can leave it too low. A copy from within that gap still passes. With one sync for each acknowledgement
+that cannot be closed: a mark that is durable before the entry cannot tell a restored log from one that the power cut tore. Setting it took 11 to 13 µs. In three alternating runs of 1,500 appends on a busy machine,
+the median append and sync took 199 to 217 µs without it, and 214 to 246 µs with it.
+
+The argument about images was read again and holds. Its expected failure became `test_an_old_image_of_a_disk_loses_nothing_unless_it_is_attested` and
+`test_attesting_an_old_image_of_a_disk_loses_what_only_that_disk_had_of_those_in_reach`. The case `but for floor` passes. test_storage.py has
+`test_a_copy_of_only_the_files_that_differ_is_known_for_one` and `test_what_befalls_a_current_log_makes_no_copy`.

@@ -1,6 +1,6 @@
 # A cheaper find with a slow proof is left out of the answer
 
-Status: open for proofs that need shards, fixed for all others
+Status: fixed. For proofs that need shards it is a limit, and the answer says so
 
 Rank 2. Found by a reading of the project's own records.
 
@@ -30,3 +30,7 @@ Any bound on a sharded proof, in time or in states, leaves out the finds just pa
 - `test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow` in [test_slow_proofs.py](../../tests/coordinator/test_slow_proofs.py)
 - `test_neither_a_wait_for_the_processor_nor_a_long_recheck_moves_a_check_to_shards` in [test_proving.py](../../tests/worker/test_proving.py)
 - `test_a_cheaper_find_is_in_the_answer_though_its_proof_needs_shards` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail
+
+## In 0.6.0
+
+The answer now [names the find](../requests/tasks.md), and its proof can be seen and cancelled. The expected failure became `test_an_answer_names_a_cheaper_find_whose_proof_needs_shards_until_that_is_proved`.

@@ -1,6 +1,6 @@
 # An emptied `floor` of formats 1 to 3 is read as 0
 
-Status: fixed, except for a log that has lost only its end
+Status: fixed. A log that has lost only its end is a limit
 
 Rank 3. Found by the review of the project's own records, on release 0.4.0.
 
@@ -25,3 +25,7 @@ where the latest of all five logs wins. A record is lost only if all three disks
 
 **Tests.** `test_with_no_floor_a_bad_record_before_a_sound_one_is_damage` in [test_storage.py](../../tests/ledger/test_storage.py).
 `test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_is_noticed` in [test_open_limits.py](../../tests/ledger/test_open_limits.py) is expected to fail.
+
+## In 0.6.0
+
+The argument was read again and holds. The expected failure became `test_a_log_that_is_cut_short_beside_an_emptied_floor_of_format_3_opens_as_one_that_may_be_old`.

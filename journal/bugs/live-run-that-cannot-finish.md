@@ -1,6 +1,6 @@
 # A live run that can never finish keeps its request open
 
-Status: open for a fault that every worker has for good, fixed for a run that is only slow
+Status: fixed for a run that is only slow. A fault that every worker has for good is a limit
 
 Rank 2. Found by a reading of the fixes to jobs.
 
@@ -21,3 +21,7 @@ We also looked for a sound protocol whose run cannot finish on healthy workers. 
 
 - `test_a_live_run_that_needs_more_than_the_usual_time_finishes_in_the_end` in [test_setbacks.py](../../tests/worker/test_setbacks.py)
 - `test_a_request_ends_though_no_worker_can_ever_finish_its_live_run` in [test_open_limits.py](../../tests/coordinator/test_open_limits.py), expected to fail
+
+## In 0.6.0
+
+The argument was read again and holds. The expected failure became `test_a_request_whose_live_run_no_worker_can_finish_says_why_and_ends_with_a_repair_or_a_cancel`.

@@ -1,6 +1,6 @@
 # A replica without room for a second copy never filled, and did not say why
 
-Status: fixed, except where the room is taken by data that must be kept
+Status: fixed. Room that is taken by data which must be kept is a limit
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -35,3 +35,8 @@ ledger until an operator attested. The life now goes on, and its leader forgets 
 - [own_state_takes_the_room.py](scripts/operator/own_state_takes_the_room.py) has it on a real small disk
 
 **Costs.** If three disks are lost while such a copy is under way, the emptied folder is no longer an old copy to restore from.
+
+## In 0.6.0
+
+Both cases are limits: two things that must both exist do not fit, and only an operator can add room. A disk that was set aside only for damage could be deleted safely once three others have saved more, but the
+manual promises that none is, and that would not help a fenced one. The expected failure became `test_a_set_aside_folder_that_takes_the_room_for_a_copy_is_kept_until_it_is_moved`.

@@ -1,6 +1,6 @@
 # Reads stopped when the disks were filled to the last byte
 
-Status: fixed, unless another program takes whatever becomes free
+Status: fixed. A program that takes whatever becomes free is a limit
 
 Rank 2. Found by following docs/recovery.md on real processes.
 
@@ -29,3 +29,9 @@ there the replica would keep its 12 MiB, and `floor` would stay behind for as lo
 
 **Tests.** `test_queries_are_answered_on_disks_that_were_filled_to_the_last_byte` in [test_disk_faults.py](../../tests/ledger/test_disk_faults.py).
 `test_queries_are_answered_while_another_program_takes_every_free_byte`, in the same file, is expected to fail.
+
+## In 0.6.0
+
+The argument holds for disks that take no byte and logs that differ. It leaves two partial measures, neither built. If three logs happen to be equal and known to be saved, a read would need no write, but
+the coordinator writes seven times a second. And on ext4 or XFS, a log and `meta` that are allocated ahead would outlast an election, though not a restart. Neither removes the case, and a partition does.
+The expected failure became `test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte`.

@@ -1,6 +1,6 @@
 # A restored ledger knows of no later dispute or withdrawal
 
-Status: open
+Status: a limit
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -26,3 +26,7 @@ Each other place that could remember one was weighed:
 **Tests.**
 
 - `test_a_restored_ledger_does_not_serve_a_key_that_was_disputed_after_the_backup` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+
+## In 0.6.0
+
+The argument was read again and holds. The expected failure became `test_a_restored_ledger_knows_no_later_dispute_and_so_proves_and_runs_each_protocol_again`.

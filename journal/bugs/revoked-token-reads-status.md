@@ -1,6 +1,6 @@
 # A coordinator that is behind serves `status` and `whoami` to a revoked token
 
-Status: fixed, unless no replica in reach knows that the revocation is saved
+Status: fixed. That no replica in reach has logged the revocation is a limit
 
 Rank 2. Found by a review of the documents against the promises.
 
@@ -29,3 +29,11 @@ Refusing `whoami` alone would stop `login` and the console's Health page during 
 fail. [revoked_without_quorum.py](scripts/operator/revoked_without_quorum.py) shows the fix on real processes.
 
 **Cost.** Without a quorum both calls take a second, and half a second more if a replica is silent.
+
+## In 0.6.0
+
+The narrower case is closed, without a second sync. A replica that is asked without a quorum applies the revocations in its log to a scratch copy of its state, whether or not it knows them to be saved.
+So any three replicas know of every saved revocation. One that is logged and then never saved bars its token only until the coordinator next hears from the ledger.
+
+The tests are `test_a_replica_knows_a_revocation_that_it_holds_though_a_power_cut_took_its_floor` in test_peeking.py, and
+`test_a_revocation_that_was_logged_and_never_saved_bars_its_token_only_until_the_ledger_answers`. The expected failure became `test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_status`.

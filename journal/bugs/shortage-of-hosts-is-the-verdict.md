@@ -1,6 +1,6 @@
 # A restart of two workers, or another engineer's check, ended a sharded check `inconclusive`
 
-Status: fixed, unless a worker that the check needs is away for over ten minutes
+Status: fixed. A worker that is away for over ten minutes is a limit
 
 Rank 2. Found by checking a record of clients' calls under faults.
 
@@ -29,3 +29,8 @@ Until that worker returns the two cases look the same, so any rule that ends the
 - `test_a_check_waits_for_workers_that_come_back_after_the_cluster_was_thought_to_have_shrunk` in [test_proving.py](../../tests/worker/test_proving.py), expected to fail
 
 The script now checks n=13 in 22 MiB, since its first check [fits two shards](more-shards-hold-less.md).
+
+## In 0.6.0
+
+The argument holds as long as nobody tells the cluster that a worker was removed. A command for that would only move the fault: until it was run, every check that is too large would stay open.
+The expected failure became `test_a_check_must_be_asked_again_if_workers_come_back_after_the_cluster_was_thought_smaller`.

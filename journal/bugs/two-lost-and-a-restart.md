@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors, open for a restart of the process
+Status: fixed for disk errors, a limit for a reboot, open for a restart of the process
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -33,3 +33,11 @@ restart cannot both be had. Empty replacements or `attest` end the wait.
 - `test_with_two_machines_lost_a_third_rejoins_after_a_disk_error` in [test_rejoining.py](../../tests/ledger/test_rejoining.py)
 - `test_seeds_pass_with_passing_disk_errors_and_invited_disks` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
 - `test_with_two_machines_lost_a_third_may_restart` in [test_open_limits.py](../../tests/ledger/test_open_limits.py)
+
+## In 0.6.0
+
+The argument holds for a reboot, which is now tested as `test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all_five_run`. It does not cover a restart of the process alone, so that
+stays open, with `test_with_two_machines_lost_the_process_of_a_third_may_restart` expected to fail.
+
+The first design above needs no new rule, since `Machine.resume` already goes on from a remembered life. But that memory could then be stale, if the folder had meanwhile been used
+by a process that could not see it. Neither the simulator nor the Spin model has that case, and both would need it first.

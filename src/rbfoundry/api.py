@@ -31,6 +31,7 @@ MAX_FAULT = 64
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
 Ending = Literal["found", "impossible", "none-found", "cancelled"]
+CheckState = Literal["queued", "running", "done", "cancelled"]
 AlarmKind = Literal["disagreement", "conflict", "audit", "live-violation", "withdrawal"]
 Standing = Literal["verified", "failed", "inconclusive", "unconfirmed", "disputed", "withdrawn"]
 """What a key is worth now. "unconfirmed" is a pass that no re-check backs yet: never call it verified."""
@@ -282,12 +283,15 @@ class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Check(Struct, frozen=True):
-    """A check on the cluster. Once done, `verdict` is `Verdict.to_json()` in the caller's terms."""
+    """A check on the cluster. Once done, `verdict` is `Verdict.to_json()` in the caller's terms.
+
+    Before, `progress` has its `phase` ("checking", "sharded" or "re-checking"), `states` and `seconds`.
+    """
 
     id: str
     engineer: str
     question: CheckQuestion
-    state: Literal["queued", "running", "done", "cancelled"]
+    state: CheckState
     verdict: dict[str, Any] | None = None
     progress: dict[str, Any] = {}
 
@@ -297,6 +301,20 @@ class Check(Struct, frozen=True):
 
     def result(self) -> Verdict | None:
         return None if self.verdict is None else Verdict.from_json(self.verdict)
+
+
+class ListedCheck(Struct, frozen=True):
+    """A check without its text and trace. `submitted` is None if it was saved before release 0.6.0."""
+
+    id: str
+    engineer: str
+    submitted: float | None
+    name: str
+    n: int
+    fault: str
+    state: CheckState
+    outcome: Literal["verified", "failed", "inconclusive"] | None = None
+    key: str | None = None
 
 
 class SavedRecheck(Struct, frozen=True):
@@ -387,6 +405,7 @@ class ReplicaStatus(Struct, frozen=True):
     view: int = 0
     committed: int = 0
     restarts: int = 0  # in the last ten minutes
+    started: float | None = None  # when its process began, by its own clock
 
 
 class CoordinatorStatus(Struct, frozen=True):

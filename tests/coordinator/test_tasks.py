@@ -50,6 +50,7 @@ def test_a_proof_that_outlasts_its_request_is_counted_and_listed_with_its_hosts(
     world.scheduler.lend(BorrowHosts(director, 9, world.job(director, ProveJob).id, "space"), world.now)
     task, seen = task_for(world, "proving"), overview(world)
     assert (task.kind, task.about, task.workers["holding shards"]) == ("atlas", "n=7, byzantine:1", 4)
+    assert [*task.workers][-1] == "holding shards"
     assert seen.jobs == len({order.job.id for orders in world.orders.values() for order in orders.jobs}) > 0
     assert api.require_name("the id", task.id) in [check["id"] for check in seen.on_shards]
 

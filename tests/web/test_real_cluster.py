@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -56,7 +57,7 @@ def cluster(tmp_path_factory):
     data = cluster.folder / "data"
     try:
         up = json.loads(cluster.run("up", "--data", data, "--workers", 2, "--port", 0, "--json"))
-        cluster.address, cluster.token = up["address"], up["token"]
+        cluster.address, cluster.addresses, cluster.token = up["address"], up["addresses"], up["token"]
         with Client(up["addresses"], up["token"]) as cluster.client:
             yield cluster
     finally:
@@ -303,12 +304,34 @@ def test_no_answer_denies_a_protocol_that_was_checked(cluster):
     assert stored.startswith("the atlas held no protocol")
 
 
+def test_the_standby_lists_a_task_as_soon_as_the_active_coordinator_does(cluster):
+    states = [coordinator.state for coordinator in cluster.client.status().coordinators]
+    addresses = (cluster.addresses[states.index(state)] for state in ("active", "standby"))
+    active, standby = (Client(address, cluster.token) for address in addresses)
+    with active, standby:
+        for name in "one", "two", "three":
+            active.submit(api.Question(10, ("byzantine:2",), 45, seconds=600), name)
+            while name not in [task.id for task in active.status().tasks]:
+                pass
+            assert name in [task.id for task in standby.status().tasks]
+            assert standby.cancel_task(name).cancelled
+
+
+def test_status_says_when_each_replica_started(cluster):
+    assert all(0 < time.time() - replica.started < 7200 for replica in cluster.client.status().replicas)
+    assert len(re.findall(r"replica-\d .* UTC", cluster.call("status"))) == 5
+
+
 def test_status_lists_a_check_and_cancel_ends_it(cluster):
     question = api.CheckQuestion(source("bracha"), 13, "byzantine:4", reduce="none")
     cluster.client.submit_check(question, "endless")
     while not any(task.id == "endless" for task in cluster.client.status().tasks):
         assert not cluster.client.check("endless", wait=0.1).closed
     assert re.search(r"endless +check +\S+ +n=13, byzantine:4 +1 checking", cluster.call("status"))
+    while not (progress := cluster.client.check("endless", wait=0.1).progress).get("states"):
+        pass
+    assert (progress["phase"], "seconds" in progress) in [("checking", True), ("sharded", True)]
+    assert re.search(r"endless .* UTC +\S+ +bracha +n=13, byzantine:4 +running", cluster.call("checks"))
     assert cluster.call("cancel", "endless") == "endless is cancelled\n"
     assert cluster.json("cancel", "endless") == {"id": "endless", "kind": "check", "cancelled": True}
     assert cluster.client.check("endless").state == "cancelled"

@@ -18,9 +18,10 @@ from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import CountHosts, JobOrder
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.progress import Progress
-from rbfoundry.worker import jobs, proving
+from rbfoundry.worker import jobs, pace, proving
 from rbfoundry.worker.jobs import _for_caller
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
+from rbfoundry.worker.process import _Job
 from testbed.check.sharp import hard_case
 from testbed.known import source
 
@@ -323,3 +324,28 @@ def test_a_resizing_that_failed_is_not_taken_as_tried(monkeypatch, tmp_path, res
     order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, give_up, awaited=True)
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback
+
+
+def test_a_check_on_one_worker_shows_its_states_and_that_it_is_being_rechecked(tmp_path, monkeypatch):
+    def recheck_when_seen(*arguments):
+        while not (tmp_path / "seen").exists():
+            time.sleep(0.01)
+        return recheck_within(*arguments)
+
+    async def watch():
+        pace.adopt(its_pace := pace.Pace("check"))
+        prover = proving.Prover("w", None, Shards(), Offload())
+        job = _Job(
+            JobOrder(None, 1),
+            asyncio.create_task(prover.evidence(source("bracha"), Model(7, 1), None)),
+            its_pace,
+        )
+        while (report := job.report()).phase != "re-checking":
+            await asyncio.sleep(0.01)
+        (tmp_path / "seen").touch()
+        return report.shown(), (await job.task).verdict.result()
+
+    recheck_within = proving.recheck_within
+    monkeypatch.setattr(proving, "recheck_within", recheck_when_seen)
+    shown, verdict = asyncio.run(watch())
+    assert (shown["phase"], shown["states"], "seconds" in shown) == ("re-checking", verdict.states, True)

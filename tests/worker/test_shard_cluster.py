@@ -27,7 +27,7 @@ def test_it_moves_to_shards_and_outlives_its_coordinator_and_its_director(site, 
         until(lambda: len(client.status().workers) == 3)
         question = api.CheckQuestion(source("bracha"), MODEL.n, MODEL.fault, "order")
         check_id = client.submit_check(question, api.new_id()).id
-        until(lambda: client.check(check_id).progress.get("states"))
+        until(lambda: (now := client.check(check_id).progress).get("states") and now["phase"] == "sharded")
 
         status = client.status()
         assert status.sharded_checks[0]["shards"] == 3

@@ -13,6 +13,7 @@ from rbfoundry.catalog import (
     audits,
     cells,
     changes,
+    check_lists,
     fronts,
     jobs,
     leases,
@@ -256,6 +257,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return cells.atlas(tables, query.after)
         case c.GetCheck():
             return jobs.view_check(tables, query.id)
+        case c.ListChecks():
+            return check_lists.listed(tables, query)
         case c.GetAudit():
             return audits.load(tables, query.id)
         case c.ShowKey():

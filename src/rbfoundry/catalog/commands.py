@@ -284,6 +284,21 @@ class GetCheck(Query[api.Check], frozen=True):
     id: str
 
 
+class CheckListing(Record, frozen=True):
+    """If there may be more, `next` and `among_earlier` go into the query that asks for them."""
+
+    checks: list[api.ListedCheck]
+    next: str | None
+    among_earlier: bool
+
+
+class ListChecks(Query[CheckListing], frozen=True):
+    engineer: str | None
+    limit: int
+    before: str | None
+    among_earlier: bool = False
+
+
 class GetAudit(Query[api.Audit], frozen=True):
     id: str
 
@@ -425,6 +440,7 @@ AnyQuery = (
     | GetText
     | GetAtlas
     | GetCheck
+    | ListChecks
     | GetAudit
     | ShowKey
     | ListAlarms

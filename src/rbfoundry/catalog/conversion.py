@@ -20,7 +20,7 @@ from rbfoundry.catalog.records import (
     family_of,
     scope_of,
 )
-from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.ledger.application import Context, Reader, Store
 from rbfoundry.ledger.state import Transaction
@@ -83,7 +83,7 @@ def go_on(tables: Tables) -> None:
     conversion = tables.converted[_FORMAT_5]
     if (first := conversion.next_request) is None:
         return
-    everyone, fronts, asked = f"{requests.EVERYONE}/", Fronts(tables), Counter[str]()
+    everyone, fronts, asked = f"{EVERYONE}/", Fronts(tables), Counter[str]()
     page = list(islice(tables.numbered.values(everyone, everyone + place(first)), PAGE))
     for record in (tables.requests[request_id] for request_id in page):
         models = record.question.models()

@@ -11,8 +11,8 @@ from rbfoundry.catalog import jobs, leases, runs, withdrawals
 from rbfoundry.catalog.commands import Cancel, Command, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, Stamp, scope_of
-from rbfoundry.catalog.requests import EVERYONE, load, needs_live_run
-from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.requests import load, needs_live_run
+from rbfoundry.catalog.tables import EVERYONE, Tables, place
 
 
 class Supervise(Command[None], frozen=True):

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck
-from rbfoundry.catalog.records import AnyJob, CheckJob, CheckRecord, unpack_verdict
-from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.records import AnyJob, CheckJob, CheckNumber, CheckRecord, unpack_verdict
+from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -55,13 +55,23 @@ def submit_check(tables: Tables, job: CheckJob) -> api.Check:
             raise api.Conflict(f"the id {job.id} already names a different check")
     else:
         take_slot(tables, job.engineer)
+        if tables.format >= 6:
+            _number_check(tables, job)
         tables.checks.put(job.id, CheckRecord(job, "queued"))
         enqueue(tables, job)
     return view_check(tables, job.id)
 
 
+def _number_check(tables: Tables, job: CheckJob) -> None:
+    count, has_earlier = tables.check_count.get("") or (0, next(tables.checks.items(), None) is not None)
+    tables.check_count.put("", (number := count + 1, has_earlier))
+    tables.check_numbers.put(job.id, CheckNumber(number, tables.now))
+    for owner in EVERYONE, job.engineer:
+        tables.numbered_checks.put(f"{owner}/{place(number)}", job.id)
+
+
 def cancel_check(tables: Tables, command: CancelCheck) -> api.Check:
-    record = _load_check(tables, command.id)
+    record = load_check(tables, command.id)
     require_owner(command.by, record.job.engineer, f"check {command.id}")
     if record.state == "queued":
         _close_check(tables, replace(record, state="cancelled"))
@@ -69,7 +79,7 @@ def cancel_check(tables: Tables, command: CancelCheck) -> api.Check:
 
 
 def save_check(tables: Tables, command: SaveCheck) -> None:
-    record, evidence = _load_check(tables, command.job), command.evidence
+    record, evidence = load_check(tables, command.job), command.evidence
     builds: tuple[str, ...] = ()
     key, proof = "", None
     if evidence is not None:
@@ -118,7 +128,7 @@ def is_doubted(tables: Tables, record: CheckRecord) -> bool:
 
 
 def view_check(tables: Tables, check_id: str) -> api.Check:
-    record = _load_check(tables, check_id)
+    record = load_check(tables, check_id)
     check = api.Check(check_id, record.job.engineer, record.job.question, record.state)
     if not record.body or is_doubted(tables, record):
         return replace(check, state="queued") if record.body else check
@@ -129,7 +139,7 @@ def view_check(tables: Tables, check_id: str) -> api.Check:
     return replace(check, verdict=verdict.to_json())
 
 
-def _load_check(tables: Tables, check_id: str) -> CheckRecord:
+def load_check(tables: Tables, check_id: str) -> CheckRecord:
     record = tables.checks.get(check_id)
     if record is None:
         raise api.NotFound(f"there is no check {check_id[:80]!r}")

@@ -308,6 +308,13 @@ class CheckRecord(Record, frozen=True):
     """While it is queued, it counts toward the limits on open work."""
 
 
+class CheckNumber(Record, frozen=True):
+    """A check's place in the order of submission, and when it was submitted."""
+
+    number: int
+    at: float
+
+
 class Conversion(Record, frozen=True):
     """The `revision` with which a format began, and the number of the next request to bring up to it."""
 

@@ -25,9 +25,8 @@ from rbfoundry.catalog.records import (
     scope_of,
     task_id,
 )
-from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.tables import EVERYONE, Tables, place
 
-EVERYONE = "*"
 MOST_CLOSED_BY_A_PROOF = 8
 """How many of a cell's open requests the command that saves a proof looks at."""
 

@@ -10,6 +10,7 @@ from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
     CellRecord,
+    CheckNumber,
     CheckRecord,
     Conversion,
     Indexed,
@@ -29,6 +30,8 @@ META_KEY = b"meta"
 VERSION_KEY = b"version"
 """Written with every change to open work, and not with verdicts, so that coordinators can wait on it."""
 CHANGES_KEPT = 4096
+EVERYONE = "*"
+"""In an index by engineer, the name under which all are listed."""
 
 T = TypeVar("T")
 Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled"]
@@ -119,6 +122,11 @@ class Tables:
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")
     checks = _Declared[CheckRecord]("check")
+    check_numbers = _Declared[CheckNumber]("check-number")  # by id, from format 6 on
+    numbered_checks = _Declared[str]("numbered-check")  # as `numbered`
+    check_count = _Declared[tuple[int, bool]](
+        "check-count"
+    )  # "": how many have a number, and if any has none
     relied = _Declared[dict[str, str]](
         "relied"
     )  # check: the key that each build gave it, before it was redone

@@ -11,7 +11,7 @@ from rbfoundry.catalog import cells, conversion, requests
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode, scope_of
-from rbfoundry.catalog.tables import Tables, place
+from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import lower_bound
 
 MOST_SCANNED = 1000
@@ -83,7 +83,8 @@ def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | Non
         return "the request was cancelled"
     if record.question.seconds == 0:
         return "the atlas held no protocol within these limits, and no search was asked for"
-    known = nearest and f", and the atlas's nearest takes {nearest.messages:,} in {nearest.steps} steps"
+    steps = nearest and f"{nearest.steps} step{'s' * (nearest.steps != 1)}"
+    known = nearest and f", and the atlas's nearest takes {nearest.messages:,} in {steps}"
     return (
         f"{record.searched.proposed:,} candidates in {record.searched.cpu_seconds:,.0f} CPU-seconds gave no "
         f"protocol within these limits, but one may exist: "
@@ -143,7 +144,7 @@ def listed(tables: Tables, query: ListRequests) -> Listing:
 
 def _newest_first(tables: Tables, query: ListRequests) -> Iterator[RequestRecord]:
     below = requests.load(tables, query.before).number if query.before else tables.counts.requests + 1
-    owner = f"{query.engineer or requests.EVERYONE}/"
+    owner = f"{query.engineer or EVERYONE}/"
     index = tables.waiting if query.open_only else tables.numbered
     names = index.values(owner, owner + place(below - 1), reverse=True)
     return (tables.requests[request_id] for request_id in names)

@@ -31,7 +31,8 @@ _SECTIONS = {
         "requests": "List requests, newest first.",
         "follow": "Watch a request until it is answered.",
         "fetch": "Print a request's answer, without waiting.",
-        "cancel": "Cancel a request.",
+        "checks": "List the cluster's checks, newest first.",
+        "cancel": "Cancel a request or any other task.",
     },
     "Controllers": {
         "live": "Run a protocol on real processes, with faults injected.",

@@ -105,6 +105,13 @@ class Client(Session):
     def check(self, check_id: str, wait: float = 0) -> api.Check:
         return self._waiting(f"checks/{_part(check_id)}", api.Check, wait)
 
+    def checks(
+        self, engineer: str | None = None, *, limit: int = 100, before: str | None = None
+    ) -> list[api.ListedCheck]:
+        """Newest first. For the next page, pass the last id as `before`."""
+        query = _query(engineer=engineer, limit=limit, before=before)
+        return self._call("GET", f"checks?{query}", list[api.ListedCheck])
+
     def cancel_check(self, check_id: str) -> api.Check:
         return self._call("POST", f"checks/{_part(check_id)}/cancel", api.Check)
 

@@ -59,6 +59,10 @@ MOST_SHOWN, MOST_WARNINGS = 1000, 5
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
 _SERIAL_BITS = 32
+_BARRED = (
+    "1 worker runs a withdrawn build and gets no work: upgrade it",
+    "{} workers run a withdrawn build and get no work: upgrade them",
+)
 
 
 class Scheduler:
@@ -264,7 +268,7 @@ class Scheduler:
     def overview(self, now: float) -> Overview:
         present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
         barred, delays = len(present) - len(self._usable()), self._placing.delays(now)
-        warnings = [f"{barred} workers run a withdrawn build and get no work: upgrade them"] if barred else []
+        warnings = [_BARRED[barred > 1].format(barred)] if barred else []
         if not present:
             warnings.append("no worker is connected, so requests queue: start one with `rbfoundry worker`")
         warnings += self._worker_warnings(now)
@@ -286,7 +290,7 @@ class Scheduler:
         return Overview(
             searching={cell.scope: cell.workers for cell in cells if cell.workers},
             confirming=frozenset(islice(closing, MOST_SHOWN)),
-            running={job_id: seat.report(job_id).progress for seat in present for job_id in seat.jobs},
+            running={job_id: seat.report(job_id).shown() for seat in present for job_id in seat.jobs},
             workers=tuple(
                 WorkerStatus(s.stamp.worker, doing, s.stamp.epoch, now - s.heard, s.checked, s.address)
                 for s, doing in listed

@@ -164,7 +164,7 @@ class Searches:
     def proving(self, job: ProveJob, report: JobReport) -> None:
         if cell := self.active.get(scope_of(job.models)):
             cell.candidates.advance(
-                text_digest(job.source), report.computed, report.handed, bool(report.progress)
+                text_digest(job.source), report.computed, report.handed, report.phase == "sharded"
             )
 
     def refused_hosts(self, job: ProveJob) -> None:

@@ -61,12 +61,12 @@ class Seat:
 
     @property
     def directs(self) -> bool:
-        return any(self.report(job_id).progress for job_id in self.jobs)
+        return any(self.report(job_id).phase == "sharded" for job_id in self.jobs)
 
     @property
     def computing(self) -> list[AnyJob]:
         """Its jobs but for those on shards, which may last for days and cost their director little."""
-        return [order.job for job_id, order in self.jobs.items() if not self.report(job_id).progress]
+        return [order.job for job_id, order in self.jobs.items() if self.report(job_id).phase != "sharded"]
 
     @property
     def trouble(self) -> str:

@@ -180,6 +180,20 @@ class Service:
         delay = overview.delays.get(check_id)
         return replace(check, progress=check.progress | {"delay": delay}) if delay else check
 
+    async def checks(self, engineer: str | None, limit: int, before: str | None) -> list[api.ListedCheck]:
+        listed, query = list[api.ListedCheck](), c.ListChecks(engineer, limit, before)
+        while True:
+            page = await self._call(query)
+            listed += page.checks
+            if page.next is None or len(listed) >= limit:
+                break
+            query = c.ListChecks(engineer, limit - len(listed), page.next, page.among_earlier)
+        running = self._coordinator.overview().running
+        return [
+            replace(check, state="running") if check.state == "queued" and check.id in running else check
+            for check in listed
+        ]
+
     async def cancel_check(self, engineer: api.Engineer, check_id: str) -> api.Check:
         return await self._call(c.CancelCheck(check_id, engineer))
 

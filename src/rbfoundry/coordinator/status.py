@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Totals
 from rbfoundry.coordinator.process import Coordinator
+from rbfoundry.net.messages import Overview
 from rbfoundry.net.telemetry import Sample
 
 INSPECT_SECONDS = 0.8
@@ -18,19 +19,20 @@ LEARNER_SILENT_SECONDS = 5.0
 async def gather(coordinator: Coordinator) -> api.Status:
     """Needs no quorum."""
     counting = asyncio.create_task(_totals(coordinator))
-    health, coordinators = await asyncio.gather(
+    health, (coordinators, overview) = await asyncio.gather(
         coordinator.catalog.ledger.health(INSPECT_SECONDS), _coordinators(coordinator)
     )
     totals = await counting if health.leader is not None or health.available else None
     counting.cancel()
-    overview = coordinator.overview()
+    overview = overview or coordinator.overview()
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()
     warnings += overview.warnings
     warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]
     if overview.learner is None or overview.learner.silent_seconds > LEARNER_SILENT_SECONDS:
         warnings.append("the learner is not heard from: searches go on with the weights that they have")
     if totals and totals.counts.disputes:
-        warnings.append(f"{totals.counts.disputes} keys are disputed: see the alarms")
+        keys = "1 key is" if totals.counts.disputes == 1 else f"{totals.counts.disputes} keys are"
+        warnings.append(f"{keys} disputed: see the alarms")
     return api.Status(
         writable=health.available,
         warnings=tuple(warnings),
@@ -43,6 +45,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
                 r.view,
                 r.commit,
                 r.restarts,
+                r.started,
             )
             for r in health.replicas
         ),
@@ -66,16 +69,21 @@ async def _totals(coordinator: Coordinator) -> Totals | None:
         return None
 
 
-async def _coordinators(coordinator: Coordinator) -> tuple[api.CoordinatorStatus, ...]:
-    statuses = []
+async def _coordinators(
+    coordinator: Coordinator,
+) -> tuple[tuple[api.CoordinatorStatus, ...], Overview | None]:
+    """Also the active one's overview, if that is another. A standby's own copy may lack the latest work."""
+    statuses, overview = [], None
     for number, address in enumerate(coordinator.layout.coordinators, 1):
         name = f"coordinator-{number}"
-        if number != coordinator.number and await coordinator.ask(number) is None:
+        answer = None if number == coordinator.number else await coordinator.ask(number)
+        if number != coordinator.number and answer is None:
             statuses.append(api.CoordinatorStatus(name, str(address), "unreachable"))
         else:
             active = number == coordinator.leader.number
             statuses.append(api.CoordinatorStatus(name, str(address), "active" if active else "standby"))
-    return tuple(statuses)
+            overview = answer if active else overview
+    return tuple(statuses), overview
 
 
 def samples(coordinator: Coordinator) -> Iterator[Sample]:

@@ -6,7 +6,7 @@ The list is made from the workers' orders and not from the queue, so no work can
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, get_args
 
 from rbfoundry import api
 from rbfoundry.catalog import records as r
@@ -33,6 +33,10 @@ class _Entry:
     about: str
     engineer: str | None = None
     workers: defaultdict[api.Activity, set[str]] = field(default_factory=lambda: defaultdict(set))
+
+    def task(self) -> api.Task:
+        counts = {what: len(self.workers[what]) for what in get_args(api.Activity) if what in self.workers}
+        return api.Task(self.id, self.kind, self.about, self.engineer, counts)
 
 
 class Tasks:
@@ -62,10 +66,7 @@ class Tasks:
 
     def listed(self) -> tuple[api.Task, ...]:
         """Those with the most workers first."""
-        tasks = (
-            api.Task(e.id, e.kind, e.about, e.engineer, {what: len(who) for what, who in e.workers.items()})
-            for e in self._entries.values()
-        )
+        tasks = (entry.task() for entry in self._entries.values())
         return tuple(sorted(tasks, key=lambda task: (-sum(task.workers.values()), task.id)))
 
     def on_shards(self) -> tuple[dict[str, Any], ...]:

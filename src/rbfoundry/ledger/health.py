@@ -86,6 +86,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """At the leader, the numbers of those that have just answered it."""
     settled: bool = True
     """It has been current on this folder since that was formatted, restored or upgraded."""
+    started: float | None = None
+    """When its process began, by its own clock."""
 
     @property
     def last(self) -> Position:

@@ -9,6 +9,7 @@ from rbfoundry.catalog.records import AnyJob, Stamp
 
 AWAIT_LEAD_SECONDS = 10.0
 
+Phase = Literal["checking", "sharded", "re-checking"]
 Setback = Literal["unable", "crashed", "killed"]
 """Why a worker hands a job back: trouble of its own such as a full disk, a fault in the computation, or a
 signal from outside, which may or may not be the job's doing."""
@@ -79,7 +80,8 @@ class JobReport(Struct, array_like=True, frozen=True):
 
     A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. A
     resizing or polish ends with `finds`. Until then, it has `computed` for so many seconds, and has stood
-    `still` for so many.
+    `still` for so many. A check that is on shards, or waits for them, has their `progress`. One on the worker
+    itself has its `states`, and says when it is `rechecking`.
     """
 
     handed: int
@@ -93,6 +95,18 @@ class JobReport(Struct, array_like=True, frozen=True):
     computed: float = 0.0
     still: float = 0.0
     progress: dict[str, Any] = {}
+    states: int | None = None
+    rechecking: bool = False
+
+    @property
+    def phase(self) -> Phase:
+        return "sharded" if self.progress else "re-checking" if self.rechecking else "checking"
+
+    def shown(self) -> dict[str, Any]:
+        """What an engineer sees of a running check."""
+        own = {} if self.states is None else {"states": self.states, "seconds": round(self.computed, 1)}
+        figures = self.progress or own
+        return figures and {"phase": self.phase, **figures}
 
 
 class Orders(Struct, array_like=True, frozen=True):

@@ -193,6 +193,7 @@ class _Replica:
             status,
             problem="; ".join(filter(None, (status.problem, *problems))) or None,
             restarts=self.starts.recent,
+            started=self.starts.started,
             saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),

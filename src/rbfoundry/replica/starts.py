@@ -19,6 +19,7 @@ class Starts:
     def __init__(self, folder: Path) -> None:
         self._file = folder / STARTS_FILE
         self._times: list[float] = []
+        self.started = time.time()
 
     def note(self) -> None:
         """Count this process, once. The caller has locked the folder."""
@@ -26,7 +27,7 @@ class Starts:
             return
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self._times = msgspec.json.decode(self._file.read_bytes(), type=list[float])
-        self._times = [*self._times[-MAX_LIVES_COUNTED:], time.time()]
+        self._times = [*self._times[-MAX_LIVES_COUNTED:], self.started]
         with contextlib.suppress(OSError):
             self._file.write_bytes(msgspec.json.encode(self._times))
 

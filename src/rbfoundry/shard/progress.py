@@ -38,3 +38,16 @@ class Progress:
         if self.slowest:
             parts.append(f"slowest {self.slowest} with {self.slowest_frontier:,} waiting")
         return ", ".join(parts)
+
+
+def in_words(state: str, progress: dict[str, Any]) -> str:
+    """An open check on a cluster, in one line."""
+    if delay := progress.get("delay"):
+        return f"{state}: {delay}"
+    if "shards" in progress:
+        return str(
+            Progress(**{name: value for name, value in progress.items() if name in Progress.__slots__})
+        )
+    if "states" in progress:
+        return f"{progress['phase']}: {progress['states']:,} states, {progress['seconds']:,.0f} s"
+    return state

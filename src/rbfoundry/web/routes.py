@@ -45,6 +45,9 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("POST", "requests/{name}/cancel"): lambda call: call.service.cancel(call.engineer, call.name),
     ("GET", "atlas"): lambda call: call.service.atlas(call.query.after),
     ("GET", "keys/{name}"): lambda call: call.service.show(call.name),
+    ("GET", "checks"): lambda call: call.service.checks(
+        call.query.engineer, call.query.limit, call.query.before
+    ),
     ("PUT", "checks/{name}"): _submit_check,
     ("GET", "checks/{name}"): lambda call: call.service.check(call.name, call.query.wait),
     ("POST", "checks/{name}/cancel"): lambda call: call.service.cancel_check(call.engineer, call.name),
@@ -61,6 +64,7 @@ _WAITING = *_WITH_BODY, ("GET", "requests/{name}"), ("GET", "checks/{name}"), ("
 _PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
     **dict.fromkeys(_WAITING, ("wait",)),
     ("GET", "requests"): ("engineer", "open", "limit", "before", "text", "n", "outcome"),
+    ("GET", "checks"): ("engineer", "limit", "before"),
     ("GET", "atlas"): ("after",),
     ("GET", "alarms"): ("limit",),
 }

@@ -5,6 +5,7 @@ it stands still. Each job's task has its own `Pace`, which whatever computes for
 """
 
 import contextlib
+import mmap
 import time
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -16,11 +17,30 @@ QUIET_SECONDS = 1.0
 """A child that has not computed for this long may be waiting for its own children, as a live run does."""
 
 
+class Gauge:
+    """How far a check has come, in memory that a forked child shares with the worker."""
+
+    def __init__(self) -> None:
+        self._cells = memoryview(mmap.mmap(-1, 16)).cast("q")
+        self._cells[0] = -1
+
+    def checking(self, states: int, frontier: int = 0) -> None:
+        self._cells[0], self._cells[1] = states, False
+
+    def rechecking(self, states: int) -> None:
+        self._cells[0], self._cells[1] = states, True
+
+    def read(self) -> tuple[int | None, bool]:
+        """The states, or None before a check has begun, and whether it is re-checking."""
+        return None if self._cells[0] < 0 else self._cells[0], bool(self._cells[1])
+
+
 class Pace:
     def __init__(self, job: str = "") -> None:
         self.job = job
         self.progress: dict[str, Any] = {}
         """Of the sharded check that it directs, if any."""
+        self.gauge: Gauge | None = None
         self._children: dict[psutil.Process, tuple[float, float]] = {}
         """The CPU time of each, and when it last grew."""
         self._ended = self._helped = 0.0

@@ -106,7 +106,11 @@ class _Job(NamedTuple):
         if self.task.done():
             return replace(self.task.result(), handed=self.order.handed, still=still)
         handed, awaited = self.order.handed, self.order.awaited
-        return JobReport(handed, awaited=awaited, computed=computed, still=still, progress=self.pace.progress)
+        report = JobReport(
+            handed, awaited=awaited, computed=computed, still=still, progress=self.pace.progress
+        )
+        states, rechecking = self.pace.gauge.read() if self.pace.gauge else (None, False)
+        return replace(report, states=states, rechecking=rechecking)
 
 
 class _Shift:

@@ -187,6 +187,8 @@ class Prover:
     ) -> Evidence:
         """Raises ChildFailed if a checker crashes. A `local` one stops where it would move to shards."""
 
+        gauge = pace.current().gauge = pace.Gauge()
+
         def locally() -> Evidence:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             verdict = check(
@@ -196,12 +198,17 @@ class Prover:
                 max_states=most,
                 seconds=None,
                 max_bytes=LOCAL_BYTES,
+                progress=gauge.checking,
             )
             lift_cpu_limit()
             if local and verdict.detail == NO_MEMORY:
                 raise Unable(NO_MEMORY)
             if local and verdict.reason is Reason.ERROR:
                 raise ChildFailed(verdict.detail)
+            return conclude(verdict)
+
+        def conclude(verdict: Verdict) -> Evidence:
+            (gauge.rechecking if verdict.outcome is Outcome.VERIFIED else gauge.checking)(verdict.states)
             return evidence_of(source, verdict, note, recheck_seconds)
 
         @cache
@@ -211,6 +218,7 @@ class Prover:
             return Loan(self._coordinator, BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject))
 
         if shards is None:
+            gauge.checking(0)
             here = self.offload.in_child("check", locally, Evidence, nice, None if local else LOCAL_SECONDS)
             if evidence := await (here if local else self._unless_on_shards(here, loan)):
                 reason = evidence.verdict.result().reason
@@ -221,9 +229,7 @@ class Prover:
             verdict = await self._on_shards(parse(source, model), model, reduce, max_states, loan())
         if verdict.reason is Reason.LOST:  # Another worker may reach them, or be reached.
             raise Unable(f"its shards were lost: {verdict.detail}")
-        return await self.offload.in_child(
-            "recheck", lambda: evidence_of(source, verdict, note, recheck_seconds), Evidence
-        )
+        return await self.offload.in_child("recheck", lambda: conclude(verdict), Evidence)
 
     async def _unless_on_shards(self, here: Awaitable[Evidence], loan: Callable[[], Loan]) -> Evidence | None:
         """None if its time is up, or an earlier try has moved it to shards, which would not wait for this."""

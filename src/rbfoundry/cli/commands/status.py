@@ -10,7 +10,8 @@ from rbfoundry.api import Alarm, Status
 from rbfoundry.cli.connect import connected, data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json, printable, table
-from rbfoundry.explain.answers import workers_in_words
+from rbfoundry.explain.answers import moment, workers_in_words
+from rbfoundry.explain.words import counted
 from rbfoundry.launch import local
 
 ALARMS_SHOWN = 10
@@ -46,10 +47,12 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
     for warning in status.warnings:
         click.secho(printable(warning), fg="yellow")
     click.echo()
-    rows = [(r.name, r.address, r.state, r.committed) for r in status.replicas]
+    rows = [
+        (r.name, r.address, r.state, r.committed, r.started and moment(r.started)) for r in status.replicas
+    ]
     table(
-        ("process", "address", "state", "committed"),
-        [*rows, *((c.name, c.address, c.state, None) for c in status.coordinators)],
+        ("process", "address", "state", "committed", "started"),
+        [*rows, *((c.name, c.address, c.state, None, None) for c in status.coordinators)],
     )
     click.echo()
     doing = Counter(worker.doing for worker in status.workers)
@@ -64,7 +67,7 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
     if counts := status.counts:
         click.echo(
             f"Requests   {counts.requests:,} in all; {counts.open_requests:,} requests or checks open; "
-            f"{status.searches:,} searches, {status.jobs:,} jobs"
+            f"{counted(status.searches, 'search', 'searches')}, {counted(status.jobs, 'job')}"
             + f", of which {status.background:,} in the background"
             * bool(status.background)
         )
@@ -79,8 +82,8 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
             f"{counts.refused:,} refused"
         )
         click.echo(
-            f"Protocols  {counts.proven:,} ever proven, {counts.live_runs:,} live runs, "
-            f"{counts.disputes:,} keys disputed"
+            f"Protocols  {counts.proven:,} ever proven, {counted(counts.live_runs, 'live run')}, "
+            f"{counted(counts.disputes, 'key')} disputed"
         )
     if learner := status.learner:
         click.echo(f"Learner    {learner.learned:,} verdicts learned, {learner.behind:,} behind")

@@ -1,0 +1,58 @@
+"""Every check is listed once, whichever format saved it and wherever a page ends."""
+
+import random
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.catalog import check_lists
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import CheckJob
+from rbfoundry.ledger import state
+from rbfoundry.ledger.application import FORMAT_VERSION
+from rbfoundry.worker.jobs import _for_caller
+from tests.catalog.bench import Bench, evidence
+
+TEXT = "# protocol decoy\r\n\r\n  protocol my-draft # new\r\non broadcast: deliver\r\n"
+
+
+def submit(bench, name, engineer="ada", text=TEXT):
+    bench.do(c.SubmitCheck(CheckJob(name, engineer, api.CheckQuestion(text, 7, "byzantine:1"))))
+
+
+def ids(bench, engineer=None, before=None, limit=3):
+    query, listed = c.ListChecks(engineer, limit, before), []
+    while True:
+        page = bench.ask(query)
+        listed += (check.id for check in page.checks)
+        if page.next is None:
+            return listed
+        query = c.ListChecks(engineer, limit, page.next, page.among_earlier)
+
+
+def test_a_listed_check_has_its_name_and_outcome():
+    bench, piece = Bench(), evidence("bracha", note=None)
+    submit(bench, "done", text=(text := piece.verdict.source)), submit(bench, "open", "bob")
+    bench.do(c.SaveCheck(bench.stamp, "done", _for_caller(text, piece), piece))
+    assert bench.ask(c.ListChecks(None, 9, None)).checks == [
+        api.ListedCheck("open", "bob", 1.0, "my-draft", 7, "byzantine:1", "queued"),
+        api.ListedCheck(
+            "done", "ada", 1.0, "bracha", 7, "byzantine:1", "done", "verified", piece.verdict.key
+        ),
+    ]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_new_checks_come_newest_first_and_then_those_of_earlier_formats(seed, monkeypatch):
+    chance, bench = random.Random(seed), Bench()
+    monkeypatch.setattr(check_lists, "MOST_SCANNED", chance.randint(1, 5))
+    owners = {f"id-{number}": chance.choice(["ada", "bob"]) for number in chance.sample(range(99), 10)}
+    cut = chance.choice([0, 4, 10])
+    for number, (name, engineer) in enumerate(owners.items()):
+        monkeypatch.setattr(state, "_MARK", bytes([5 if number < cut else FORMAT_VERSION]))
+        submit(bench, name, engineer), submit(bench, name, engineer)
+    expected = [*reversed([*owners][cut:]), *sorted([*owners][:cut])]
+    assert ids(bench) == expected
+    assert ids(bench, "bob") == [name for name in expected if owners[name] == "bob"]
+    for place, name in enumerate(expected, 1):
+        assert ids(bench, before=name) == expected[place:]
