@@ -38,7 +38,10 @@ def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
     rules = read(text, n, faults)
     named = [kind for rule in rules for kind in (*(test.type for test in rule.tests), rule.type) if kind]
     types = list(dict.fromkeys(named)) or ["UNUSED"]
+    placements = faults.placements if isinstance(faults, Listed) else ()
     return {
-        name: TEMPLATES.get_template(f"{name}.j2").render(n=n, faults=faults, rules=rules, types=types)
+        name: TEMPLATES.get_template(f"{name}.j2").render(
+            n=n, faults=faults, placements=placements, rules=rules, types=types
+        )
         for name in ("protocol.pml", "run-spin.sh", "Broadcast.tla", "Broadcast.cfg")
     }
