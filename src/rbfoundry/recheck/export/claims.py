@@ -11,6 +11,7 @@ from rbfoundry.recheck.reader import Faults, Listed
 
 ENCODER = (
     "reader.py",
+    "network.py",
     "wiring.py",
     "program.py",
     "placement.py",
@@ -55,8 +56,11 @@ def claim_files(text: str, n: int, faults: Faults | Listed, seconds: float) -> d
         clauses = claim(text, n, faults)
     except TooLargeError:
         return {}
+    arguments = "network.toml plan.json"
+    if isinstance(faults, Faults):
+        arguments = f"{n} {faults.liars} {faults.crashes} {faults.uniform:d}"
     files = {
-        name: TEMPLATES.get_template(f"{name}.j2").render(n=n, faults=faults)
+        name: TEMPLATES.get_template(f"{name}.j2").render(arguments=arguments)
         for name in ("ENCODING.md", "run-sat.sh")
     }
     files["claim.cnf"] = dimacs(clauses)

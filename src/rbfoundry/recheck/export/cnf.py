@@ -1,16 +1,19 @@
 """Writes the claim that a protocol has no violating run as plain CNF. It needs only Python's own library.
 
     python3 cnf.py PROTOCOL N LIARS CRASHES UNIFORM > claim.cnf        (UNIFORM is 0 or 1)
+    python3 cnf.py PROTOCOL NETWORK PLAN > claim.cnf                   (PLAN is JSON with `faults` and `ranks`)
 
 The formula has a solution exactly when the protocol fails. ENCODING.md gives the argument.
 """
 
+import json
 import sys
 from itertools import combinations
 from pathlib import Path
 
 from rbfoundry.recheck.clauses import Clauses
 from rbfoundry.recheck.encoding import Encoding
+from rbfoundry.recheck.network import read_plan
 from rbfoundry.recheck.program import FALSE, Program
 from rbfoundry.recheck.reader import Faults, Listed, read
 from rbfoundry.recheck.wiring import Wiring
@@ -77,10 +80,21 @@ def dimacs(clauses: list[list[int]]) -> str:
     return f"p cnf {variables} {len(clauses)}\n" + "".join(f"{' '.join(map(str, c))} 0\n" for c in clauses)
 
 
+def _text_of(path: str) -> str:
+    return Path(path).read_bytes().decode("utf-8-sig")
+
+
 def main() -> None:
-    n, liars, crashes, uniform = map(int, sys.argv[2:])
-    text = Path(sys.argv[1]).read_bytes().decode("utf-8-sig")
-    sys.stdout.write(dimacs(claim(text, n, Faults(liars, crashes, bool(uniform)))))
+    match sys.argv[1:]:
+        case [protocol, network, plan]:
+            text, named = _text_of(protocol), json.loads(_text_of(plan))
+            parsed = read_plan(text, _text_of(network), named["faults"], named["ranks"])
+            clauses = claim(text, parsed.network.n, parsed.faults)
+        case [protocol, n, liars, crashes, uniform]:
+            clauses = claim(_text_of(protocol), int(n), Faults(int(liars), int(crashes), bool(int(uniform))))
+        case _:
+            sys.exit(__doc__)
+    sys.stdout.write(dimacs(clauses))
 
 
 if __name__ == "__main__":

@@ -9,21 +9,32 @@ from typing import Any, NamedTuple
 
 from rbfoundry.recheck.export.claims import claim_files
 from rbfoundry.recheck.export.models import TEMPLATES, model_files
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.network import read_plan
+from rbfoundry.recheck.reader import Faults, Listed
 
 FORMAT = 1
 
 
+class OnNetwork(NamedTuple):
+    """A network file's text, the fault models, and the nodes' names in a plan's order."""
+
+    network: str
+    faults: Sequence[str]
+    ranks: Sequence[str]
+
+
 class Evidence(NamedTuple):
-    """What is known under one fault model.
+    """What is known of a protocol under one fault model, or of one plan.
 
     `verdict` is in its JSON form, `words` holds sentences by heading, and `saved` is the ledger's report.
     """
 
+    text: str
     fault: str
     verdict: Mapping[str, Any]
     words: Mapping[str, Sequence[str]]
     saved: object = None
+    plan: OnNetwork | None = None
 
 
 def _with_checksums(files: dict[str, str]) -> dict[str, str]:
@@ -31,35 +42,50 @@ def _with_checksums(files: dict[str, str]) -> dict[str, str]:
     return files | {"SHA256SUMS": "".join(sums)}
 
 
-def _one_model(text: str, evidence: Evidence, seconds: float) -> dict[str, str]:
-    model = evidence.verdict["model"]
-    n, faults = model["n"], Faults(model["liars"], model["crashes"], model["uniform"])
-    files = {
-        "protocol.rbp": text,
-        "verdict.json": json.dumps({"format": FORMAT, **evidence.verdict}, indent=2) + "\n",
-        **claim_files(text, n, faults, seconds),
-        **model_files(text, n, faults),
-    }
+def _as_json(**fields: object) -> str:
+    return json.dumps({"format": FORMAT, **fields}, indent=2) + "\n"
+
+
+def _one_claim(evidence: Evidence, seconds: float) -> dict[str, str]:
+    text, model = evidence.text, evidence.verdict["model"]
+    n, files = model["n"], {"protocol.rbp": text, "verdict.json": _as_json(**evidence.verdict)}
+    faults: Faults | Listed
+    if plan := evidence.plan:
+        faults = read_plan(text, *plan).faults
+        files |= {"network.toml": plan.network, "plan.json": _as_json(faults=plan.faults, ranks=plan.ranks)}
+    else:
+        faults = Faults(model["liars"], model["crashes"], model["uniform"])
+    files |= claim_files(text, n, faults, seconds) | model_files(text, n, faults)
     if evidence.saved:
-        files["ledger.json"] = json.dumps({"format": FORMAT, "report": evidence.saved}, indent=2) + "\n"
+        files["ledger.json"] = _as_json(report=evidence.saved)
     files["README.md"] = TEMPLATES.get_template("README.md.j2").render(evidence._asdict(), n=n, files=files)
     return _with_checksums(files)
 
 
-def evidence_files(text: str, models: Sequence[Evidence], seconds: float) -> dict[str, str]:
-    """The folder's files by relative path. Several models get a subfolder each. `seconds` bounds a proof."""
-    if len(models) == 1:
-        return _one_model(text, models[0], seconds)
-    folders = {evidence.fault: evidence.fault.replace(":", "").replace(",", "-") for evidence in models}
-    n = models[0].verdict["model"]["n"]
+def evidence_files(claims: Sequence[Evidence], seconds: float) -> dict[str, str]:
+    """The folder's files by relative path. `seconds` bounds each proof.
+
+    Several claims get a subfolder each. They are of one text under different models, or of the plans of
+    different origins on one network.
+    """
+    first = claims[0]
+    if len(claims) == 1:
+        return _one_claim(first, seconds)
+    shared, content = ("network.toml", first.plan.network) if first.plan else ("protocol.rbp", first.text)
+    folders = dict(
+        (one.plan.ranks[0], f"from-{one.plan.ranks[0]}")
+        if one.plan
+        else (one.fault, one.fault.replace(":", "").replace(",", "-"))
+        for one in claims
+    )
+    fields = {"n": first.verdict["model"]["n"], "of_plans": first.plan, "folders": folders, "shared": shared}
     files = {
-        "README.md": TEMPLATES.get_template("README-all.md.j2").render(n=n, folders=folders),
-        "run-sat.sh": TEMPLATES.get_template("run-all.sh.j2").render(folders=folders),
-        "protocol.rbp": text,
+        "README.md": TEMPLATES.get_template("README-all.md.j2").render(fields),
+        "run-sat.sh": TEMPLATES.get_template("run-all.sh.j2").render(fields),
+        shared: content,
     }
-    for evidence in models:
-        for name, content in _one_model(text, evidence, seconds).items():
-            files[f"{folders[evidence.fault]}/{name}"] = content
+    for evidence, folder in zip(claims, folders.values(), strict=True):
+        files |= {f"{folder}/{name}": text for name, text in _one_claim(evidence, seconds).items()}
     return _with_checksums(files)
 
 
