@@ -26,10 +26,12 @@ from rbfoundry.recheck import build_id
 from rbfoundry.recheck.export.claims import RefutedError, claim_files
 from rbfoundry.recheck.export.folder import write_folder
 from rbfoundry.recheck.export.models import model_files
+from rbfoundry.recheck.network import read_plan
 from rbfoundry.recheck.reader import Faults
 from testbed.known import ANSWERS, DATA, source
 from testbed.model_checkers import tlc
 from testbed.near_misses import ACKED_RING, COMMITTEE
+from testbed.networks import known as networks
 
 PASSED, VIOLATED, NO_ANSWER = 0, 10, 20
 BRACHA = [str(DATA / "protocols" / "bracha.rbp"), "--n", "4", "--fault", "byzantine:1"]
@@ -266,3 +268,80 @@ def test_the_tla_parses():
         module = files_for(case["source"], case["n"], case["fault"])["Broadcast.tla"].encode()
         assert not parser.parse(module).root_node.has_error
     assert parser.parse(module.replace(b"THEN", b"")).root_node.has_error
+
+
+FLEET = [json.loads(line) for line in (DATA / "fleet-protocols.jsonl").read_text().splitlines()]
+
+
+@needs_spin
+@pytest.mark.parametrize("part", range(4))
+def test_spin_and_the_tla_parser_read_each_protocol_of_the_example_fleet(tmp_path, part):
+    parser = tree_sitter.Parser(tree_sitter.Language(tree_sitter_tlaplus.language()))
+    for number, case in enumerate(FLEET[part::4]):
+        files = files_for(case["source"], case["n"], case["faults"][0])
+        assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
+        write_folder(folder := tmp_path / str(number), files)
+        for command in (["spin", "-a", "protocol.pml"], ["cc", "-w", "-fsyntax-only", "pan.c"]):
+            assert subprocess.run(command, cwd=folder, capture_output=True).returncode == 0, case
+
+
+@needs_spin
+def test_the_script_says_when_spin_cannot_read_the_model(tmp_path):
+    write_folder(tmp_path, files_for(source("bracha"), 4, "byzantine:1") | {"protocol.pml": "no model"})
+    result = subprocess.run(["sh", tmp_path / "run-spin.sh"], capture_output=True, text=True)
+    assert result.returncode == NO_ANSWER and "could not read the model" in result.stdout
+
+
+def plan_files(case):
+    plan = read_plan(case["source"], case["network"], [case["fault"]], case["ranks"])
+    return model_files(case["source"], plan.network.n, plan.faults)
+
+
+def smallest_plans(verdict, count):
+    """Those that catch an unsound shortcut come first."""
+    cases = [case for case in networks.ANSWERS if case["verdict"] == verdict]
+    return sorted(cases, key=lambda case: (not case["traps"], len(case["ranks"]), case["messages"]))[:count]
+
+
+@needs_spin
+@pytest.mark.parametrize(
+    "case", smallest_plans("verified", 4) + smallest_plans("failed", 8), ids=lambda case: case["fault"]
+)
+def test_spin_agrees_on_plans(tmp_path, case):
+    files = plan_files(case)
+    parser = tree_sitter.Parser(tree_sitter.Language(tree_sitter_tlaplus.language()))
+    assert not parser.parse(files["Broadcast.tla"].encode()).root_node.has_error
+    write_folder(tmp_path, files)
+    assert spin(tmp_path) == (PASSED if case["verdict"] == "verified" else VIOLATED)
+
+
+PAIR = [networks.FOLDER / "pair-8.json", "--network", networks.FOLDER / "pair-8.toml"]
+
+
+@needs_cadical
+def test_an_answer_gets_a_folder_for_each_origin_and_the_script_reads_the_network(tmp_path):
+    assert export(*PAIR, "--fault", "byzantine:1", "--out", tmp_path).exit_code == 0
+    for plan in json.loads(PAIR[0].read_text())["plans"]:
+        folder = tmp_path / f"from-{plan['origin']}"
+        assert (folder / "protocol.rbp").read_text() == plan["source"]
+        assert json.loads((folder / "verdict.json").read_text())["price"] == plan["price"]
+    assert sat(tmp_path) == PASSED
+    command = next(line for line in (folder / "README.md").read_text().splitlines() if "rbfoundry check" in line)
+    with contextlib.chdir(folder):
+        assert CliRunner().invoke(cli, command.split()[1:]).exit_code == 0
+    (folder / "plan.json").write_text((folder / "plan.json").read_text().replace(":1", ":1@site"))
+    assert sat(tmp_path) == VIOLATED
+
+
+@pytest.mark.parametrize(
+    ("arguments", "code"),
+    [
+        (["--fault", "byzantine:2"], 10),
+        (["--fault", "byzantine:1", "--n", "8"], 2),
+        (["--fault", "byzantine:1", "--ranks", "a1,a2,a3,a4,b1,b2,b3,b4"], 2),
+        (["--fault", "byzantine:1", "--network", networks.FOLDER / "triangle-9.toml"], 2),
+    ],
+)
+def test_nothing_is_written_for_plans_without_a_pass(tmp_path, arguments, code):
+    assert export(*PAIR, *arguments, "--out", tmp_path / "evidence").exit_code == code
+    assert not list(tmp_path.iterdir())

@@ -3,41 +3,41 @@
 import re
 import sys
 from pathlib import Path
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 import click
 import msgspec
 
 from rbfoundry.api import Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.files import read_protocol
-from rbfoundry.cli.options import folder_option, json_option, time_option
+from rbfoundry.cli.files import naming, read_plans, read_protocol
+from rbfoundry.cli.options import folder_option, json_option, network_option, problem_of, ranks_option, time_option
 from rbfoundry.cli.terminal import print_json, printable
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.canonical import KeyTooHard, canonical
+from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
-from rbfoundry.proof.prove import confirm, prove
+from rbfoundry.proof.prove import confirm, prove, prove_plan
 from rbfoundry.recheck.export.claims import MOST_SECONDS_FOR_A_PROOF, RefutedError
-from rbfoundry.recheck.export.folder import Evidence, evidence_files, write_folder
+from rbfoundry.recheck.export.folder import Evidence, OnNetwork, evidence_files, write_folder
 
 FAILED = 10
 INCONCLUSIVE = 20
 
-
-class _Proven(NamedTuple):
-    """The verdict under one fault model, and the ledger's report if it came from there."""
-
-    verdict: Verdict
-    report: KeyReport | None = None
+_Result = tuple[Verdict, Evidence]
 
 
 @click.command()
 @click.argument("what", metavar="[FILE|KEY]", required=False)
 @click.option("--n", type=int, help="Nodes in the group, for a FILE.")
+@network_option
+@ranks_option
 @click.option(
     "--fault", "faults", metavar="MODEL", multiple=True, help="The fault model, for a FILE. May be repeated."
 )
@@ -59,6 +59,8 @@ class _Proven(NamedTuple):
 def command(
     what: str | None,
     n: int | None,
+    network: Path | None,
+    ranks: tuple[str, ...] | None,
     faults: tuple[str, ...],
     request_id: str | None,
     out: Path | None,
@@ -69,50 +71,54 @@ def command(
 ) -> None:
     """Write an evidence folder for a verified protocol.
 
-    Give a FILE with --n and --fault to prove it now, the KEY of a saved one, or --request. The folder holds
-    the text, the verdict, the assumptions, the claim as CNF with a proof, and Promela and TLA+ models.
+    Give a FILE with --n and --fault to prove it now, the KEY of a saved one, or --request. With --network in
+    place of --n, the FILE is one plan or a saved answer with a plan for each origin. The folder holds the
+    text, the verdict, the assumptions, the claim as CNF with a proof, and Promela and TLA+ models.
     Nothing is written for a protocol that fails (exit 10) or is not proven (exit 20).
     """
     if out is not None:
         _require_room(out)
     names_a_key = re.fullmatch(r"[0-9a-fA-F]{8,64}", what) if what is not None else request_id
-    if what is not None and n is not None and faults:
+    if what is not None and (n is not None or network) and faults:
         if cluster or data or request_id:
-            raise InputError(
-                "a FILE is proven here, so --n and --fault cannot go with --cluster, --data or --request"
-            )
-        text, proven = _prove_file(what, n, faults, seconds)
-    elif n is None and not faults and names_a_key:
+            raise InputError("a FILE is proven here, so --fault cannot go with --cluster, --data or --request")
+        problem = problem_of(n, network, faults, ranks)
+        if problem.is_threshold:
+            results = _prove_file(what, problem.n, faults, seconds)
+        else:
+            results = _prove_plans(what, problem, seconds, has_ranks=ranks is not None)
+    elif n is None and not (faults or network or ranks) and names_a_key:
         text, reports = _fetch((what or "").lower(), request_id, cluster, data)
         for report in reports:
             if report.standing != "verified":
                 _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
-        proven = [_Proven(_confirm_saved(text, report, seconds), report) for report in reports]
+        results = [_evidence(text, _confirm_saved(text, report, seconds), report) for report in reports]
     else:
         raise InputError(
-            f"{what or ''!r}: expected a FILE with both --n and --fault, 8 to 64 hex digits of a KEY, "
-            "or --request"
+            f"{what or ''!r}: expected a FILE with --fault and either --n or --network, 8 to 64 hex digits "
+            "of a KEY, or --request"
         )
-    for verdict, _ in sorted(proven, key=lambda one: one.verdict.outcome != "failed"):
+    for verdict, evidence in sorted(results, key=lambda result: result[0].outcome != "failed"):
         if verdict.outcome != "verified":
             why = verdict.violation or verdict.detail or verdict.reason
-            _refuse(verdict.outcome, f"{why}, under {verdict.model.fault}" if proven[1:] else why, as_json)
+            which = f"from {evidence.plan.ranks[0]}" if evidence.plan else f"under {evidence.fault}"
+            _refuse(verdict.outcome, f"{why}, {which}" if results[1:] else why, as_json)
     if sys.stderr.isatty():
         limit = min(seconds, MOST_SECONDS_FOR_A_PROOF)
-        click.echo(f"Seeking a SAT proof, for up to {limit:g} s for each fault model.", err=True)
+        click.echo(f"Seeking a SAT proof, for up to {limit:g} s for each fault model or plan.", err=True)
     try:
-        files = evidence_files(text, [_evidence(text, one) for one in proven], seconds)
+        files = evidence_files([evidence for _, evidence in results], seconds)
     except RefutedError as error:
         _refuse("inconclusive", f"{error}. Do not use this protocol", as_json)
 
-    key = proven[0].verdict.key
+    key = results[0][0].key
     folder = out or Path(f"evidence-{key[:12]}")
     _require_room(folder)
     try:
         write_folder(folder, files)
     except OSError as error:
         raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
-    if sum(Path(name).name == "proof.drat" for name in files) < len(proven):
+    if sum(Path(name).name == "proof.drat" for name in files) < len(results):
         click.echo(
             "A SAT proof was left out, as it was too slow or too large. The README says more.", err=True
         )
@@ -138,7 +144,7 @@ def _require_room(folder: Path) -> None:
         raise InputError(f"{str(folder)!r} is not empty: expected a new or empty folder for --out")
 
 
-def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> tuple[str, list[_Proven]]:
+def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> list[_Result]:
     first, *others = models = list(dict.fromkeys(Model.parse(n, fault) for fault in faults))
     text, protocol = read_protocol(path, first)
     for model in others:
@@ -147,7 +153,26 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> t
                 f"{path!r} is a different protocol under {first.fault} and {model.fault}, as f differs. "
                 "Write its counts as numbers, or export each model by itself"
             )
-    return text, [_Proven(prove(text, model, seconds=seconds)) for model in models]
+    return [_evidence(text, prove(text, model, seconds=seconds)) for model in models]
+
+
+def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool) -> list[_Result]:
+    plans, results = read_plans(path), []
+    with naming(path):
+        if has_ranks and plans[0].ranks:
+            raise InputError("these plans have their own ranks, so leave out --ranks")
+        if len({(plan.ranks or ())[:1] for plan in plans}) < len(plans):
+            raise InputError("two plans have the same origin")
+        for text, ranks in plans:
+            if ranks and (found := misfit(text, ranks, problem)):
+                raise InputError(f"from {ranks[0][:64]}, {found.detail}")
+            ranked = problem.ranked(ranks or problem.ranks)
+            verdict, charges = prove_plan(text, ranked, seconds=seconds)
+            words = _in_words(text, ranked.adversary) | claims.review_plan(ranked.adversary)
+            plan = OnNetwork(ranked.network_text, ranked.faults, ranked.ranks)
+            fields = verdict.to_json() | charges._asdict()
+            results.append((verdict, Evidence(text, ranked.adversary.fault, fields, words, plan=plan)))
+    return results
 
 
 def _fetch(
@@ -190,8 +215,11 @@ def _confirm_saved(text: str, report: KeyReport, seconds: float) -> Verdict:
     return confirm(text, saved, seconds=seconds)
 
 
-def _evidence(text: str, proven: _Proven) -> Evidence:
-    model = proven.verdict.model
-    protocol = parse(text, model)
-    words = {"The protocol in plain words": protocol_in_words(protocol), **claims.review(protocol, model)}
-    return Evidence(model.fault, proven.verdict.to_json(), words, msgspec.to_builtins(proven.report))
+def _in_words(text: str, faults: Faults) -> dict[str, list[str]]:
+    return {"The protocol in plain words": protocol_in_words(parse(text, faults))}
+
+
+def _evidence(text: str, verdict: Verdict, report: KeyReport | None = None) -> _Result:
+    model = verdict.model
+    words = _in_words(text, model) | claims.review(parse(text, model), model)
+    return verdict, Evidence(text, model.fault, verdict.to_json(), words, msgspec.to_builtins(report))
