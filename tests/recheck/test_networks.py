@@ -112,15 +112,18 @@ def test_the_placements_that_stand_for_the_rest_fail_exactly_if_one_of_the_rest_
     assert min(outcomes[True], outcomes[False]) > 50
 
 
-def _only_the_largest(one, listed, _everyone):
-    return any(o != one and not (one.liars & ~o.liars or one.faulty & ~o.faulty) for o in listed)
+def _only_the_largest(_wiring, placements):
+    def is_within(one, other):
+        return one != other and not (one.liars & ~other.liars or one.faulty & ~other.faulty)
+
+    return [one for one in placements if not any(is_within(one, other) for other in placements)]
 
 
-def _is_not_first_in_class(wiring):
-    return lambda one, *_: placement._first_in_class(wiring, one) != one
+def _only_on_the_first_of_each_class(wiring, placements):
+    return [one for one in placements if placement._first_in_class(wiring, one) == one]
 
 
-@pytest.mark.parametrize("shortcut", [lambda _: _only_the_largest, _is_not_first_in_class])
+@pytest.mark.parametrize("shortcut", [_only_the_largest, _only_on_the_first_of_each_class])
 def test_the_known_answers_catch_an_unsound_shortcut(monkeypatch, shortcut):
     wrongly_passed = 0
     for case in (case for case in PLANS if case["verdict"] == "failed"):
@@ -128,7 +131,7 @@ def test_the_known_answers_catch_an_unsound_shortcut(monkeypatch, shortcut):
         wiring = Wiring(network.n, rules)
         assert find_violation(wiring, faults, math.inf)
         with monkeypatch.context() as patch:
-            patch.setattr(placement, "_is_covered", shortcut(wiring))
+            patch.setattr(placement, "standing_for", shortcut)
             wrongly_passed += find_violation(wiring, faults, math.inf) is None
     assert wrongly_passed
 

@@ -4,7 +4,7 @@ from itertools import combinations_with_replacement
 from math import comb
 
 from rbfoundry.recheck.program import FALSE, TRUE, Program
-from rbfoundry.recheck.reader import ORIGIN, Faults, Listed, Placement, ranks
+from rbfoundry.recheck.reader import Faults, Listed, Placement, ranks
 from rbfoundry.recheck.wiring import Wiring
 
 # A violation speaks of the origin and of at most two nodes' deliveries.
@@ -44,26 +44,6 @@ def _with_more(wiring: Wiring, chosen: int, count: int) -> list[int]:
     return ways
 
 
-def _is_covered(one: Placement, listed: set[Placement], everyone: int) -> bool:
-    """Whether any violation under this placement is one under a larger one too (step 11 of the proof)."""
-    liars, faulty, uniform = one
-    if not uniform and Placement(liars, faulty, True) in listed:
-        return True
-    honest = not faulty & ORIGIN
-    # A violation speaks of two nodes, or of the origin and one node if the origin is correct.
-    lacking = 2 if honest else 3
-    for node in ranks(everyone & ~liars & ~(ORIGIN if honest else 0)):
-        larger = (
-            Placement.of(lying, faulty | 1 << node, flag)
-            for lying in (liars | 1 << node, liars)
-            for flag in {uniform, True}
-        )
-        lacking -= any(other != one and other in listed for other in larger)
-        if not lacking:
-            return True
-    return False
-
-
 def _first_in_class(wiring: Wiring, one: Placement) -> Placement:
     """The placement's twin in which each class starts with its liars, followed by its crashers."""
     liars = faulty = 0
@@ -76,13 +56,8 @@ def _first_in_class(wiring: Wiring, one: Placement) -> Placement:
 
 
 def standing_for(wiring: Wiring, placements: tuple[Placement, ...]) -> list[Placement]:
-    """Placements under which the rules fail exactly if they fail under one of those given.
-
-    A twin need not be a real placement, so the real ones are compared with each other before twins are taken.
-    """
-    listed = set(placements)
-    needed = (one for one in placements if not _is_covered(one, listed, wiring.everyone))
-    return sorted({_first_in_class(wiring, one) for one in needed})
+    """The twins of all these placements (step 11 of the proof). A twin need not be a real placement."""
+    return sorted({_first_in_class(wiring, one) for one in placements})
 
 
 def full_placements(wiring: Wiring, faults: Faults | Listed, most: int) -> list[Placement] | None:
