@@ -225,3 +225,25 @@ def test_no_label_of_a_plot_lies_on_its_budget_line():
         drawn.mark([("found", str(messages), 4, messages)])
         (label,) = drawn.labels
         assert not label.y - 11 < drawn.budget_y < label.y + 3
+
+
+def test_a_story_says_when_it_leaves_out_some_of_a_rules_messages():
+    protocol, model = parse(source("bracha"), Model(4, 1)), Model(4, 1)
+
+    def told(*steps):
+        return story(protocol, model, Trace((0,), (), (Receive(2, 0, "INIT", 0), *steps)), "totality")[1]
+
+    assert told(Send(2, (1,), "ECHO", 0)).endswith("to node 1 (the other copies are left out here).")
+    assert told(Send(2, (1,), "ECHO", 0), Send(2, (0, 2, 3), "ECHO", 0)).endswith("ECHO(0) to everyone.")
+    between = Receive(3, 0, "INIT", 0), Send(3, (0, 1, 2, 3), "ECHO", 0)
+    later = told(Send(2, (1,), "ECHO", 0), *between, Send(2, (0, 2, 3), "ECHO", 0))
+    assert later.endswith("to node 1 (the other copies follow later).")
+
+
+def test_a_story_tells_a_relay_from_a_send():
+    protocol = parse("protocol p\non A from origin: send B to all\non C from origin: relay B to all", Model(2, 1))
+    steps = Receive(1, 0, "A", 0), Send(1, (0, 1), "B", 0), Receive(1, 0, "C", 1), Receive(1, 0, "A", 1)
+    trace = Trace((0,), (), (*steps, Send(1, (0, 1), "B", 1)))
+    _, first, second, *_ = story(protocol, Model(2, 1), trace, "totality")
+    assert first.endswith("sends B(0) to everyone.")
+    assert second == "Node 1 gets C(1) from the lying origin, and relays B(1) to everyone."

@@ -99,6 +99,29 @@ def _print_answer(request: Request) -> None:
     if answer is None:
         click.echo(f"OPEN: {asked}: {answers.progress_in_words(request)}")
         return
+    if answer.outcome == "found":
+        count, cheapest = counted(len(answer.protocols), "proven protocol"), answer.protocols[0]
+        verdict = f"{count} for {asked}; this answer's cheapest takes {answers.cost_in_words(cheapest)}."
+        verdict += f" {answers.against_bound(cheapest.messages, answer.lower_bound)}"
+    elif answer.outcome == "impossible":
+        verdict = f"{answer.reason}."
+    else:
+        verdict = f"this request got no protocol for {asked}."
+    colour = {"found": "green", "impossible": "red", "none-found": "yellow"}[answer.outcome]
+    click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
+    if answer.outcome == "none-found":
+        paragraph(" ".join(answers.none_found(request)))
+    if cheaper := answers.cheaper_in_words(request):
+        paragraph(cheaper)
+    if unproven := answers.unproven_in_words(request):
+        paragraph(unproven)
+    for key in answer.retracted:
+        paragraph(
+            f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
+            "new proof. Do not use it."
+        )
+    if answer.protocols:
+        click.echo()
     for found in answer.protocols[:1]:
         _print_protocol(found, request.question, is_winner=True)
     if answer.simplest and answer.simplest not in answer.protocols[:1]:
@@ -111,26 +134,6 @@ def _print_answer(request: Request) -> None:
     if quicker := answer.protocols[1:]:
         lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in quicker]
         bullets("Also proven, with fewer steps", lines)
-    if cheaper := answers.cheaper_in_words(request):
-        paragraph(cheaper)
-    if unproven := answers.unproven_in_words(request):
-        paragraph(unproven)
-    for key in answer.retracted:
-        paragraph(
-            f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
-            "new proof. Do not use it."
-        )
-    if answer.outcome == "found":
-        count, cheapest = counted(len(answer.protocols), "proven protocol"), answer.protocols[0]
-        verdict = f"{count} for {asked}; this answer's cheapest takes {answers.cost_in_words(cheapest)}."
-        verdict += f" {answers.against_bound(cheapest.messages, answer.lower_bound)}"
-    elif answer.outcome == "impossible":
-        verdict = f"{answer.reason}."
-    else:
-        paragraph(" ".join(answers.none_found(request)) + "\n")
-        verdict = f"this request got no protocol for {asked}."
-    colour = {"found": "green", "impossible": "red", "none-found": "yellow"}[answer.outcome]
-    click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
 
 
 def _print_protocol(found: Found, question: Question, is_winner: bool, title: str = "") -> None:

@@ -1,11 +1,12 @@
 """A counterexample as a short story. The trace must already have been replayed."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from rbfoundry.core.adversary import Faults
-from rbfoundry.core.protocol import Action, Protocol, Test, mask, ranks
+from rbfoundry.core.protocol import Action, Protocol, mask, ranks
 from rbfoundry.core.replay import is_uniform
 from rbfoundry.core.step import LocalRule, Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace
@@ -25,6 +26,9 @@ class Turn:
     totals: dict[Message, int] = field(default_factory=dict)  # with the senders told earlier, if any
     sent: dict[Message, list[int]] = field(default_factory=dict)
     delivered: int | None = None
+    relayed: set[Message] = field(default_factory=set)  # those sent by a `relay` rule
+    meant_for: dict[Message, int] = field(default_factory=dict)  # all the targets of the rules used
+    asides: dict[Message, str] = field(default_factory=dict)  # what became of the copies not yet sent
 
 
 class Scene(NamedTuple):
@@ -136,7 +140,8 @@ def _turns(protocol: Protocol, trace: Trace) -> tuple[list[Turn], int]:
                 waiting[step.type, step.value] = waiting.get((step.type, step.value), 0) | 1 << step.sender
             continue
         turn = Turn(step.node)
-        for kind, count, senders in _causes(protocol, node, step, waiting):
+        rules = _causes(protocol, node, step, waiting)
+        for kind, count, senders in (test for rule in rules for test in rule.tests):
             message = (protocol.types[kind], step.value)
             fresh = waiting.get(message, 0) & senders
             earlier = (node.received[kind, step.value] & senders & ~fresh).bit_count()
@@ -148,16 +153,43 @@ def _turns(protocol: Protocol, trace: Trace) -> tuple[list[Turn], int]:
         if turn.heard or not turns or turns[-1].node != step.node:
             turns.append(turn)
         if isinstance(step, Send):
-            turns[-1].sent.setdefault((step.type, step.value), []).extend(step.to)
+            _note_send(turns[-1], step, rules)
+            node.send(protocol.types.index(step.type), step.value, mask(step.to))
         else:
             turns[-1].delivered = step.value
+    _note_other_copies(turns)
     return turns, sum(senders.bit_count() for waiting in untold.values() for senders in waiting.values())
+
+
+def _note_send(turn: Turn, step: Send, rules: list[LocalRule]) -> None:
+    message = step.type, step.value
+    turn.sent.setdefault(message, []).extend(step.to)
+    for rule in rules:
+        turn.meant_for[message] = turn.meant_for.get(message, 0) | rule.targets
+        if rule.action is Action.RELAY:
+            turn.relayed.add(message)
+
+
+def _note_other_copies(turns: list[Turn]) -> None:
+    """A trace may hold only some of a rule's messages, and the story must not suggest that there are no more."""
+    in_all: dict[tuple[int, Message], int] = defaultdict(int)
+    so_far = in_all.copy()
+    for turn in turns:
+        for message, to in turn.sent.items():
+            in_all[turn.node, message] |= mask(to)
+    for turn in turns:
+        for message, to in turn.sent.items():
+            so_far[turn.node, message] |= mask(to)
+            if turn.meant_for[message] & ~in_all[turn.node, message]:
+                turn.asides[message] = " (the other copies are left out here)"
+            elif turn.meant_for[message] & ~so_far[turn.node, message]:
+                turn.asides[message] = " (the other copies follow later)"
 
 
 def _causes(
     protocol: Protocol, node: Node[int], step: Send | Deliver, untold: dict[Message, int]
-) -> list[Test]:
-    """The tests of rules that allow a step, preferring rules that need little that has not been told."""
+) -> list[LocalRule]:
+    """Rules that allow a step, preferring those that need little that has not been told."""
 
     def news(rule: LocalRule) -> int:
         messages = ((untold.get((protocol.types[t.type], step.value), 0), t.senders) for t in rule.tests)
@@ -165,19 +197,20 @@ def _causes(
 
     rules = sorted((rule for rule in node.program.rules if node.allows(rule, step.value)), key=news)
     if isinstance(step, Deliver):
-        return next(list(rule.tests) for rule in rules if rule.action is Action.DELIVER)
-    tests: list[Test] = []
+        return [next(rule for rule in rules if rule.action is Action.DELIVER)]
+    used = []
     uncovered = mask(step.to)
     for rule in rules:
         if rule.targets & uncovered and protocol.types[rule.type] == step.type:
-            tests += rule.tests
+            used.append(rule)
             uncovered &= ~rule.targets
-    return tests
+    return used
 
 
 def _shape(turn: Turn) -> object:
     heard = {message: set(senders) for message, senders in turn.heard.items()}
-    return heard, turn.totals, {message: set(to) for message, to in turn.sent.items()}, turn.delivered
+    sent = {message: set(to) for message, to in turn.sent.items()}
+    return heard, turn.totals, sent, turn.relayed, turn.asides, turn.delivered
 
 
 def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
@@ -188,11 +221,12 @@ def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
         + (f", which makes {turn.totals[message]}" if message in turn.totals else "")
         for message, nodes in turn.heard.items()
     ]
-    sent = [
-        f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}"
-        for message, to in turn.sent.items()
-    ]
-    acts = [f"send{s} {listed(sent)}"] if sent else []
+    sent: dict[str, list[str]] = defaultdict(list)
+    for message, to in turn.sent.items():
+        sent["relay" if message in turn.relayed else "send"].append(
+            f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}{turn.asides.get(message, '')}"
+        )
+    acts = [f"{verb}{s} {listed(messages)}" for verb, messages in sent.items()]
     if turn.delivered is not None:
         acts.append(f"deliver{s} value {turn.delivered}")
     actors = _opening(who(each.node for each in turns)) + ("" if s else " each")

@@ -35,6 +35,7 @@ class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     before: str | None = None
     after: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
     text: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
+    faults: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     outcome: api.Ending | None = None
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.web import pages
-from rbfoundry.web.calls import Call
+from rbfoundry.web.calls import Call, Query
 
 PAGE_SIZE = 50
 BRIEF_WAIT = 0.05
@@ -33,13 +33,35 @@ _STATIC = {
 
 
 async def static(request: Request) -> Response:
-    file = request.match_info.get("name", "index.html")
+    return file_named(request.match_info.get("name", "index.html"))
+
+
+def file_named(file: str, status: int = 200) -> Response:
     if file not in _STATIC:
         raise HTTPNotFound
     package, folder, kind = _STATIC[file]
-    return Response(
-        body=(_PACKAGE / package / folder / file).read_bytes(), content_type=kind, charset="utf-8"
-    )
+    content = (_PACKAGE / package / folder / file).read_bytes()
+    return Response(body=content, status=status, content_type=kind, charset="utf-8")
+
+
+async def _no_such_page(_request: Request) -> Response:
+    raise api.NotFound("The console has no such page. Choose one from the bar above.")
+
+
+async def _atlas(call: Call) -> pages.AtlasPage:
+    """The first page of the atlas that has anything which the filter lets through."""
+    asked, after = call.query, call.query.after
+    while True:
+        page = await call.service.atlas(after)
+        cells = [cell for cell in page.cells if _is_wanted(cell, asked)]
+        if cells or page.next is None:
+            return pages.AtlasPage(cells, page.next, asked)
+        after = page.next
+
+
+def _is_wanted(cell: api.Cell, asked: Query) -> bool:
+    name = " or ".join(cell.faults)
+    return asked.n in (None, cell.n) and asked.faults in (None, name) and (asked.text or "").lower() in name
 
 
 async def _listing(call: Call) -> pages.Listing:
@@ -82,7 +104,7 @@ table = [
     _page("requests", _listing, pages.requests),
     _page("requests/{name}", _answer, pages.request),
     _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
-    _page("atlas", lambda call: call.service.atlas(call.query.after), pages.atlas),
+    _page("atlas", _atlas, pages.atlas),
     _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
     _page("check", lambda call: asyncio.sleep(0), pages.check_form),  # An empty form reads nothing.
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_form),
@@ -94,4 +116,5 @@ table = [
         lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
         pages.withdrawal,
     ),
+    get("/console/{page:.*}", _no_such_page),
 ]

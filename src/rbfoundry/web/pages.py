@@ -46,6 +46,12 @@ class Listing(NamedTuple):
     me: str
 
 
+class AtlasPage(NamedTuple):
+    cells: list[api.Cell]
+    next: str | None
+    asked: Query
+
+
 class _FaultFields(NamedTuple):
     liars: int
     crashes: int
@@ -74,9 +80,19 @@ def ask_again(earlier: api.Request) -> str:
     return _render("ask", earlier=earlier.id, **_form(earlier.question))
 
 
-def atlas(shown: api.Atlas) -> str:
+def atlas(shown: AtlasPage) -> str:
+    """An index of the sets of fault models, or the table and plot of the only one."""
     families = [(faults, list(cells)) for faults, cells in groupby(shown.cells, lambda cell: cell.faults)]
-    return _render("atlas", families=families, after=shown.next)
+    filters = {name: value for name in ("text", "n") if (value := getattr(shown.asked, name))}
+    return _render(
+        "atlas",
+        families=families,
+        sizes=sorted({cell.n for cell in shown.cells}),
+        after=None if shown.asked.faults else shown.next,
+        filters=filters,
+        is_filtered=bool(filters or shown.asked.faults),
+        max_nodes=MAX_NODES,
+    )
 
 
 def requests(listing: Listing) -> str:

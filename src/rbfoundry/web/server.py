@@ -65,8 +65,12 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         if not _HOST.fullmatch(request.headers.get("Host", "")):
             raise InputError("the Host header is not valid: expected HOST or HOST:PORT")
-        is_public = request.match_info.handler in _PUBLIC
-        response = await (handler(request) if is_public else _for_an_engineer(request, handler))
+        if request.match_info.handler in _PUBLIC:
+            response = await handler(request)
+        elif _is_typed_into_a_browser(request):
+            response = console.file_named("index.html", status=404)
+        else:
+            response = await _for_an_engineer(request, handler)
     except (InputError, api.Unavailable) as error:
         response = _error(str(error), _STATUSES.get(type(error), 400))
     except web.HTTPRequestEntityTooLarge:
@@ -80,6 +84,11 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         )
     response.headers.update(_HEADERS)
     return response if ENGINEER in request else http.hang_up_after(request, response)
+
+
+def _is_typed_into_a_browser(request: web.Request) -> bool:
+    wants_a_page = request.method == "GET" and request.headers.get("Accept", "").startswith("text/html")
+    return wants_a_page and not request.path.startswith("/api/")
 
 
 async def _for_an_engineer(request: web.Request, handler: Handler) -> web.StreamResponse:

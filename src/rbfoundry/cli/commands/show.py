@@ -29,6 +29,7 @@ def command(client: Client, key: str, as_json: bool) -> None:
     if as_json:
         print_json(report)
         return
+    click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}\n")
     heading(f"{report.key}: n={model.n}, {model.fault}")
     listing(report.source)
     bullets("In plain words", protocol_in_words(protocol))
@@ -38,4 +39,3 @@ def command(client: Client, key: str, as_json: bool) -> None:
         for title, sentences in claims.review(protocol, model).items():
             bullets(title, sentences)
     bullets("On record", saved.records(report, protocol, model))
-    click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}")

@@ -13,6 +13,7 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const page = find("#page");
 let visit = 0; // counts navigations, so that a page that was left stops refreshing
 let isSignedIn = false; // true once the cluster has said whose the token is
+let cancelling = null; // the path of a cancel whose notice is shown
 let pressing = Promise.resolve();
 
 class Refused extends Error {} // The cluster did nothing. After any other error it may have acted.
@@ -36,19 +37,24 @@ async function call(method, path, body) {
   }
   if (response.ok) return text;
   const isOurs = response.headers.get("Content-Type")?.includes("json");
-  const error = (isOurs && JSON.parse(text).error) || `Something between here and the cluster refused the call (HTTP ${response.status}).`;
+  const reason = isOurs && JSON.parse(text).error;
+  const error = reason || `Something between here and the cluster refused the call (HTTP ${response.status}).`;
   if (response.status === 401 && token === sessionStorage.token) signOut(`You are signed out: ${error}`);
-  throw response.status < 500 ? new Refused(error) : new Error(error);
+  throw reason && response.status < 500 ? new Refused(error) : new Error(error);
 }
 
+// A line with a caret under it keeps its columns.
 function say(element, text) {
-  element.textContent = text ?? "";
+  const parts = (text || "").split(/\n(.*\n *\^)$\n?/m);
+  const excerpt = (textContent) => Object.assign(document.createElement("pre"), { textContent });
+  element.replaceChildren(...parts.map((part, index) => (index % 2 ? excerpt(part) : part)));
   element.hidden = !text;
 }
 
 // News outlasts the page that it came from.
 function tell(text, hash) {
   const news = find("#news");
+  cancelling = null;
   say(news, text);
   if (hash) news.append(" ", Object.assign(document.createElement("a"), { href: hash, textContent: "Open it" }));
 }
@@ -102,7 +108,8 @@ async function countAlarms() {
 async function showPage() {
   if (!isSignedIn) return;
   const thisVisit = ++visit;
-  const route = /^#\/([a-z]+)(\/(?!\.\.?(?:\?|$))[\w.@-]+)?(\?.*)?$/.exec(location.hash) ?? ["#/requests", "requests"];
+  const hash = location.hash.length > "#/".length ? location.hash : "#/requests";
+  const route = /^#\/([a-z]+)(\/(?!\.\.?(?:\?|$))[\w.@-]+)?(\?.*)?$/.exec(hash) ?? ["#/unknown", "unknown"];
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = route[1].startsWith(link.hash.slice(2)) ? "page" : null;
   }
@@ -155,6 +162,7 @@ function draw(html, isNewPage, path) {
   }
   document.title = `${find("h1", page).firstChild.textContent.trim()} · rbfoundry`;
   if (find("[data-stepper]")) stepTo(0, false);
+  if (cancelling && !find(`[data-cancel="${CSS.escape(cancelling)}"]`)) tellUnsure();
 }
 
 // What was typed into a page's form is kept for this tab, until its engineer signs out or another signs in.
@@ -292,6 +300,18 @@ async function create(form, collection, body) {
   location.hash = `#/${path}`;
 }
 
+// The outcome is shown only by the page's own state. A call that got no answer may have been carried out.
+async function cancel(path) {
+  try {
+    await call("POST", `/api/v1/${path}/cancel`);
+  } catch (error) {
+    if (!isSignedIn) return;
+    if (error instanceof Refused) tell(`It was not cancelled: ${error.message}`);
+    else tell(`The cancel got no answer, and may still take effect. It is safe to repeat.\n${error.message}`);
+    cancelling = path;
+  }
+}
+
 // A seed may have more digits than a Number holds.
 const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(seed)}}` : json);
 
@@ -303,9 +323,9 @@ const forms = {
     if (!/^\w{1,64}$/.test(key.trim())) throw new Error(`"${key}" is not a key: expected the letters and digits that one starts with.`);
     location.hash = `#/keys/${key.trim()}`;
   },
-  filter: (values) => {
+  filter: (values, form) => {
     const tidy = { ...values, n: values.n && String(Number(values.n)), text: values.text.trim() };
-    location.hash = `#/requests?${new URLSearchParams(Object.entries(tidy).filter(([, value]) => value))}`;
+    location.hash = `#/${form.dataset.page}?${new URLSearchParams(Object.entries(tidy).filter(([, value]) => value))}`;
   },
   check: ({ source, n, fault }, form) => create(form, "checks", JSON.stringify({ source, n: Number(n), fault })),
   request: (values, form) => {
@@ -348,9 +368,8 @@ document.addEventListener("click", ({ target }) => {
     signOut();
   }
   if (target.dataset.step) step(target.dataset.step);
-  if (target.dataset.cancel) {
-    call("POST", `/api/v1/${target.dataset.cancel}/cancel`).catch((error) => alert(`It was not cancelled: ${error.message}`));
-  }
+  if (target.dataset.cancel) cancel(target.dataset.cancel);
+  if ("afresh" in target.dataset) sessionStorage.removeItem(`draft ${target.hash.slice("#/".length)}`);
 });
 
 // A refresh between pressing and releasing a button would swallow the click, so pressing holds refreshes back.
@@ -365,7 +384,9 @@ document.addEventListener("keydown", ({ key, target }) => {
 });
 
 // A link from `rbfoundry console` holds the token after the #, which a browser never sends.
+// Any other path than / stands for the page of that name.
 function start() {
+  if (location.pathname !== "/") history.replaceState(null, "", `/${location.hash || `#${location.pathname}${location.search}`}`);
   const linked = /^#token=(.+)$/.exec(location.hash);
   if (linked) history.replaceState(null, "", "#/requests");
   const token = linked ? new URLSearchParams(`token=${linked[1]}`).get("token") : sessionStorage.token;
