@@ -233,11 +233,11 @@ def test_a_story_says_when_it_leaves_out_some_of_a_rules_messages():
     def told(*steps):
         return story(protocol, model, Trace((0,), (), (Receive(2, 0, "INIT", 0), *steps)), "totality")[1]
 
-    assert told(Send(2, (1,), "ECHO", 0)).endswith("to node 1 (the other copies are left out here).")
+    assert told(Send(2, (1,), "ECHO", 0)).endswith("to node 1 (other copies left out).")
     assert told(Send(2, (1,), "ECHO", 0), Send(2, (0, 2, 3), "ECHO", 0)).endswith("ECHO(0) to everyone.")
     between = Receive(3, 0, "INIT", 0), Send(3, (0, 1, 2, 3), "ECHO", 0)
     later = told(Send(2, (1,), "ECHO", 0), *between, Send(2, (0, 2, 3), "ECHO", 0))
-    assert later.endswith("to node 1 (the other copies follow later).")
+    assert later.endswith("to node 1 (other copies follow).")
 
 
 def test_a_story_tells_a_relay_from_a_send():

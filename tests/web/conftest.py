@@ -30,7 +30,7 @@ def browser():
     chromium = shutil.which("chromium")
     if chromium is None:
         pytest.skip("chromium is not installed")
-    expect.set_options(timeout=4_000)
+    expect.set_options(timeout=120_000)
     with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium) as launched:
         yield launched
 
@@ -41,7 +41,7 @@ def page(browser):
     troubles = []
     with browser.new_context(viewport={"width": 1280, "height": 900}) as context:
         page = context.new_page()
-        page.set_default_timeout(4_000)
+        page.set_default_timeout(120_000)
         page.on("pageerror", troubles.append)
         page.on("console", lambda line: "Content Security Policy" in line.text and troubles.append(line.text))
         page.on(

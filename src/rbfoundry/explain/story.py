@@ -181,9 +181,9 @@ def _note_other_copies(turns: list[Turn]) -> None:
         for message, to in turn.sent.items():
             so_far[turn.node, message] |= mask(to)
             if turn.meant_for[message] & ~in_all[turn.node, message]:
-                turn.asides[message] = " (the other copies are left out here)"
+                turn.asides[message] = " (other copies left out)"
             elif turn.meant_for[message] & ~so_far[turn.node, message]:
-                turn.asides[message] = " (the other copies follow later)"
+                turn.asides[message] = " (other copies follow)"
 
 
 def _causes(
