@@ -241,7 +241,9 @@ def test_a_story_says_when_it_leaves_out_some_of_a_rules_messages():
 
 
 def test_a_story_tells_a_relay_from_a_send():
-    protocol = parse("protocol p\non A from origin: send B to all\non C from origin: relay B to all", Model(2, 1))
+    protocol = parse(
+        "protocol p\non A from origin: send B to all\non C from origin: relay B to all", Model(2, 1)
+    )
     steps = Receive(1, 0, "A", 0), Send(1, (0, 1), "B", 0), Receive(1, 0, "C", 1), Receive(1, 0, "A", 1)
     trace = Trace((0,), (), (*steps, Send(1, (0, 1), "B", 1)))
     _, first, second, *_ = story(protocol, Model(2, 1), trace, "totality")

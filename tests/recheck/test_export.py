@@ -326,7 +326,9 @@ def test_an_answer_gets_a_folder_for_each_origin_and_the_script_reads_the_networ
         assert (folder / "protocol.rbp").read_text() == plan["source"]
         assert json.loads((folder / "verdict.json").read_text())["price"] == plan["price"]
     assert sat(tmp_path) == PASSED
-    command = next(line for line in (folder / "README.md").read_text().splitlines() if "rbfoundry check" in line)
+    command = next(
+        line for line in (folder / "README.md").read_text().splitlines() if "rbfoundry check" in line
+    )
     with contextlib.chdir(folder):
         assert CliRunner().invoke(cli, command.split()[1:]).exit_code == 0
     (folder / "plan.json").write_text((folder / "plan.json").read_text().replace(":1", ":1@site"))

@@ -77,7 +77,11 @@ def test_a_threshold_model_on_a_network_has_the_same_answer_as_without():
             network, nodes = one_site(n)
             plain = recheck(case["source"], n, model.liars, model.crashes, model.uniform)
             listed = recheck_plan(case["source"], network, [fault], nodes)
-            assert (listed.outcome, listed.messages, listed.steps) == (plain.outcome, plain.messages, plain.steps)
+            assert (listed.outcome, listed.messages, listed.steps) == (
+                plain.outcome,
+                plain.messages,
+                plain.steps,
+            )
             compared[plain.outcome] += 1
     assert compared["verified"] > 5 and compared["failed"] > 5
 
@@ -100,7 +104,9 @@ def test_the_placements_that_stand_for_the_rest_fail_exactly_if_one_of_the_rest_
         network, faults, rules = read_plan(*arguments(case))
         wiring, unlike = Wiring(network.n, rules), Wiring(network.n, rules)
         unlike.classes = [1 << node for node in range(network.n)]
-        every = {Placement.of(one.liars, one.faulty, flag) for one in faults.placements for flag in (False, True)}
+        every = {
+            Placement.of(one.liars, one.faulty, flag) for one in faults.placements for flag in (False, True)
+        }
         every = rng.sample(sorted(every), min(len(every), 80))
         failing = [one for one in every if find_violation(unlike, Listed.of([one]), math.inf)]
         passing = [one for one in every if one not in failing]

@@ -122,7 +122,9 @@ def test_a_large_atlas_has_an_index_and_a_filter(console, service):
     page.get_by_label("Fault model to find").fill("Byzantine")
     page.get_by_label("Size to find").fill("9")
     page.get_by_role("button", name="Filter").click()
-    expect(page.locator("#index tbody td")).to_have_text(["byzantine:1", "27", "byzantine:1 or crash:2", "27"])
+    expect(page.locator("#index tbody td")).to_have_text(
+        ["byzantine:1", "27", "byzantine:1 or crash:2", "27"]
+    )
     page.get_by_role("link", name="byzantine:1 or crash:2").click()
     expect(page.locator("section h2")).to_have_text("byzantine:1 or crash:2")
     expect(page.locator(".plot circle.found")).to_have_count(10)
@@ -137,7 +139,9 @@ def test_a_diagram_is_readable_at_any_size(console, service, n, width):
         "texts => texts.map((text) => text.getBoundingClientRect())"
     )
     assert len(boxes) > n and min(box["height"] for box in boxes) >= 11
-    circles = console.locator(".frame.top circle").evaluate_all("all => all.map((c) => c.getBoundingClientRect())")
+    circles = console.locator(".frame.top circle").evaluate_all(
+        "all => all.map((c) => c.getBoundingClientRect())"
+    )
     assert min(circle["width"] for circle in circles) >= 20
     assert all(a["right"] <= b["left"] for a, b in combinations(circles, 2))
     assert console.evaluate("document.documentElement.scrollWidth") <= width

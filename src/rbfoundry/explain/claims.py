@@ -4,7 +4,7 @@ from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
-from rbfoundry.explain.words import faults_in_words
+from rbfoundry.explain.words import counted, faults_in_words
 
 
 def review(protocol: Protocol, model: Model) -> dict[str, list[str]]:
@@ -36,8 +36,8 @@ def review_plan(adversary: Adversary) -> dict[str, list[str]]:
 
 def proven(model: Model) -> list[str]:
     return [
-        f"For one broadcast among exactly {model.n} controllers with {faults_in_words(model)}, whichever "
-        "controllers fail (the origin too) and in whatever order messages arrive:",
+        f"For one broadcast among exactly {counted(model.n, 'controller')} with {faults_in_words(model)}, "
+        "whichever controllers fail (the origin too) and in whatever order messages arrive:",
         *_properties(model.uniform and model.crashes > 0),
     ]
 
@@ -56,7 +56,7 @@ def assumed(*models: Model) -> list[str]:
     limit = ", or ".join(dict.fromkeys(faults_in_words(model) for model in models))
     mixture = " A mixture of these is not covered." if len(models) > 1 else ""
     return [
-        f"The group has exactly {models[0].n} controllers and suffers {limit}.{mixture} "
+        f"The group has exactly {counted(models[0].n, 'controller')} and suffers {limit}.{mixture} "
         "Beyond that, nothing is promised.",
         *_always_assumed(any(model.liars for model in models)),
     ]

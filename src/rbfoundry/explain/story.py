@@ -171,7 +171,7 @@ def _note_send(turn: Turn, step: Send, rules: list[LocalRule]) -> None:
 
 
 def _note_other_copies(turns: list[Turn]) -> None:
-    """A trace may hold only some of a rule's messages, and the story must not suggest that there are no more."""
+    """A trace may hold only some of a rule's messages, and the story must not hide that there are more."""
     in_all: dict[tuple[int, Message], int] = defaultdict(int)
     so_far = in_all.copy()
     for turn in turns:
@@ -224,7 +224,8 @@ def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
     sent: dict[str, list[str]] = defaultdict(list)
     for message, to in turn.sent.items():
         sent["relay" if message in turn.relayed else "send"].append(
-            f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}{turn.asides.get(message, '')}"
+            f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}"
+            + turn.asides.get(message, "")
         )
     acts = [f"{verb}{s} {listed(messages)}" for verb, messages in sent.items()]
     if turn.delivered is not None:

@@ -11,7 +11,14 @@ import msgspec
 from rbfoundry.api import Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import naming, read_plans, read_protocol
-from rbfoundry.cli.options import folder_option, json_option, network_option, problem_of, ranks_option, time_option
+from rbfoundry.cli.options import (
+    folder_option,
+    json_option,
+    network_option,
+    problem_of,
+    ranks_option,
+    time_option,
+)
 from rbfoundry.cli.terminal import print_json, printable
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
@@ -81,7 +88,9 @@ def command(
     names_a_key = re.fullmatch(r"[0-9a-fA-F]{8,64}", what) if what is not None else request_id
     if what is not None and (n is not None or network) and faults:
         if cluster or data or request_id:
-            raise InputError("a FILE is proven here, so --fault cannot go with --cluster, --data or --request")
+            raise InputError(
+                "a FILE is proven here, so --fault cannot go with --cluster, --data or --request"
+            )
         problem = problem_of(n, network, faults, ranks)
         if problem.is_threshold:
             results = _prove_file(what, problem.n, faults, seconds)

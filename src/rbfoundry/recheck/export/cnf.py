@@ -1,7 +1,7 @@
 """Writes the claim that a protocol has no violating run as plain CNF. It needs only Python's own library.
 
     python3 cnf.py PROTOCOL N LIARS CRASHES UNIFORM > claim.cnf        (UNIFORM is 0 or 1)
-    python3 cnf.py PROTOCOL NETWORK PLAN > claim.cnf                   (PLAN is JSON with `faults` and `ranks`)
+    python3 cnf.py PROTOCOL NETWORK PLAN > claim.cnf                   (PLAN is JSON: `faults` and `ranks`)
 
 The formula has a solution exactly when the protocol fails. ENCODING.md gives the argument.
 """
