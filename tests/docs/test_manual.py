@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.proof.prove import prove
 
 ROOT = Path(__file__).parents[2]
@@ -30,6 +31,15 @@ def test_getting_started(tmp_path):
     outcomes = re.findall(r"^(FOUND|VERIFIED|FAILED|confirmed|violated)\b", run.stdout, re.MULTILINE)
     assert outcomes == ["FOUND", "FOUND", "VERIFIED", "confirmed", "VERIFIED", "FAILED", "violated"]
     assert len(list((tmp_path / "evidence").glob("*/claim.cnf"))) == 2
+
+
+def test_the_page_on_networks(tmp_path):
+    (tmp_path / "testbed").symlink_to(ROOT / "testbed")
+    env = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
+    script = "\n".join(block for block in blocks("networks.md", "sh") if block.startswith("rbfoundry check"))
+    run = subprocess.run(["bash", "-eu", "-c", script], cwd=tmp_path, env=env, capture_output=True, text=True)
+    assert run.returncode == 0 and run.stdout.count("VERIFIED") == 16, run.stdout + run.stderr
+    assert Problem.on_network(blocks("networks.md", "toml")[0], ["byzantine:1@vendor"]).n == 5
 
 
 @pytest.mark.parametrize("page", ["language.md", "../README.md"])

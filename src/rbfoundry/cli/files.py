@@ -82,7 +82,7 @@ def read_plans(path: Path | str) -> list[Plan]:
     """The plans in what `search --json` printed, or else the one in a protocol file, which has no ranks."""
     name = printable(str(path))
     text = _read_text(path, f"{name}: ")
-    if not text.lstrip().startswith("{"):
+    if not (name.lower().endswith(".json") or text.lstrip().startswith("{")):
         return [Plan(text)]
     expected = f"{name}: expected a protocol, or the output of `search --network --json`"
     try:

@@ -126,6 +126,8 @@ class Problem:
     def _read(self) -> tuple[Network, Adversary]:
         if self.is_threshold:
             raise TypeError("a threshold problem has no network")
+        if self.n != len(self.ranks):
+            raise InputError(f"the problem has n = {self.n}, but {len(self.ranks)} ranks")
         return _read(self.network_text, self.faults, self.ranks)
 
 
