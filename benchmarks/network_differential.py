@@ -8,13 +8,14 @@ Each case has a key of its own. Exits with 1 on any disagreement, or if no case 
 import os
 import sys
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import count, islice
 
 import click
 
 from rbfoundry import check, recheck
-from testbed.networks.differential import walk
+from testbed.networks.differential import Result, large_walk, walk
 from testbed.networks.traps import TRAPS
 
 WALKS_AT_A_TIME = 300
@@ -22,27 +23,37 @@ WALKS_AT_A_TIME = 300
 
 @click.command(context_settings={"show_default": True})
 @click.option("--count", "wanted", default=100_000, help="Different cases, at the least.")
+@click.option("--large", default=3_000, help="Edits of the best known plans besides, without the twin.")
 @click.option("--seed", default=0, help="Seeds the cases, which do not depend on the number of jobs.")
 @click.option("--jobs", default=os.cpu_count() or 1, help="Processes.")
-def main(wanted: int, seed: int, jobs: int) -> None:
+def main(wanted: int, large: int, seed: int, jobs: int) -> None:
     """Compare the three on near-miss plans for small, uneven networks."""
     builds = f"{check.build_id()}, {recheck.build_id()}"
-    seeds, seen, tally = (f"{seed}/{number}" for number in count()), set(), Counter[str]()
     with ProcessPoolExecutor(jobs) as pool:
-        while len(seen) < wanted:
-            for results in pool.map(walk, islice(seeds, min(WALKS_AT_A_TIME, 1 + wanted // 10))):
-                for key, facts, disagreement in results:
-                    tally.update(() if key in seen else facts)
-                    seen.add(key)
-                    if disagreement:
-                        tally["disagreements"] += 1
-                        click.echo(f"DISAGREEMENT: {disagreement}")
-            click.echo(f"{len(seen):,} compared, {tally['disagreements']} with a disagreement", err=True)
-    catching = [f"catches {name}" for name in TRAPS]
-    for name in sorted({*tally, *catching, "disagreements"}):
-        click.echo(f"{name:30} {tally[name]:>9,} {tally[name] / len(seen):>8.2%}")
-    click.echo(f"{len(seen):,} cases; {builds}; {sum(os.times()[:4]):.0f} CPU seconds in all")
-    sys.exit(1 if tally["disagreements"] or not all(tally[name] for name in catching) else 0)
+        small = _compare(pool, walk, wanted, seed, [f"catches {name}" for name in TRAPS])
+        large_ones = _compare(pool, large_walk, large, seed, [])
+    click.echo(f"{builds}; {sum(os.times()[:4]):.0f} CPU seconds in all")
+    sys.exit(0 if small and large_ones else 1)
+
+
+def _compare(
+    pool: Executor, make: Callable[[str], list[Result]], wanted: int, seed: int, needed: list[str]
+) -> bool:
+    """Whether all agree, and some case has each of the facts that are `needed`."""
+    seeds, seen, tally = (f"{seed}/{number}" for number in count()), set[str](), Counter[str]()
+    while len(seen) < wanted:
+        for results in pool.map(make, islice(seeds, min(WALKS_AT_A_TIME, 1 + (wanted - len(seen)) // 30))):
+            for key, facts, disagreement in results:
+                tally.update(() if key in seen else facts)
+                seen.add(key)
+                if disagreement:
+                    tally["disagreements"] += 1
+                    click.echo(f"DISAGREEMENT: {disagreement}")
+        click.echo(f"{len(seen):,} compared, {tally['disagreements']} with a disagreement", err=True)
+    tally["cases"] = len(seen)
+    for name in sorted({*tally, *needed, "disagreements"}):
+        click.echo(f"{name:30} {tally[name]:>9,} {tally[name] / max(len(seen), 1):>8.2%}")
+    return not tally["disagreements"] and all(tally[name] for name in needed)
 
 
 if __name__ == "__main__":

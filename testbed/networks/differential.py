@@ -7,19 +7,24 @@ import random
 from typing import NamedTuple
 
 from rbfoundry.check import check
+from rbfoundry.check.orders import ORDERS, SWEEPING
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.verdict import Reason
 from rbfoundry.language.canonical import key_of
+from rbfoundry.language.cost import Cost
+from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
-from rbfoundry.language.tariff import charges
+from rbfoundry.language.tariff import charges, require_links
 from rbfoundry.recheck import recheck_plan
-from testbed.networks.known import COSTS
-from testbed.networks.plans import edited, start, without_idle_links
+from testbed.networks.known import COSTS, FIGURES, known_plans
+from testbed.networks.plans import Case, edited, start, without_idle_links
 from testbed.networks.traps import TRAPS
 from testbed.networks.twin import twin
 
 EDITS = 60  # in one walk
 LITERAL_NODES, LITERAL_STATES = 3, 50_000
+FORCED_STATES = 20_000
 SECONDS = 60
 
 
@@ -48,20 +53,56 @@ def walk(seed):
     return list(results.values())
 
 
-def compare(case, key):
-    """Also returns how many placements violate a property."""
+def large_walk(seed):
+    """Edits of one of the best known plans. They are too large for the twin, and suit the sweep."""
+    rng, results = random.Random(seed), {}
+    plan = rng.choice(known_plans(rng.choice(list(FIGURES))))
+    current = Case(plan.problem, parse(plan.source, plan.problem.adversary))
+    for _ in range(EDITS):
+        try:
+            case = edited(rng, current)
+            require_links(case.protocol, case.problem.network)
+        except InputError:
+            continue
+        if (key := key_of(case.protocol, case.problem.adversary)) not in results:
+            said, problems = _ask_both(case, key)
+            outcome = said["checker"][0]
+            results[key] = Result(key, (f"large, {outcome}",), _disagreement(case, said, problems))
+            current = case if outcome == "verified" else current
+    return list(results.values())
+
+
+def _ask_both(case, key):
+    """A small space gets only the plain order, so each case is also swept, and searched in another."""
     (problem, protocol), adversary = case, case.problem.adversary
-    opinion = twin(protocol, problem)
     verdict, charged = check(protocol, adversary, key=key), charges(protocol, adversary, problem.network)
     second = recheck_plan(case.source, problem.network_text, problem.faults, problem.ranks, SECONDS)
     said = {
         "checker": (verdict.outcome.value, *charged, verdict.messages, verdict.steps),
         "re-checker": (second.outcome, *(getattr(second, cost) for cost in COSTS)),
-        "twin": (opinion.outcome, *opinion.costs),
     }
-    problems = [f"they differ: {said}"] * (len(set(said.values())) > 1)
-    if flaw := verdict.flaw(protocol):
-        problems.append(flaw)
+    problems = list(filter(None, [verdict.flaw(protocol)]))
+    for order in (SWEEPING, ORDERS[int(key, 16) % len(ORDERS)]):
+        costs = Cost(verdict.messages, verdict.steps)
+        other = check(protocol, adversary, key=key, cost=costs, order=order, max_states=FORCED_STATES)
+        if other.reason not in (verdict.reason, Reason.STATE_LIMIT):
+            problems.append(f"the order {order!r} gives {other.reason}")
+    return said, problems
+
+
+def _disagreement(case, said, problems):
+    if len(set(said.values())) == 1 and not problems:
+        return ""
+    problem = case.problem
+    options = "".join(f"--fault {fault} " for fault in problem.faults) + f"--ranks {','.join(problem.ranks)}"
+    return "\n".join([*problems, str(said), options, problem.network_text, case.source])
+
+
+def compare(case, key):
+    """Also returns how many placements violate a property."""
+    (problem, protocol), adversary = case, case.problem.adversary
+    opinion, (said, problems) = twin(protocol, problem), _ask_both(case, key)
+    said["twin"] = opinion.outcome, *opinion.costs
     facts = [opinion.outcome, f"n {problem.n}"]
     if problem.n <= LITERAL_NODES:
         literal = check(protocol, adversary, key=key, reduce=Reduction.NONE, max_states=LITERAL_STATES)
@@ -81,6 +122,4 @@ def compare(case, key):
         facts += ["meets the lowest price"] * (price == least)
     if any(adversary.liar_sets):
         facts.append(f"with liars, {opinion.outcome}")
-    options = "".join(f" --fault {fault}" for fault in problem.faults) + f" --ranks {','.join(problem.ranks)}"
-    whole = "\n".join([*problems, options, problem.network_text, case.source]) if problems else ""
-    return Result(key, tuple(facts), whole), len(opinion.violating)
+    return Result(key, tuple(facts), _disagreement(case, said, problems)), len(opinion.violating)

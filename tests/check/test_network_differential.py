@@ -1,7 +1,7 @@
 from collections import Counter
 
 from rbfoundry.language.parse import parse
-from testbed.networks.differential import walk
+from testbed.networks.differential import large_walk, walk
 from testbed.networks.known import ANSWERS, COSTS, load_plan
 from testbed.networks.twin import twin
 
@@ -13,6 +13,12 @@ def test_the_twin_gives_the_known_answers():
         problem = load_plan(case)
         opinion = twin(parse(case["source"], problem.adversary), problem)
         assert (opinion.outcome, *opinion.costs) == (case["verdict"], *map(case.get, COSTS))
+
+
+def test_the_two_checkers_agree_on_edits_of_the_best_known_plans():
+    results = [result for seed in range(2) for result in large_walk(f"quick/{seed}")]
+    assert [result.disagreement for result in results if result.disagreement] == []
+    assert {fact for result in results for fact in result.facts} == {"large, verified", "large, failed"}
 
 
 def test_the_checker_the_rechecker_and_the_twin_agree_on_near_misses():

@@ -81,7 +81,7 @@ def read_protocol(path: Path | str, model: Faults) -> tuple[str, Protocol]:
 def read_plans(path: Path | str) -> list[Plan]:
     """The plans in what `search --json` printed, or else the one in a protocol file, which has no ranks."""
     name = printable(str(path))
-    text = _read_text(path, f"{name}: ")
+    text = read_source(path, MAX_SAVED)
     if not (name.lower().endswith(".json") or text.lstrip().startswith("{")):
         return [Plan(text)]
     expected = f"{name}: expected a protocol, or the output of `search --network --json`"
@@ -130,7 +130,7 @@ def _threshold_failure(saved: dict[str, Any], model: Model | None) -> Failure:
 def _failed_check(path: Path) -> Iterator[dict[str, Any]]:
     """The first object with a trace, since `check` prints one for each file or plan. Errors name the file."""
     expected = f"{printable(str(path))}: expected the output of a failed `check --json`: "
-    text = _read_text(path, expected)
+    text = read_source(path, MAX_SAVED)
     try:
         objects = msgspec.json.Decoder(dict[str, Any]).decode_lines(text)
         if (saved := next((one for one in objects if one.get("trace") is not None), None)) is None:
@@ -138,16 +138,3 @@ def _failed_check(path: Path) -> Iterator[dict[str, Any]]:
         yield saved
     except (KeyError, TypeError, ValueError, RecursionError, msgspec.DecodeError) as error:
         raise InputError(f"{expected}{error}") from None
-
-
-def _read_text(path: Path | str, heading: str) -> str:
-    try:
-        with open(path, encoding="utf-8-sig") as file:
-            text = file.read(MAX_SAVED + 1)
-    except OSError as error:
-        raise InputError(f"{heading}{error.strerror}") from None
-    except UnicodeDecodeError:
-        raise InputError(f"{heading}not UTF-8 text; save it as UTF-8") from None
-    if len(text) > MAX_SAVED:
-        raise InputError(f"{heading}longer than the limit of {MAX_SAVED:,} characters")
-    return text

@@ -27,17 +27,17 @@ _HEADER = re.compile(r"\s*protocol\s+([A-Za-z][A-Za-z0-9_-]*)")
 _NEWLINE = re.compile(r"\r\n?|\n")
 
 
-def read_source(path: Path | str) -> str:
-    """The text of a protocol file."""
+def read_source(path: Path | str, limit: int = MAX_SOURCE) -> str:
+    """The text of a protocol file, or of another that holds protocols or traces."""
     try:
         with open(path, encoding="utf-8-sig") as file:
-            text = file.read(MAX_SOURCE + 1)
+            text = file.read(limit + 1)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise InputError(f"{path}: not UTF-8 text; save it as UTF-8") from None
-    if len(text) > MAX_SOURCE:
-        raise InputError(f"{path}: longer than the limit of {MAX_SOURCE:,} characters")
+    if len(text) > limit:
+        raise InputError(f"{path}: longer than the limit of {limit:,} characters")
     return text
 
 
