@@ -8,6 +8,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 | [requests](requests) | How a request is scheduled, bounded and closed | [What a request waits for](requests/request-path.md) |
 | [search](search) | Finding protocols, learning, and making them readable | [The search over per-node protocols](search/search-per-node.md) |
 | [proof](proof) | The checker, the re-checker, shards and exported evidence | [What a state of the checker is](proof/checker-states.md) |
+| [networks](networks) | Requests that describe sites, links and domains | [One value for the group, its faults and its links](networks/problem-value.md) |
 | [ledger](ledger) | Replication, storage and recovery | [Recovering when a disk may be old](ledger/ledger-recovery-protocol.md) |
 | [controller](controller) | The deployed runtime | [A controller that agrees against liars](controller/controller-redesign.md) |
 | [live](live) | Live runs, inventories and rollouts | [Live runs that can fail, and do not flake](live/live-runs.md) |
