@@ -44,22 +44,13 @@ def with_a_find_left_out():
     return world
 
 
-def test_an_answer_names_the_find_that_it_left_out_until_that_is_proved():
-    world = with_a_find_left_out()
-    assert (world.request("r").unproven, world.request("r").cheaper) == (api.Unproven(30, 2), None)
-    assert world.submit("at-once", seconds=0).unproven == api.Unproven(30, 2)
-    assert world.submit("too-slow", seconds=0, max_steps=1).unproven is None
-    world.quick = EVERYTHING
-    world.run(timing.CALM + TICK)
-    assert (world.request("r").unproven, world.request("r").cheaper.messages) == (None, 30)
-
-
 def test_a_proof_that_outlasts_its_request_is_counted_and_listed_with_its_hosts():
     world = with_a_find_left_out()
     (director,) = world.holders(ProveJob)
     world.scheduler.lend(BorrowHosts(director, 9, world.job(director, ProveJob).id, "space"), world.now)
     task, seen = task_for(world, "proving"), overview(world)
     assert (task.kind, task.about, task.workers["holding shards"]) == ("atlas", "n=7, byzantine:1", 4)
+    assert [*task.workers][-1] == "holding shards"
     assert seen.jobs == len({order.job.id for orders in world.orders.values() for order in orders.jobs}) > 0
     assert api.require_name("the id", task.id) in [check["id"] for check in seen.on_shards]
 

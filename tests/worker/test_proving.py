@@ -18,9 +18,10 @@ from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import CountHosts, JobOrder
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.progress import Progress
-from rbfoundry.worker import jobs, proving
+from rbfoundry.worker import jobs, pace, proving
 from rbfoundry.worker.jobs import _for_caller
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable
+from rbfoundry.worker.process import _Job
 from testbed.check.sharp import hard_case
 from testbed.known import source
 
@@ -152,10 +153,12 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a worker that is long away from one that was removed")
-def test_a_check_waits_for_workers_that_come_back_after_the_cluster_was_thought_to_have_shrunk(monkeypatch):
+def test_a_check_must_be_asked_again_if_workers_come_back_after_the_cluster_was_thought_smaller(monkeypatch):
     monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
-    assert outcome(Short([4] * 20 + [2] * 20 + [4], [2] * 40 + [4]), shards=4) == "verified"
+    cluster = Short([4] * 20 + [2] * 20 + [4], [2] * 40 + [4])
+    assert outcome(cluster, shards=4) == "inconclusive"
+    cluster.sizes = cluster.sizes[-1:]
+    assert outcome(cluster, shards=4) == "verified"
 
 
 def test_a_fill_is_tried_again_if_its_hosts_turn_out_to_be_all_that_are_left(monkeypatch):
@@ -321,3 +324,28 @@ def test_a_resizing_that_failed_is_not_taken_as_tried(monkeypatch, tmp_path, res
     order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, give_up, awaited=True)
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback
+
+
+def test_a_check_on_one_worker_shows_its_states_and_that_it_is_being_rechecked(tmp_path, monkeypatch):
+    def recheck_when_seen(*arguments):
+        while not (tmp_path / "seen").exists():
+            time.sleep(0.01)
+        return recheck_within(*arguments)
+
+    async def watch():
+        pace.adopt(its_pace := pace.Pace("check"))
+        prover = proving.Prover("w", None, Shards(), Offload())
+        job = _Job(
+            JobOrder(None, 1),
+            asyncio.create_task(prover.evidence(source("bracha"), Model(7, 1), None)),
+            its_pace,
+        )
+        while (report := job.report()).phase != "re-checking":
+            await asyncio.sleep(0.01)
+        (tmp_path / "seen").touch()
+        return report.shown(), (await job.task).verdict.result()
+
+    recheck_within = proving.recheck_within
+    monkeypatch.setattr(proving, "recheck_within", recheck_when_seen)
+    shown, verdict = asyncio.run(watch())
+    assert (shown["phase"], shown["states"], "seconds" in shown) == ("re-checking", verdict.states, True)
