@@ -23,4 +23,4 @@ requirement that the rest have. None of these is dropped by `skip` alone, except
 
 **Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_name`, `test_a_cells_comment`, `test_two_cells_under_the_table` and the tests beside them.
 
-**Script.** [cells_miscounted.py](scripts/reader/cells_miscounted.py). Control: the same files without that detail.
+**Script.** [cells_miscounted.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.

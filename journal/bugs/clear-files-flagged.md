@@ -24,4 +24,4 @@ adds controllers only under the same title or with names of the same pattern. "Q
 
 **Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_a_remark_in_a_title` and `test_a_column_about_something_else`. [test_wording.py](../../tests/fleet/test_corpus.py): `test_two_whole_groups_with_similar_names` and `test_a_sheet_of_other_equipment`.
 
-**Script.** [clear_files_flagged.py](scripts/reader/clear_files_flagged.py). Control: the same files without that detail.
+**Script.** [clear_files_flagged.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.

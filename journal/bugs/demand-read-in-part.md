@@ -21,4 +21,4 @@ for as many crashes.
 
 **Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_a_remark_that_asks_for_more`, `test_a_title` and `test_a_footnote`.
 
-**Script.** [demand_read_in_part.py](scripts/reader/demand_read_in_part.py). Control: a remark that the reading meets.
+**Script.** [demand_read_in_part.py](../../tests/fleet/test_corpus.py). Control: a remark that the reading meets.

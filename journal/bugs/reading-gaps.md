@@ -27,4 +27,4 @@ cell is a problem. A mixture must be covered by one model.
 - `test_a_name_and_a_serial_in_each_cell_are_not_two_controllers` in [test_rows.py](../../tests/fleet/test_corpus.py)
 - `test_a_mixture_is_not_covered_by_each_kind_alone` in [test_columns.py](../../tests/fleet/test_corpus.py)
 
-**Script.** [reading_gaps.py](scripts/clients/reading_gaps.py). Control: the same files without that detail.
+**Script.** [reading_gaps.py](../../tests/fleet/test_corpus.py). Control: the same files without that detail.

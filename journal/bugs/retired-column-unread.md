@@ -18,4 +18,4 @@ that lies ahead says nothing, and a date of commissioning that lies ahead is unc
 
 **Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_column`.
 
-**Script.** [retired_column_unread.py](scripts/reader/retired_column_unread.py). Control: no row is marked.
+**Script.** [retired_column_unread.py](../../tests/fleet/test_corpus.py). Control: no row is marked.

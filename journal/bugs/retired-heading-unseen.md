@@ -19,4 +19,4 @@ Where that is not clear, the later group gets a problem that `heading=retired` d
 
 **Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_heading` and `test_a_heading_inside_a_groups_block_drops_no_later_group`.
 
-**Script.** [retired_heading_unseen.py](scripts/reader/retired_heading_unseen.py). Control: the heading "Retired".
+**Script.** [retired_heading_unseen.py](../../tests/fleet/test_corpus.py). Control: the heading "Retired".

@@ -18,4 +18,4 @@ Two such columns are read if they agree and refused if not, and a title with no 
 
 **Test.** [test_demands.py](../../tests/fleet/test_corpus.py): `test_two_columns_for_one_role_must_agree`.
 
-**Script.** [rival_column_in_brackets.py](scripts/reader/rival_column_in_brackets.py). Control: both columns agree.
+**Script.** [rival_column_in_brackets.py](../../tests/fleet/test_corpus.py). Control: both columns agree.

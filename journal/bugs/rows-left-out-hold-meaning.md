@@ -29,4 +29,4 @@ file names. Rows below a heading such as "Retired" get a problem.
 - `test_a_header_of_two_rows` in [test_columns.py](../../tests/fleet/test_corpus.py)
 - `test_a_group_that_is_named_like_a_total` in [test_rows.py](../../tests/fleet/test_corpus.py)
 
-**Script.** [rows_left_out_hold_meaning.py](scripts/clients/rows_left_out_hold_meaning.py). Control: the same facts on the row itself, or in the header.
+**Script.** [rows_left_out_hold_meaning.py](../../tests/fleet/test_corpus.py). Control: the same facts on the row itself, or in the header.

@@ -23,4 +23,4 @@ cells: under a part they say nothing, and under an unknown title they are unclea
 
 **Test.** [test_wording.py](../../tests/fleet/test_corpus.py): `test_a_remark`, `test_a_column` and `test_an_old_name_that_is_struck_out_before_the_new`.
 
-**Script.** [skip_drops_live_controller.py](scripts/reader/skip_drops_live_controller.py). Control: the same files without those words.
+**Script.** [skip_drops_live_controller.py](../../tests/fleet/test_corpus.py). Control: the same files without those words.

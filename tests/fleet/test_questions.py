@@ -46,6 +46,8 @@ def keys(found):
         (listed("Remarks", "", "A couple could go bad"), ("column", "Remarks"), "ignore", SEVENS),
         (listed("Firmware", "4.2", "taken away"), ("column", "Firmware"), "ignore", SEVENS),
         (listed("Model", "SEL-3530", "SEL-3530 x2"), ("column", "Model"), "ignore", SEVENS),
+        (listed("Model", "SEL-3530", "Blanking Plate"), ("column", "Model"), "ignore", SEVENS),
+        (listed().replace("RTU-14", "GPS-1"), ("controller", "GPS-#"), "0", SEVENS | {"South": 6}),
         (listed("Type", "RTU", "Heater"), ("column", "Type"), "ignore", SEVENS),
         (listed().replace("Budget", "Quota"), ("column", "Quota"), "budget", SEVENS),
         (listed("Status", "Active", "Retired"), ("inactive", "Status"), "skip", SEVENS | {"South": 6}),
@@ -171,6 +173,12 @@ def test_equal_serials_are_not_taken_for_a_repeat(tmp_path, names):
         (lambda book, sheet: sheet.write("B3", "RTU-2", book.add_format({"diag_type": 3})), "format"),
         (lambda book, sheet: sheet.write("B3", "RTU-2", book.add_format({"italic": True})), "format"),
         (lambda book, sheet: sheet.write("D3", 60, book.add_format({"bg_color": "#00B0F0"})), "format"),
+        (lambda book, sheet: sheet.write("B3", "RTU-2", book.add_format({"font_size": 2})), "format"),
+        (
+            lambda book, sheet: sheet.write("D1", "Budget", book.add_format({"font_strikeout": True})),
+            "column",
+        ),
+        (lambda book, sheet: book.define_name("Retired_units", "=Sheet1!$B$3"), "range"),
         (lambda book, sheet: sheet.set_row(4, options={"hidden": True}), "format"),
         (lambda book, sheet: sheet.set_column("D:D", options={"hidden": True}), "column"),
         (lambda book, sheet: sheet.write_formula("D2", "=9*10", None, 60), "formulas"),
@@ -182,6 +190,12 @@ def test_what_a_workbook_holds_beside_its_values(tmp_path, decorate, kind):
     (question,) = read(tmp_path, path).questions
     assert question.key[0] == kind
     assert sizes(read(tmp_path, path, answers={question.key: next(iter(question.choices))})) == SEVENS
+
+
+def test_a_group_that_is_named_like_a_total_is_not_dropped(tmp_path):
+    text = "Group,Size,Max crashes,Budget\nNorth,7,2,100\nTotal Refinery,7,2,100\n"
+    (key,) = keys(read(tmp_path, text))
+    assert sizes(read(tmp_path, text, answers={key: "read"})) == {"North": 7, "Total Refinery": 7}
 
 
 def test_a_part_that_is_not_known(tmp_path):
@@ -203,7 +217,7 @@ def test_both_date_systems(tmp_path, is_1904):
     [
         *((one, "past") for one in ("2019", "14/03/2025", "3/14/25", "5 May 2026", "Jan 2020", "20260301")),
         *((one, "ahead") for one in ("2027-03-01", "25.12.2027", "Dec 2027", "9999-12-31 00:00:00")),
-        *((one, None) for one in ("2027", "01/03/2027", "soon", "40/40/2020")),
+        *((one, None) for one in ("2027", "01/03/2027", "soon", "1900-01-01", "40/40/2020")),
     ],
 )
 def test_a_date_is_past_only_if_it_is_in_either_order(cell, when):

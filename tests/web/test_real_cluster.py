@@ -212,7 +212,7 @@ def test_a_fleet_with_bad_groups_and_hostile_names(cluster, tmp_path, page):
         "2 of 4",
         HOSTILE,
         "a group of 3 is too small",
-        'row 5: the failure kind "some trouble"',
+        'row 5, column C: The value "some trouble"',
         "Easy to miss",
     ):
         expect(page.locator("main")).to_contain_text(words)

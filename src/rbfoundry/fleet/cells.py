@@ -97,7 +97,7 @@ def reads(read: Callable[[str], object], cell: str) -> bool:
 
 @lru_cache(maxsize=16384)
 def when(cell: str, today: date) -> Literal["past", "ahead"] | None:
-    """None for what is no date, or is past or ahead according to the order of day and month."""
+    """None for no date, for a database's zero, and where it depends on the order of day and month."""
     if not re.fullmatch(DATE, text := fold(cell)):
         return None
     text = re.sub(r"[ t]\d\d?:.*", "", text)
@@ -110,7 +110,7 @@ def when(cell: str, today: date) -> Literal["past", "ahead"] | None:
     orders = [month + rest] if month or numbers[0] > 99 else [rest, rest[::-1]]
     days = [(year, *order) for order in orders if order[:1] <= [12]]
     are_past = {day <= (today.year, today.month, today.day) for day in days}
-    if len(are_past) != 1 or days[0] in ((today.year,), (today.year, today.month)):
+    if len(are_past) != 1 or year <= 1900 or days[0] in ((today.year,), (today.year, today.month)):
         return None
     return "past" if are_past.pop() else "ahead"
 

@@ -1,12 +1,13 @@
 """Deals with each column of a table: it is read, or each of its cells is harmless, or it is asked about."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Sequence
 from datetime import date
 from functools import cache
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.grid import fold, quoted
+from rbfoundry.fleet.grid import Look, fold, quoted, word_set
 from rbfoundry.fleet.headers import VALUES, numbers_the_rows
 from rbfoundry.fleet.labels import (
     EQUIPMENT,
@@ -32,7 +33,16 @@ _CHOICES = {
 _ONE_OF_SEVERAL = re.compile(r"\b(ied|rtu|plc|relay|member)\b|^(controller|ctrl)$")
 _NAMES = ("describing", "site", "place", "name", "host", "serial", "id", "ip", "address", "port")
 _PLAIN_WORD = re.compile(r"(?<![^\s(])[a-z]{3,}(?![^\s),;])")
-_SHOWN, _SAMPLED = 3, 2000
+_TOKEN = re.compile(
+    r"(?<![^\W_])[^\W\d_]{3,}(?![^\W_])|[=+]|^n-(?=\d$)|(?<=\d) ?[,;/&] ?(?=\S*\d\S*\d|[a-z]+\d)"
+)
+_PEOPLE = r"\b(by|to|engineer|technician|contact|person|author|email|inspector|manager|supervisor)$"
+_EVERYDAY = (EQUIPMENT | DESCRIBING) | word_set("""
+    good fair poor very excellent average high medium low critical fibre fiber radio copper cellular ethernet
+    indoor outdoor kiosk house hut yard road street lane jan feb mar apr may jun jul aug sep oct nov dec
+""")
+_USUAL = 3  # rows that must have a word
+_SHOWN = 3
 
 
 def check_columns(table: Table, groups: set[str], reading: Reading) -> None:
@@ -52,8 +62,13 @@ def check_columns(table: Table, groups: set[str], reading: Reading) -> None:
             text = f"The column {quoted(title)} has formulas, and their saved results may be out of date."
             choices = {"trust": "the workbook is calculated before it is saved"}
             reading.ask(("formulas", title), entry.place(column), text, choices, [entry.group])
-        if column in table.sheet.hidden_columns and role in VALUES and role not in table.chosen:
-            text = f"The column {quoted(title)} is hidden."
+        is_struck = table.sheet.looks.get(table.header.number, {}).get(column, Look()).line
+        if (
+            (is_struck or column in table.sheet.hidden_columns)
+            and role in VALUES
+            and role not in table.chosen
+        ):
+            text = f"The column {quoted(title)} is {is_struck or 'hidden'}."
             choices = {role: "it is read all the same", "ignore": _CHOICES["ignore"]}
             reading.ask(("column", title), table.sheet.place(table.header.number, column), text, choices)
 
@@ -112,19 +127,11 @@ def _rule(table: Table, column: int, sort: str, values: Sequence[str]) -> Callab
         is_alias &= all(one == alias or alias not in names for one, alias in pairs)
         sort = "id" if is_alias or "group" in table.chosen else "unknown"
     if sort in _NAMES:
-        # Where nearly all cells are codes or capitalised, one in plain words is a remark.
-        filled = [value for value in values[:_SAMPLED] if value]
-        is_coded = 5 * sum(value[0].isdigit() or sort == "serial" for value in filled) > 4 * len(filled)
-        is_capitalised = 5 * sum(bool(_PLAIN_WORD.search(value)) for value in filled) < len(filled)
-
-        def fits(value: str) -> bool:
-            if is_coded and not re.search(r"\d", value):
-                return bool(NO_NAME.fullmatch(fold(value))) or value == "DHCP"
-            plain = set(_PLAIN_WORD.findall(value)) - EQUIPMENT - DESCRIBING if is_capitalised else ()
-            return not plain or bool(NO_NAME.fullmatch(value))
-
-        is_sure = cache(lambda shape: fits(shape) and is_name(shape))
-        return lambda value: is_sure(unnumbered(value)) or (fits(value) and is_name(value, own(value)))
+        fits = _outliers(values, is_of_people=bool(re.search(_PEOPLE, name)))
+        is_sure = cache(lambda shape: fits(shape, ()) and is_name(shape))
+        return lambda value: (
+            is_sure(unnumbered(value)) or (fits(value, its := own(value)) and is_name(value, its))
+        )
     if sort in ("type", "description"):
         common = set.intersection(*(set(words(value)) for value in set(values)))  # They set no row apart.
         is_prose = sort == "description" and len(common) > _SHOWN
@@ -134,6 +141,33 @@ def _rule(table: Table, column: int, sort: str, values: Sequence[str]) -> Callab
         )
     is_settled = sort == "settled" or (sort == "numbering" and numbers_the_rows(list(filter(None, values))))
     return lambda value: is_settled or (sort == "quantity" and value == "1")
+
+
+def _outliers(values: Sequence[str], is_of_people: bool) -> Callable[[str, Collection[str]], bool]:
+    """A test of whether a cell is like the others. One with a rare word or sign may be a remark or a list."""
+    shapes = Counter(map(unnumbered, filter(None, values)))
+    uses: Counter[str] = Counter()
+    for shape, count in shapes.items():
+        uses.update(dict.fromkeys(_TOKEN.findall(shape.lower()), count))
+
+    def rare(value: str) -> set[str]:
+        return {token for token in _TOKEN.findall(value.lower()) if uses[token] < _USUAL} - _EVERYDAY
+
+    def is_most(test: Callable[[str], object]) -> bool:
+        return 5 * sum(count for shape, count in shapes.items() if test(shape)) > 4 * shapes.total()
+
+    is_coded = is_most(lambda shape: shape[0].isdigit())
+    is_capitalised = is_most(lambda shape: not _PLAIN_WORD.search(shape))
+    is_repetitive = not is_of_people and is_most(lambda shape: not rare(shape))
+
+    def fits(value: str, own: Collection[str]) -> bool:
+        if NO_NAME.fullmatch(fold(value)) or value == "DHCP":
+            return True
+        odd = rare(value) if is_repetitive else set()
+        odd |= set(_PLAIN_WORD.findall(value)) - _EVERYDAY if is_capitalised else set()
+        return odd <= set(own) and not (is_coded and not re.search(r"\d", value))
+
+    return fits
 
 
 def _read_statuses(table: Table, groups: set[str], reading: Reading) -> None:

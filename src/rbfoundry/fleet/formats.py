@@ -4,6 +4,7 @@ import re
 from colorsys import rgb_to_hsv
 from datetime import datetime, timedelta
 from functools import lru_cache
+from itertools import takewhile
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
@@ -60,7 +61,9 @@ def number_text(value: float) -> str:
 def number_format(code: str) -> NumberFormat | None:
     """None for a format that only groups, rounds or aligns the digits."""
     tokens = _TOKEN.findall(code)
-    tokens = tokens[: tokens.index(";")] if ";" in tokens else tokens
+    last = list(takewhile(";".__ne__, reversed(tokens)))[::-1]  # A last section with words is for text.
+    tokens = last if "@" in last and _words([one for one in last if one != "@"]) else tokens
+    tokens = list(takewhile(";".__ne__, tokens))
     places = [index for index, token in enumerate(tokens) if _DIGITS.fullmatch(token)]
     if any(map(_DATE_PART.fullmatch, tokens[: places[0]] if places else tokens)):
         return NumberFormat(is_date=True)
@@ -117,6 +120,7 @@ class Styles:
         has = {one.tag.rpartition("}")[2] for one in font if one.get("val") not in ("0", "false", "none")}
         ink = self._colour(font.find("{*}color"), "000000")
         names = (name for tag, name in (("b", "bold"), ("i", "italic"), ("u", "underlined")) if tag in has)
+        is_tiny = any(float(size.get("val", 11)) < 6 for size in font.iterfind("{*}sz"))
         pattern = None if fill is None else fill.find("*")
         kind = "none" if pattern is None else pattern.get("patternType", "shaded" if len(pattern) else "none")
         paper = (
@@ -125,7 +129,7 @@ class Styles:
         paper = paper if kind in ("none", "solid") else f"{kind} {paper}".strip()
         return Look(
             "struck out" * ("strike" in has),
-            " ".join(names),
+            " ".join([*names, *["tiny"] * is_tiny]),
             ink and f"{ink} text",
             paper and f"{paper} fill",
         )

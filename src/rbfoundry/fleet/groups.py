@@ -4,7 +4,8 @@ import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
-from itertools import accumulate, combinations, groupby
+from itertools import accumulate, combinations, groupby, pairwise
+from statistics import median
 
 from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted
 from rbfoundry.fleet.labels import NOT_IN_SERVICE, is_name, stem
@@ -149,6 +150,8 @@ def _alike(groups: Groups) -> Iterator[tuple[str, str]]:
         parts = re.split(r" ?[,;/&+] ?| and ", group)
         maybe += [(other, group) for other in {*starts, *parts} - {group} if other in groups]
         pairs |= {(other, group): None for other in parts if len(parts) > 1 and set(parts) <= groups.keys()}
+    half = median(map(len, groups.values())) / 2 if groups else 0
+    maybe += [pair for pair in pairwise(groups) if min(len(groups[one]) for one in pair) < half]  # a splinter
     suspects = {group for pair in (*maybe, *pairs) for group in pair}
     rest = [len(entries) for group, entries in groups.items() if group not in suspects]
     fewest, most = min(rest, default=0), max(rest, default=MAX_ROWS)

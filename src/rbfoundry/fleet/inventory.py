@@ -24,7 +24,7 @@ from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
 from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_name, homes
 from rbfoundry.fleet.headers import Headers
-from rbfoundry.fleet.labels import is_footer, is_label
+from rbfoundry.fleet.labels import is_footer, is_label, is_name
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.outside import Outside
@@ -158,6 +158,9 @@ def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Rea
         if not wanted and answer != "read" and (doubt or answer):
             doubts[sheet] = doubt or "The sheet has a table."
             continue
+        if not (wanted or tables or is_name(sheet.name)):
+            text = "The sheet's name may say that its controllers are not in service."
+            reading.ask(("sheet", sheet.name), sheet.place(0), text, {"read": "its table is read"})
         listed |= its
         loose += [rows.Loose(sheet, row) for row in above]
         for row in header_rows:

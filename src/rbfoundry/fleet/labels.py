@@ -30,9 +30,9 @@ EQUIPMENT = word_set("""
     feeder transformer busbar bus bar line incomer coupler section breaker capacitor bank reactor
     distribution transmission primary secondary main backup master slave leader follower scada ot system kv
     hv mv lv north south east west panel rack room cabinet hardware equipment asset item field smart digital
-    numerical overcurrent differential distance outstation gateway production at for of the in and abb
-    siemens sel schneider ge hitachi alstom areva eaton rockwell novatech electric energy sicam siprotec
-    micom rtac relion
+    numerical overcurrent differential distance recloser regulator voltage outstation gateway production at
+    for of the in and abb siemens sel schneider ge hitachi alstom areva eaton rockwell novatech electric
+    energy sicam siprotec micom rtac relion
 """)
 _DOCUMENT = word_set("""
     inventory register list listing schedule report export extract overview summary master data sheet table
@@ -76,12 +76,15 @@ _OF_A_SENTENCE = re.compile(
     r"|steps?|rounds?|old|new"
     r"|archive\w*|previous|former|copy|draft|template|sample|filter\w*|partial|truncated|first|top|legend|key"
     r"|red|grey|gray|yellow|green|blue|orange|amber|italics?|bold|shaded|highlighted|out"
+    r"|without|omit\w*|void|hourly|daily|max|maximum"
 )
 _STAMP = re.compile(
     rf"{DATE}|\d\d?:\d\d(:\d\d)?( ?[ap]m)?|\b(19|20)\d\d([/-]\d\d)?\b|\S+@\S+|https?://\S+"
     rf"|^sep=.?$|^#type \S+$"
     r"|\b(rev(ision)?|version|issue|page|no|v)(\W{0,3}\d[\d.]*|\W{1,3}[a-z])\b( of \d+)?|\b[\d/.]+ ?kv\b"
-    r"|(?-i:\b[A-Z]\. ?[A-Z][a-z]+)|\(all\)|all rights reserved|(internal|official) use only|\biec ?\d+",
+    r"|(?-i:\b[A-Z]\. ?[A-Z][a-z]+)|\(all\)|all (regions|areas|sites|substations)\b"
+    r"|(?<=\d\d |ed )by (?-i:[a-z])[\w.]+( v?\d+\.[\d.]+)?"
+    r"|all rights reserved|(internal|official) use only|\biec ?\d+",
     re.IGNORECASE,
 )
 _A_ROOM = re.compile(r"\w+ (room|house|yard|road|lane|street|valley|tower)\b")
@@ -115,7 +118,7 @@ def is_name(text: str, own: Collection[str] = ()) -> bool:
     alarms = [word for word in words(_A_ROOM.sub("", fold(text))) if _is_alarming(word) and word not in own]
     if alarms or _SEVERAL.search(text):
         return False
-    parts = text.replace(",", " ").split()
+    parts = re.sub(r"(?i)\b(old|new)\b|,", " ", text).split()
     prose = [
         one for one in parts if one.isalpha() and (one.islower() or _OF_A_SENTENCE.fullmatch(one.lower()))
     ]
@@ -132,7 +135,8 @@ def is_equipment(text: str, own: Collection[str] = ()) -> bool:
     """Whether a description or a type has only words for a controller and its place, and codes."""
     plain = re.sub(r"\b(?!x\d|\d+x\b)[\w-]*\d[\w-]*", " ", fold(text))
     known = all(word in EQUIPMENT or word in own or len(word) == 1 for word in words(plain))
-    return known and "+" not in text and is_name(text, {*own, *EQUIPMENT})
+    is_list = re.search(rf"\+|(\d|\b[a-z]|main|primary) (and|&) |^\d {UNIT}", fold(text))
+    return known and not is_list and is_name(text, {*own, *EQUIPMENT})
 
 
 def is_label(text: str, groups: Collection[str], stems: Collection[str], most_names: int = 6) -> bool:
@@ -160,6 +164,9 @@ def is_label(text: str, groups: Collection[str], stems: Collection[str], most_na
             if word.islower() or has_subject or _is_alarming(lower) or _OF_A_SENTENCE.fullmatch(lower):
                 return False
             names += lower not in own
+    in_brackets = " ".join(re.findall(r"\((.*?)\)", rest))
+    if in_brackets and most_names and not is_label(in_brackets, groups, stems, 0):
+        return False
     return names <= (0 if own else most_names)
 
 

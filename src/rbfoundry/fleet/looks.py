@@ -1,5 +1,6 @@
 """Asks about rows that are hidden, struck out, or formatted unlike the others. No colour has a meaning."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator
 from itertools import compress, groupby, pairwise, zip_longest
@@ -7,6 +8,7 @@ from itertools import compress, groupby, pairwise, zip_longest
 from rbfoundry.fleet.grid import Look, quoted
 from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
 
+_PALE = 3 * 0xC0
 _PLAIN = Look()
 _LACKING = Look("", "regular type", "black text", "no fill")
 
@@ -61,18 +63,29 @@ def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, s
                 continue
             values, usual = [look[part] for look in own], ""
             if part:
-                patterns = [*(bands if _LACKING[part] == _LACKING.fill else ()), firsts]
+                is_pale = all(map(_is_pale, kinds))
+                patterns = [*(bands if is_pale else ()), firsts]
                 if any(_follows(values, list(compress(one, cells))) for one in patterns):
                     continue
                 if is_explained and _follows(values, list(filter(None, cells)), 1):
                     continue
-                if len(blocks) < len(entries) and _colours_groups(values, [entries[i].group for i in at]):
+                if (
+                    is_pale
+                    and len(blocks) < len(entries)
+                    and _colours_groups(values, [entries[i].group for i in at])
+                ):
                     continue
                 commonest, count = Counter(values).most_common(1)[0]
                 usual = commonest if 3 * count > 2 * len(values) or "" not in values else ""
             for index, value in zip(at, values, strict=True):
                 if value != usual:
                     yield entries[index], column, value or _LACKING[part]
+
+
+def _is_pale(look: str) -> bool:
+    """Only a pale fill can be a band."""
+    code = re.fullmatch(r"(?!red)\w+ (\w{6}) fill", look)
+    return not look or bool(code and sum(bytes.fromhex(code[1])) > _PALE)
 
 
 def _follows(values: list[str], causes: list[Hashable], fewest: int = 2) -> bool:

@@ -33,6 +33,9 @@ def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Readi
     stems = list(map(stem, names))
     usual, count = Counter(stems).most_common(1)[0]
     serials = [column for column, sort in entries[0].table.sorts.items() if sort == "serial"]
+    serials += [
+        one for one in _own_addresses(entries) if 2 * len({e.row.cell(one) for e in entries}) > len(entries)
+    ]
     usual = usual if 2 * count > len(names) > 2 else ""
     seen: dict[str, Entry] = {}
     for entry, name, its in zip(entries, names, stems, strict=True):
@@ -47,7 +50,13 @@ def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Readi
         if not is_plain or homes.get(its, entry.group) != entry.group:
             why = "is named like those of another group" if is_plain else "may not be one controller"
             text, place = f"{quoted(entry['controller'])} {why}.", entry.place(entry.table.naming)
-            key = "controller", re.sub(r"^[\w-]+#(?=\W.)", "...", stem(entry["controller"]))
+            shared = re.match(r"[\w-]+#(?=\W.)", its) or re.match(
+                re.escape(re.sub(r"[\w#]*$", "", usual)) or "$^", its
+            )
+            key = (
+                "controller",
+                "..." * bool(shared) + stem(entry["controller"])[shared.end() if shared else 0 :],
+            )
             if not (reading.interview.known(*key) or "0").isdecimal():
                 reading.interview.reopen(*key)
             answer = reading.ask(key, place, text, _HOW_MANY, [entry.group, homes.get(its, entry.group)])
@@ -94,7 +103,8 @@ def _is_plain(entry: Entry, name: str, names: list[str]) -> bool:
         return False
     if not (is_name(entry["controller"]) or is_name(entry["controller"], words(entry.name))):
         return False
-    if _PLAIN.fullmatch(name):
+    inner = re.fullmatch(r"(.*) \((.*)\)", name)  # "Bay 1 (North)"
+    if _PLAIN.fullmatch(inner[1] if inner and inner[2] == entry.group else name):
         return True
     # A path such as "SS1/BAY2/RTU" is one name if all of the group's names start alike.
     return bool(_PATH.fullmatch(name)) and len(
@@ -106,10 +116,20 @@ def _fits(name: str, usual: str, entry: Entry) -> bool:
     """Whether a name may stand among names that are numbered like `usual`."""
     if stem(name) == usual:
         return True
+    is_known = is_equipment(" ".join(words(name)), [*words(usual), *words(entry.name), "gw"])
     if not re.search(r"\d", name):
-        return is_equipment(name, [*words(usual), *words(entry.name), "gateway", "gw"])
+        return is_known
     parts, usual_parts = (len(re.findall(r"[^\W_]+|#", one)) for one in (stem(name), usual))
-    return (not name.isdigit() and parts <= max(usual_parts, 2)) or stem(name)[:-1] == usual
+    return (is_known and not name.isdigit() and parts <= max(usual_parts, 2)) or stem(name)[:-1] == usual
+
+
+def _own_addresses(entries: list[Entry]) -> list[int]:
+    table = entries[0].table
+    return (
+        []
+        if "port" in table.roles
+        else [i for i in table.roles.get("address", ()) if sort_of(table.title(i)) == "ip"]
+    )
 
 
 def _identifiers(entry: Entry, columns: list[int]) -> list[str]:
@@ -136,7 +156,7 @@ def _is_repeat(entry: Entry, earlier: Entry, names: list[str], reading: Reading)
     unique = [column for column, sort in table.sorts.items() if sort in ("serial", "ip", "id", "host")]
     if is_same and (is_in_series or _identifiers(entry, unique + table.roles.get("address", []))):
         return True
-    text = f"{quoted(name)} has the name or the serial number of the controller in {earlier.place()}."
+    text = f"{quoted(name)} has the name, serial or address of the controller in {earlier.place()}."
     key = ("repeat", differing[0]) if differing else ("repeat", table.title(table.naming), stem(name))
     text += f" Such rows differ under {quoted(differing[0])}." if differing else ""
     return reading.ask(key, entry.place(table.naming), text, _REPEAT, [entry.group]) == "once"

@@ -14,6 +14,7 @@ from rbfoundry.fleet.labels import (
     PLACEHOLDER,
     is_footer,
     is_label,
+    is_name,
     named_in,
     stem,
 )
@@ -130,6 +131,8 @@ class Outside:
     def _is_harmless(self, note: Note, tables: list[Table]) -> bool:
         if note.what == "picture or shape":  # a logo
             return bool(tables) and note.row <= tables[0].header.number
+        if note.what == "range name":
+            return is_name(re.sub("_|(?<=[a-z])(?=[A-Z])", " ", note.text).title(), ("budget", "budgets"))
         if note.what.startswith("rule"):
             return note.what != "rule that strikes out" and all(
                 _repeats_cells(note, table) for table in tables

@@ -26,7 +26,8 @@ DESCRIBING = word_set("""
     reviewed checked verified criticality priority condition drawing document url path project dnp dnp3
     modbus asdu iec baud poll polling scan retry retries point points load customers capacity kva mvar
     facility oid objectid global shape x y cage face enclosure abc sort snapshot export exported extract
-    sync synced update inspector contacted manager supervisor fitter crew purdue gis lifetime
+    sync synced update inspector contacted manager supervisor fitter crew purdue gis lifetime manuf health
+    risk wbs ntp supply
 """)
 """Each makes a title one that can only describe."""
 _BESIDE_DESCRIBING = word_set("""
@@ -34,9 +35,9 @@ _BESIDE_DESCRIBING = word_set("""
     key type date dt time year at on by of to in and or per last next due expiry expiration expires end
     until start address addr ip default functional main primary technical work operating level nominal rated
     person mod count item value book net eur usd gbp $ € £ m u years days interval plant grid mgmt
-    management port rate s peak served indicator field source planning life useful expected reference region
-    area network zone replacement current total first info information details line station mobile capital
-    ot it
+    management port rate s element order server power link score index plan config security service
+    description peak served indicator field source planning life useful expected reference region area
+    network zone replacement current total first info information details line station mobile capital ot it
 """)
 _LABEL = "id|name|no|number|nr|num|code|tag|ref|identifier|label|key"
 _SURVIVE = r"must|toler\w+|surviv\w+|withstand"
@@ -66,7 +67,7 @@ _SORTS = {
     "device": _made_of(_THING, may=_LABEL),
     "host": re.compile(rf"(({_THING}) )?(host( ?name)?|fqdn|dns name)"),
     "serial": _made_of("serial|sn", may=f"{_THING}|{_LABEL}|manufacturer"),
-    "id": re.compile("id|tag( name| no| number)?|sys id|uuid|guid"),
+    "id": re.compile("(record |row )?id|tag( name| no| number)?|sys id|uuid|guid"),
     "size": re.compile(
         rf"n|(group )?size( n| {UNIT}s)?|((number|no|num|n|count|total"
         rf"|sum) (of )?)?{UNIT}s( (in|per) group| n)?"
@@ -128,7 +129,8 @@ _SORTS = {
     "description": _made_of("description|desc", may=f"{_THING}|short|group|of|technical|object"),
     "describing": re.compile(
         r"(warranty|support|contract|patch|licen[cs]e) status|end of (life|support)( date)?|date"
-        "|(installed|commissioned|approved|entered) by"
+        "|(installed|commissioned|approved|entered) by|grid ref(erence)?|book value|(site|substation) address"
+        "|last backup|date added|(network|security) zone|link type|asset group|work order|order code"
     ),
 }
 _GLUED = re.compile(

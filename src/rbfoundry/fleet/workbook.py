@@ -39,7 +39,8 @@ _SILENT_ELEMENTS = re.compile(
     r"|legacyDrawing(HF)?|tableParts|extLst"
 )
 _CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
-_VALUE = re.compile(rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>")
+_VALUE = rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>"
+_BARE_CELL = rb'<c r="\w+"(?: s="(?!(?:%b)")\d+")?(?: t="\w+")?><v>[^<]*</v></c>(?=<c r=|</row>)'
 _PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
@@ -91,6 +92,8 @@ class _Workbook:
         about = self._xml(next(self._related("", "core-properties"), ""))
         texts = (about.findtext(f"{{*}}{name}") for name in ("title", "subject", "description"))
         notes = [Note("document property", tidy(text)) for text in texts if text]
+        names = (one.get("name", "") for one in self._root.iterfind("{*}definedNames/{*}definedName"))
+        notes += [Note("range name", name) for name in names if not name.startswith("_")]
         notes += [Note("part", part) for part in sorted(self._unread) if not _SILENT_PARTS.fullmatch(part)]
         return [*sheets, Sheet("", notes=notes)]
 
@@ -160,8 +163,12 @@ class _Workbook:
         parser = expat.ParserCreate()
         parser.StartElementHandler = start
         first, last = body.span() if body else (0, len(xml))
-        for at in range(first, last, _CHUNK):  # Without the values, the parser has half as much to report.
-            parser.Parse(_VALUE.sub(b"", xml[at : min(at + _CHUNK, last)]), at + _CHUNK >= last)
+        # The parser is spared the values, and whole cells that have no style and no formula.
+        styled = "|".join(styles).encode() or b"none"
+        bare = _BARE_CELL % styled + b"|" if not self._rich and "0" not in styles else b""
+        spared = re.compile(bare + _VALUE)
+        for at in range(first, last, _CHUNK):
+            parser.Parse(spared.sub(b"", xml[at : min(at + _CHUNK, last)]), at + _CHUNK >= last)
 
     def _is_marked(self, text: Element) -> bool:
         """Whether some words are struck out or raised. Other styles within a text mean nothing."""
@@ -187,6 +194,8 @@ class _Workbook:
             yield Note("printed header or footer", tidy(_PRINT_CODE.sub(" ", one.text or "")))
         for one in root.iterfind(".//{*}dataValidation[@prompt]"):
             yield Note("prompt", tidy(f"{one.get('promptTitle', '')} {one.get('prompt')}"))
+        for one in root.iterfind("{*}hyperlinks/{*}hyperlink[@tooltip]"):
+            yield Note("prompt", tidy(one.attrib["tooltip"]))
         for one in root.iterfind(".//{*}conditionalFormatting"):
             area = one.get("sqref") or one.findtext("{*}sqref") or ""
             for rule in one.iterfind("{*}cfRule"):

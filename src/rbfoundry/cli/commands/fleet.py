@@ -354,7 +354,7 @@ def _to_json(result: Result) -> dict[str, object]:
 
 def _print_verdict(results: list[Result], changes: list[Change], folder: Path) -> None:
     confirmed = sum(result.is_confirmed for result in results)
-    verb = "has" if confirmed == 1 else "have"
+    verb = "has" if 1 in (confirmed, len(results)) else "have"
     click.secho(f"{confirmed:,} of {counted(len(results), 'group')} {verb} a confirmed protocol.", bold=True)
     report = printable(str(folder / "report.html"))
     click.echo(f"Groups: {_tally(result.outcome for result in results)}. The report is {report}")
