@@ -45,7 +45,7 @@ from rbfoundry.explain import claims, facts
 from rbfoundry.explain.words import counted, faults_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.proof.prove import confirm
-from rbfoundry.shard.progress import Progress
+from rbfoundry.shard.progress import in_words
 
 
 @click.command()
@@ -152,9 +152,7 @@ def _decide_on_cluster(
         check = client.submit_check(question, check_id, wait=1)
         asked[check_id] = Asked(question, is_acknowledged=True)
         while not check.closed:
-            known = {name: value for name, value in check.progress.items() if name in Progress.__slots__}
-            delay = check.progress.get("delay")
-            show(f"{check.state}: {delay}" if delay else Progress(**known) if known else check.state)
+            show(in_words(check.state, check.progress))
             check = client.check(check_id, wait=1)
     if (verdict := check.result()) is None:
         stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
