@@ -40,20 +40,28 @@ def moved(rules: Iterable[Rule], order: Sequence[int]) -> list[Rule]:
     return result
 
 
+def _parts(n: int, rules: Sequence[Rule]) -> tuple[int, ...]:
+    sets = {ORIGIN} | {rule.at for rule in rules} | {rule.to for rule in rules}
+    sets.update(test.senders for rule in rules for test in rule.tests)
+    return split((1 << n) - 1, sets)
+
+
+def role_order(n: int, rules: Sequence[Rule]) -> list[int]:
+    """For each rank that `with_roles` gives, the rank that it had."""
+    if any(rule.next for rule in rules):
+        return list(range(n))
+    silent = listeners(n, rules)
+    last = sorted(_parts(n, rules), key=lambda part: (part & silent).bit_count())
+    return [rank for part in last for rank in ranks(part)]
+
+
 def with_roles(n: int, rules: Sequence[Rule]) -> Protocol:
     """The same protocol with as few roles as its rules allow, and types lettered in order of first use.
 
     Ranks change so that like nodes are neighbours, unless a rule uses `next`.
     """
-    sets = {ORIGIN} | {rule.at for rule in rules} | {rule.to for rule in rules}
-    sets.update(test.senders for rule in rules for test in rule.tests)
-    parts, silent = split((1 << n) - 1, sets), listeners(n, rules)
-    owner = {rank: part for part in parts for rank in ranks(part)}
-    if any(rule.next for rule in rules):
-        order = list(range(n))
-    else:
-        last = sorted(parts, key=lambda part: (part & silent).bit_count())
-        order = [rank for part in last for rank in ranks(part)]
+    order, silent = role_order(n, rules), listeners(n, rules)
+    owner = {rank: part for part in _parts(n, rules) for rank in ranks(part)}
     runs = [(part, mask(run)) for part, run in groupby(range(n), lambda new: owner[order[new]])]
     roles = [Role(f"r{number}", members) for number, (_, members) in enumerate(runs)]
     roles[0] = Role("origin", ORIGIN)

@@ -28,6 +28,11 @@ _SPARE_TYPES = 3  # more than this many help only a node that has more signals
 
 
 def to_protocol(net: Net, *, locks_matter: bool) -> Protocol:
+    """Like nodes become neighbours, so the ranks may change."""
+    return with_roles(net.size, to_rules(net, locks_matter=locks_matter))
+
+
+def to_rules(net: Net, *, locks_matter: bool) -> list[Rule]:
     """Without liars there is one value, so two signals of a node may share a type and with it a lock."""
     net = net.pruned()
     readers: dict[int, int] = defaultdict(int)
@@ -47,7 +52,7 @@ def to_protocol(net: Net, *, locks_matter: bool) -> Protocol:
                         0, tests, Action.RELAY if term.relay else Action.SEND, types[slot], readers[slot]
                     )
                 places[rule] |= 1 << slot // WIDTH
-    return with_roles(net.size, [rule._replace(at=at) for rule, at in places.items()])
+    return [rule._replace(at=at) for rule, at in places.items()]
 
 
 def _at_once(term: Term) -> bool:

@@ -69,6 +69,8 @@ class Odds(Struct, frozen=True):
     borrow_term: float = 1.7
     borrow_gate: float = 0.85
     shortcut: float = 0.68
+    detour: float = 0  # these are for networks alone
+    change_places: float = 0
 
 
 class Tactics(Struct, frozen=True):
@@ -78,6 +80,7 @@ class Tactics(Struct, frozen=True):
     odds: Odds = Odds()
 
     # The native walk; native/walk.h describes each.
+    unit: float = 1
     heat: float = 0.23
     again: float = 0.054
     twins: float = 0.16

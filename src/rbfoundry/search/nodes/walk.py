@@ -11,12 +11,14 @@ from msgspec.structs import astuple
 from rbfoundry.core.model import Model
 from rbfoundry.search.nodes._native import ffi, lib
 from rbfoundry.search.nodes.fitting import without_dead_gates
+from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import WIDTH, Net, Quorum, Term, delivery, is_delivery, renumbered, slots
 from rbfoundry.search.nodes.tactics import Tactics
 
 MOST_NODES: int = lib.MOST_NODES
 LATE: int = lib.LATE
 """A net's rank is its messages, and this many more if it takes too many steps."""
+_THRESHOLD_TERMS = 4  # of a gate; only the quorums of unlike nodes need more
 _MOST_PLACEMENTS = 6000  # past this, one proof takes longer than a descent should
 
 
@@ -29,11 +31,23 @@ class Group(NamedTuple):
     The group can have `imagined` nodes too. As listeners they keep signals in the net that any node can
     deliver on, and in the core they give room to move. The way to a cheaper net often leads through both.
     Only a net in which no more nodes send than there really are can be an answer.
+
+    On a network it has a `layout`, and all its nodes are in the core. Messages then count by their price,
+    and steps are the layout's ticks of delay.
     """
 
     models: tuple[Model, ...]
     core: int
     imagined: int = 0
+    layout: Layout | None = None
+
+    @classmethod
+    def on(cls, layout: Layout) -> "Group":
+        return cls((layout.covering,), layout.n, 0, layout)
+
+    @property
+    def terms(self) -> int:
+        return int(lib.TERMS) if self.layout else _THRESHOLD_TERMS
 
     @property
     def size(self) -> int:
@@ -80,14 +94,42 @@ class Symmetry(NamedTuple):
 @lru_cache(maxsize=64)
 def _placements(group: Group) -> Any:
     """Those with a faulty origin first."""
-    placements = [
-        (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform)
-        for model in group.models
-        for faulty in combinations(range(group.core), model.f)
-        for liars in combinations(faulty, model.liars)
-    ]
+    if group.layout:
+        placements = [
+            (group.slots_of(slots(liars)), group.slots_of(slots(crashers)), uniform)
+            for liars, crashers, uniform in group.layout.placements
+        ]
+    else:
+        placements = [
+            (group.slots_of(liars), group.slots_of({*faulty} - {*liars}), model.uniform)
+            for model in group.models
+            for faulty in combinations(range(group.core), model.f)
+            for liars in combinations(faulty, model.liars)
+        ]
     Random(0).shuffle(placements)
     return ffi.new("Placement[]", sorted(placements, key=lambda one: not (one[0] | one[1]) & 1))
+
+
+@lru_cache(maxsize=16)
+def _links(group: Group) -> tuple[Any, ...]:
+    """The native links, and then the arrays that they point to."""
+    if not (layout := group.layout):
+        return (ffi.NULL,)
+    liar_sets = [group.slots_of(slots(liars)) for liars in layout.adversary.liar_sets]
+    arrays = {
+        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
+        "liar_sets": ffi.new("uint64_t[]", liar_sets),
+        "silent_sets": ffi.new("uint32_t[]", layout.silent_sets),
+    }
+    fields = {
+        "price": layout.prices,
+        "delay": layout.ticks,
+        "linked": [group.slots_of(slots(nodes)) for nodes in layout.linked],
+        "near": [group.slots_of(slots(nodes)) for nodes in layout.near],
+        "liar_set_count": len(liar_sets),
+        "silent_set_count": len(layout.silent_sets),
+    }
+    return ffi.new("Links *", fields | arrays), arrays
 
 
 class Proved:
@@ -100,6 +142,7 @@ class Proved:
         self.group, self._copy = group, ffi.new("Proved *", native)
         self.messages: int = native.messages
         self.steps: int = native.steps
+        self.most_sends: int = native.most_sends
         self.price: float = native.messages + native.worth
         self.fits: bool = native.senders <= group.models[0].n
         self.brief: bool = native.brief  # the proof, since the net was too dear to matter
@@ -120,13 +163,15 @@ class Proved:
 class Walk:
     """Its pool of scenarios lasts from one start to the next."""
 
-    def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int) -> None:
-        self.group, placements = group, _placements(group)
+    def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int, most_sends: int = 0) -> None:
+        self.group, placements, self._links = group, _placements(group), _links(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
-        shape = group.size, group.core, group.stride, group.copies, group.liars, group.degree
+        self._tactics.most_sends = most_sends
+        degree = group.degree if not group.layout or group.layout.is_threshold else 0
+        shape = group.size, group.core, group.stride, group.copies, group.liars, degree
         discount, pool = group.imagined * group.degree, max(round(tactics.pool), 1)
         walk = lib.walk_new(
-            ffi.new("Group *", (*shape, discount, pool, len(placements), placements)),
+            ffi.new("Group *", (*shape, discount, pool, len(placements), placements, group.terms, self._links[0])),
             self._tactics,
             self.progress,
             seed,
@@ -150,9 +195,10 @@ class Walk:
         native, length = self._tactics, symmetry.length
         native.cycle, native.cycles = symmetry
         # An edit is repeated round the cycles, so all that it gains or loses is that much greater.
+        native.unit = tactics.unit
         native.heat = tactics.heat * length**tactics.symmetric_heat
         native.weight = tactics.weight * length**tactics.symmetric_weight
-        native.slack = round(tactics.slack * length**tactics.symmetric_slack)
+        native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
 
     def drift_to(self, messages: int) -> None:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
@@ -175,9 +221,11 @@ class Walk:
 
     def take_cheapest(self) -> list[Proved]:
         """The best net of each number of steps since this was last called."""
-        taken = [Proved(self.group, native) for native in self.progress.cheapest if native.messages]
-        for proved in taken:
-            self.progress.cheapest[min(proved.steps, lib.MOST_STEPS)].messages = 0
+        taken = []
+        for native in self.progress.cheapest:
+            if native.messages:
+                taken.append(Proved(self.group, native))
+                native.messages = 0
         return taken
 
     def last_refuted(self) -> Net | None:
@@ -197,8 +245,9 @@ def _written(group: Group, net: Net) -> Any:
         room = range(node * stride + (node == 0), (node + 1) * stride - 1) if node < group.core else ()
         places.update(zip(signals, room, strict=False))
         places[delivery(node)] = (node + 1) * stride - 1
+    net = group.layout.within_links(net) if group.layout else net
     fitting = {
-        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: lib.TERMS]
+        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: group.terms]
         for slot, gate in net.gates.items()
         if slot in places
     }
@@ -234,6 +283,7 @@ def _read(group: Group, gates: Any) -> Net:
 
 
 _REAL_TACTICS = [
+    "unit",
     "heat",
     "again",
     "twins",

@@ -10,9 +10,9 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.language.roles import written
-from rbfoundry.search.tidy.annealing import polish
+from rbfoundry.search.tidy.annealing import arranged, polish
 
-__all__ = ["Shorter", "polish", "shortened"]
+__all__ = ["Shorter", "arranged", "polish", "shortened"]
 
 
 class Shorter(NamedTuple):

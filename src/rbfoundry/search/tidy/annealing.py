@@ -7,8 +7,8 @@ from random import Random
 from typing import NamedTuple
 
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Test
-from rbfoundry.language.roles import with_roles
+from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test
+from rbfoundry.language.roles import role_order, with_roles
 from rbfoundry.search.tidy.edits import Editor
 from rbfoundry.search.tidy.lines import (
     DELIVER,
@@ -62,8 +62,14 @@ def polish(protocol: Protocol, models: Sequence[Model], seconds: float, seed: in
     if seconds > 0 and any(line.tests for line in best.lines):
         oracle, end = Oracle(protocol, models, started + seconds), started + (1 - _LAST_SHARE) * seconds
         best = _without_idle_names(_annealed(best, atoms, oracle, Random(seed), end), atoms, oracle)
-    ranked = with_roles(protocol.n, rules_of(best.lines))
-    return with_roles(protocol.n, rules_of(tuple(sorted(lines_of(ranked.rules), key=_place))))
+    return arranged(protocol.n, rules_of(best.lines))[0]
+
+
+def arranged(n: int, rules: Sequence[Rule]) -> tuple[Protocol, list[int]]:
+    """With each role's lines joined and listed together, and for each of its ranks the rank that it had."""
+    first = role_order(n, rules)
+    listed = rules_of(tuple(sorted(lines_of(with_roles(n, rules).rules), key=_place)))
+    return with_roles(n, listed), [first[rank] for rank in role_order(n, listed)]
 
 
 def _annealed(best: _Draft, atoms: Sequence[int], oracle: Oracle, random: Random, end: float) -> _Draft:

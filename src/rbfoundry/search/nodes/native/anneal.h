@@ -26,6 +26,7 @@ struct Walk {
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
     Block mutants;
+    Clocks clocks; /* on a network: the silent sets that have been seen to make a net late */
     uint8_t noise[DENSITIES]
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
     Anchor anchors[ANCHORS]; /* the first is the last proved net, or the start; `depth` is the newest */
@@ -45,6 +46,7 @@ struct Walk {
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
+    int next_clock;     /* the lane that the next such set takes */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */
     bool unprobed;
@@ -130,10 +132,14 @@ WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signal
         judge(block, net, replay, &block->trial);
         keep_ordered(block, net, order, replay, &block->trial);
         sum += weigh(walk, block, &block->trial, limit - sum);
-        if (net->tactics->steps && sum <= limit && any_lane(&block->honest)) {
+        if (net->tactics->steps && !net->group.links && sum <= limit && any_lane(&block->honest)) {
             int late = count_late(block, net, order, net->tactics->steps);
             walk->trial_late += late, limit -= late * walk->late_price;
         }
+    }
+    if (net->group.links && sum <= limit) {
+        walk->trial_late = count_excess(&walk->clocks, net, order);
+        limit -= walk->trial_late * walk->late_price;
     }
     return sum > limit ? INFINITY : sum;
 }
@@ -144,7 +150,7 @@ static inline float price_of(const Walk *walk, int messages) {
     float cost = tactics->drift_to  ? tactics->drift_pull * abs(messages - tactics->drift_to)
                  : messages > floor ? messages
                                     : floor;
-    return cost + shape_value(&walk->net);
+    return cost / tactics->unit + shape_value(&walk->net);
 }
 
 /* Makes the net that was last replayed the walk's own. */
@@ -234,7 +240,7 @@ static inline void try_move(Walk *walk) {
     const Tactics *tactics = net->tactics;
     begin_edit(net);
     bool viable = make_move(net, dice, ~(Slots)0, roll_chance(dice, tactics->twins));
-    while (viable && roll_chance(dice, tactics->again)) {
+    while (viable && !net->shuffled && roll_chance(dice, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
     }
@@ -244,18 +250,19 @@ static inline void try_move(Walk *walk) {
     if (!viable || !net->touched) return undo_edit(net);
 
     int messages = messages_of(net);
+    if (net->shuffled && messages >= walk->messages) return undo_edit(net); /* it would only spoil the pool */
     float price = price_of(walk, messages);
     float limit = walk->price + walk->penalty + walk->late * walk->late_price - price -
                   tactics->heat * logf(roll_unit(dice));
-    if (limit < 0 || is_doomed(walk, limit)) return undo_edit(net);
+    if (limit < 0 || (!net->shuffled && is_doomed(walk, limit))) return undo_edit(net);
     uint8_t order[SLOTS];
-    if (net->wiring.live == net->wiring_before.live)
+    if (net->wiring.live == net->wiring_before.live && !net->shuffled)
         memcpy(order, walk->order, SLOTS);
     else
         sort_signals(net, order);
     float penalty = replay_pool(walk, order, !(net->touched & signals_of(net)), limit);
     if (penalty > limit) {
-        blame(walk);
+        if (!net->shuffled) blame(walk);
         undo_edit(net);
         if (walk->reached && roll_chance(dice, tactics->promotion)) {
             Block *block = &walk->blocks[walk->reached];
@@ -265,6 +272,7 @@ static inline void try_move(Walk *walk) {
         return;
     }
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
+    if (net->shuffled) walk->trusted = 0;
     adopt(walk, messages, price, penalty);
     walk->unprobed = true, walk->progress->accepted++;
 }

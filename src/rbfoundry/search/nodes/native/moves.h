@@ -27,14 +27,15 @@ static inline float following(Dice *dice) {
     return 0.5f * roll_below(dice, 3);
 }
 
-static inline bool add_term(Gate *gate, Term term) {
-    if (gate->terms == TERMS) return false;
+static inline bool add_term(Net *net, int slot, Term term) {
+    Gate *gate = edit_gate(net, slot);
+    if (gate->terms >= net->group.terms) return false;
     gate->term[gate->terms++] = term;
     return true;
 }
 
 static inline bool add_or_replace(const Spot *at, Term term) {
-    if (roll_coin(at->dice)) return add_term(edit_gate(at->net, at->slot), term);
+    if (roll_coin(at->dice)) return add_term(at->net, at->slot, term);
     *edit_term(at) = term;
     return true;
 }
@@ -114,6 +115,16 @@ static inline int free_slot(const Spot *at) {
     return unused ? __builtin_ctzll(unused) : 0;
 }
 
+/* The nodes that an edit may draw on. On a network they are the neighbours, or as often just the site. */
+static inline Slots around(const Net *net, Dice *dice, int node) {
+    const Links *links = net->group.links;
+    return links ? (roll_coin(dice) ? links->near : links->linked)[node] : ~(Slots)0;
+}
+
+static inline Slots unheard_at(const Spot *at) {
+    return signals_of(at->net) & ~at->net->wiring.hears[at->node] & around(at->net, at->dice, at->node);
+}
+
 static bool drop_message(const Spot *at) {
     if (at->node && how_many(heard_at(at->net, at->node)) == at->net->group.degree &&
         !(at->net->own[at->node] >> at->heard & 1))
@@ -122,7 +133,7 @@ static bool drop_message(const Spot *at) {
 }
 
 static bool add_message(const Spot *at) {
-    Slots unheard = signals_of(at->net) & ~at->net->wiring.hears[at->node];
+    Slots unheard = unheard_at(at);
     return unheard && reread(at, 1u << at->node, at->heard, 0, one_slot(roll_member(at->dice, unheard)),
                              following(at->dice));
 }
@@ -130,7 +141,7 @@ static bool add_message(const Spot *at) {
 static bool swap_message(const Spot *at) {
     const Net *net = at->net;
     Slots kin = signals_of(net) & net->own[net->owner[at->heard]] & ~one_slot(at->heard);
-    Slots choices = kin && roll_chance(at->dice, 0.3f) ? kin : signals_of(net) & ~net->wiring.hears[at->node];
+    Slots choices = kin && roll_chance(at->dice, 0.3f) ? kin : unheard_at(at);
     return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
 }
 
@@ -155,7 +166,7 @@ static bool merge_signals(const Spot *at) {
     int other = roll_member(at->dice, kin && roll_chance(at->dice, 0.7f) ? kin : others);
     if (kin >> other & 1 && roll_coin(at->dice))
         EACH_TERM (T, &net->gate[at->heard])
-            add_term(edit_gate(net, other), *T);
+            add_term(net, other, *T);
     return hear_instead(at, readers_of(net, at->heard), at->heard, other);
 }
 
@@ -249,7 +260,7 @@ static bool new_term(const Spot *at) {
     bool variant = roll_chance(at->dice, 0.4f);
     if (!variant) draw_test(at, &term, 0);
     if (variant || roll_chance(at->dice, 0.25f)) draw_test(at, &term, 1);
-    return add_term(edit_gate(at->net, at->slot), term);
+    return add_term(at->net, at->slot, term);
 }
 
 static bool drop_term(const Spot *at) {
@@ -289,17 +300,60 @@ static bool shortcut(const Spot *at) {
     return add_or_replace(at, (Term){{one_slot(roll_member(at->dice, choices))}, {1}});
 }
 
-/* The first NODE_MOVES start from any node, and the rest from any gate that is free to change. */
-enum { NODE_MOVES = 10 };
+/* On a network: the node, or its whole site, hears a signal through a third node that passes it on. */
+static bool detour(const Spot *at) {
+    Net *net = at->net;
+    Dice *dice = at->dice;
+    int sender = net->owner[at->heard];
+    Slots signal = one_slot(at->heard), passing = 0, ends = net->own[sender] | net->own[at->node];
+    Slots choices = net->deliveries & ~ends & within_reach(net, sender) & around(net, dice, at->node);
+    if (!choices || sender == at->node) return false;
+    Spot via = *at;
+    via.node = net->owner[roll_member(dice, choices)];
+    int slot = free_slot(&via);
+    EACH_SLOT (other, gates_at(net, via.node) & ~net->deliveries)
+        passing |= (net->gate[other].reads >> at->heard & 1) << other;
+    if (passing && (!slot || roll_coin(dice)))
+        slot = roll_member(dice, passing);
+    else if (slot)
+        *edit_gate(net, slot) = (Gate){.term = {{{signal}, {1}}}, .terms = 1};
+    else
+        return false;
+    uint32_t nodes = 1u << at->node;
+    EACH_SLOT (mate, roll_coin(dice) ? net->group.links->near[at->node] & net->deliveries : 0)
+        nodes |= 1u << net->owner[mate];
+    return hear_instead(at, nodes & ~(1u << via.node) & ~(1u << sender), at->heard, slot);
+}
+
+/* On a network: two nodes take each other's rules. */
+static bool change_places(const Spot *at) {
+    Net *net = at->net;
+    int a = at->node, b = roll_below(at->dice, net->group.size), stride = net->group.stride;
+    if (!a || !b || net->group.links->near[a] & net->own[b] || net->touched) return false;
+    Slots both = net->own[a] | net->own[b];
+    EACH_SLOT (slot, net->wiring.live & ~BROADCAST & ~both)
+        if (net->gate[slot].reads & both) *edit_gate(net, slot) = mirrored(net, net->gate[slot], a, b);
+    for (int place = 0; place < stride; place++) {
+        Gate *one = edit_gate(net, a * stride + place), *other = edit_gate(net, b * stride + place);
+        Gate was = *one;
+        *one = mirrored(net, *other, a, b), *other = mirrored(net, was, a, b);
+    }
+    return net->shuffled = true;
+}
+
+/* Those from FIRST_GATE_MOVE to LAST_GATE_MOVE start from any gate that is free to change, and the rest from
+   any node. */
+enum { FIRST_GATE_MOVE = 10, LAST_GATE_MOVE = 19 };
 static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
     drop_message,  add_message,        swap_message, withdraw_signal, spread_signal,
     merge_signals, split_signal,       new_signal,   adopt_signal,    copy_node,
     toggle_input,  swap_input,         change_count, toggle_relay,    new_term,
-    drop_term,     change_second_test, borrow_term,  borrow_gate,     shortcut};
+    drop_term,     change_second_test, borrow_term,  borrow_gate,     shortcut,
+    detour,        change_places};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
-static inline void edit_twins(Net *net, int node) {
-    Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0];
+static inline void edit_twins(Net *net, int node, Slots among) {
+    Slots untouched = net->wiring_before.live & ~net->touched & ~net->own[0] & among;
     EACH_SLOT (slot, net->touched & net->wiring_before.live) {
         const Gate *was = &net->before[slot];
         EACH_SLOT (twin, untouched & (net->deliveries >> slot & 1 ? net->deliveries : ~net->deliveries)) {
@@ -340,19 +394,20 @@ static inline void keep_symmetry(Net *net, Dice *dice) {
 /* Makes one drawn edit within `region`. If it returns false, the caller must undo. */
 static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
     int move = net->tactics->moves[roll(dice) % ODDS_TABLE];
-    Slots choices =
-        region & (move < NODE_MOVES ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
+    bool at_node = move < FIRST_GATE_MOVE || move > LAST_GATE_MOVE;
+    Slots choices = region & (at_node ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
     if (!choices) return false;
     Spot at = {net, dice, .slot = roll_member(dice, choices)};
     at.node = net->owner[at.slot];
-    if (move < NODE_MOVES) {
+    if (at_node) {
         at.heard = roll_member(dice, net->wiring.hears[at.node]);
     } else {
         at.term = roll_below(dice, net->gate[at.slot].terms);
         at.test = (net->gate[at.slot].term[at.term].count[1] > 0) & roll_coin(dice);
     }
     if (!MOVES[move](&at) || !net->unsettled) return false;
-    if (twins && at.node && !(net->touched & ~net->own[at.node])) edit_twins(net, at.node);
+    if (twins && at.node && !(net->touched & ~net->own[at.node]))
+        edit_twins(net, at.node, around(net, dice, at.node));
     if (net->cycled) keep_symmetry(net, dice);
     return settle(net);
 }

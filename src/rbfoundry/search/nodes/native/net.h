@@ -33,12 +33,16 @@ static inline int how_many(Slots set) {
 static inline int smaller(int a, int b) {
     return a < b ? a : b;
 }
+static inline int larger(int a, int b) {
+    return a > b ? a : b;
+}
 
 typedef struct {
     Slots live;              /* the gates in use */
     Slots forced;            /* the deliveries that their nodes' messages leave no choice in */
     Slots hears[MOST_NODES]; /* a node's own signals too */
     uint8_t fan[SLOTS];      /* the other nodes that read each signal */
+    int price;               /* of the messages, on a network */
 } Wiring;
 
 typedef struct {
@@ -50,6 +54,7 @@ typedef struct {
     Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
     Wiring wiring, wiring_before;
     Slots touched, unsettled;
+    bool shuffled; /* two nodes have changed places, so the last replay says nothing */
 } Net;
 
 static inline Slots signals_of(const Net *net) {
@@ -121,6 +126,21 @@ static inline bool forgeable(const Net *net, int node, Slots from, int count) {
     return count <= 0;
 }
 
+/* Whether liars alone can meet a term of a gate at `node`. */
+static inline bool floodable(const Net *net, int node, const Term *T) {
+    const Links *links = net->group.links;
+    if (!forgeable(net, node, T->from[0], T->count[0]) || !forgeable(net, node, T->from[1], T->count[1]))
+        return false;
+    for (int index = 0; links && index < links->liar_set_count; index++)
+        if (term_holds(T, links->liar_sets[index] & ~net->own[node])) return true;
+    return !links;
+}
+
+/* The slots that a node may read. */
+static inline Slots within_reach(const Net *net, int node) {
+    return net->group.links ? net->group.links->linked[node] : ~(Slots)0;
+}
+
 /* Drops a test that asks nothing or that the other implies. False if the term is empty or can never hold. */
 static inline bool normalize_term(Term *T, Slots allowed) {
     T->from[0] &= allowed, T->from[1] &= allowed;
@@ -157,12 +177,12 @@ static inline void normalize(Net *net, int slot) {
     Gate *gate = &net->gate[slot];
     int node = net->owner[slot];
     bool may_relay = net->group.liars && !(net->deliveries >> slot & 1);
+    Slots allowed = within_reach(net, node) & ~one_slot(slot);
     for (Term *T = gate->term + gate->terms; T-- > gate->term;)
-        if (!normalize_term(T, ~one_slot(slot)))
+        if (!normalize_term(T, allowed))
             *T = gate->term[--gate->terms];
         else if (T->relay)
-            T->relay = may_relay && !(forgeable(net, node, T->from[0], T->count[0]) &&
-                                      forgeable(net, node, T->from[1], T->count[1]));
+            T->relay = may_relay && !floodable(net, node, T);
     for (Term *T = gate->term + gate->terms; T-- > gate->term;)
         EACH_TERM (U, gate) {
             if (U == T || U->relay < T->relay || !implies_test(T, U->from[0], U->count[0])) continue;
@@ -177,7 +197,7 @@ static inline void normalize(Net *net, int slot) {
 }
 
 static inline void begin_edit(Net *net) {
-    net->touched = net->unsettled = 0, net->wiring_before = net->wiring;
+    net->touched = net->unsettled = net->shuffled = 0, net->wiring_before = net->wiring;
 }
 
 /* The only way to change a gate. */
@@ -193,6 +213,17 @@ static inline void undo_edit(Net *net) {
     net->wiring = net->wiring_before;
 }
 
+/* Charges the links for a change in what a node hears. False if it has too few writers. */
+static inline bool wire_links(Net *net, int node, Slots heard, Slots was) {
+    const Links *links = net->group.links;
+    EACH_SLOT (slot, heard ^ was)
+        net->wiring.price += links->price[node][net->owner[slot]] * (heard >> slot & 1 ? 1 : -1);
+    uint32_t bit = node << net->group.size;
+    EACH_SLOT (slot, heard)
+        bit |= 1u << net->owner[slot];
+    return !node || links->enough[bit / 8] >> bit % 8 & 1;
+}
+
 /* Works out what one node hears. With just `degree` messages, any `liars` + 1 of them must make it deliver
    and no fewer may, so its delivery is written for it, unless that consults a lock of its own. False if it
    has fewer writers than that. */
@@ -205,7 +236,8 @@ static inline bool wire_node(Net *net, int node) {
     Slots heard = (for_signals | net->gate[delivery].reads) & ~own;
     wiring->forced &= ~own;
     bool has_lock = net->group.liars && wiring->live & own & ~net->deliveries;
-    if (node && how_many(heard) == net->group.degree && !(has_lock && net->gate[delivery].reads & own)) {
+    bool is_tight = node && heard && how_many(heard) == net->group.degree;
+    if (is_tight && !(has_lock && net->gate[delivery].reads & own)) {
         Gate *gate = edit_gate(net, delivery);
         gate->term[0] = (Term){{heard}, {net->group.liars + 1}}, gate->terms = 1, gate->reads = heard;
         gate->worth = worth_of(net, delivery), wiring->forced |= (Slots)!has_lock << delivery;
@@ -213,6 +245,7 @@ static inline bool wire_node(Net *net, int node) {
     wiring->hears[node] = for_signals | net->gate[delivery].reads;
     EACH_SLOT (slot, heard ^ was)
         wiring->fan[slot] += heard >> slot & 1 ? 1 : -1;
+    if (net->group.links) return wire_links(net, node, heard, was);
     return !node || how_many(one_of_each(net, heard)) >= net->group.degree;
 }
 
@@ -241,7 +274,15 @@ static inline bool settle(Net *net) {
     return viable;
 }
 
+static inline int sends_of(const Net *net, int node) {
+    int sends = 0;
+    EACH_SLOT (slot, signals_of(net) & net->own[node])
+        sends += net->wiring.fan[slot];
+    return sends;
+}
+
 static inline int messages_of(const Net *net) {
+    if (net->group.links) return net->wiring.price;
     int last = net->group.size - 1, messages = (net->group.copies - 1) * how_many(heard_at(net, last));
     for (int node = 0; node <= last; node++)
         messages += how_many(heard_at(net, node));

@@ -237,7 +237,7 @@ static bool refute(Refuter *r, Placement placement, int limit, int *steps) {
     if (!(r->correct & BROADCAST)) return open && lower_most(r, &root) && explore(r, &root);
 
     r->states -= 2;
-    int taken = open ? 0 : count_steps(r);
+    int taken = open || net->group.links ? 0 : count_steps(r);
     *steps = taken > *steps ? taken : *steps;
     if (open || (limit && taken > limit)) return r->found = silence(placement), true;
     return false;

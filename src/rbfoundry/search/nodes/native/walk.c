@@ -18,6 +18,8 @@
 #include "pool.h"
 #include "refute.h"
 
+#include "clocks.h"
+
 #include "anneal.h"
 
 /* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
@@ -64,7 +66,13 @@ static inline int rank_of(const Walk *walk) {
 
 static void record_proof(Walk *walk) {
     Progress *progress = walk->progress;
-    Proved *last = &progress->last, *cheapest = &progress->cheapest[smaller(walk->steps, MOST_STEPS)];
+    const Net *net = &walk->net;
+    int place = net->group.links ? walk->late > 0 : smaller(walk->steps, MOST_STEPS);
+    Proved *last = &progress->last, *cheapest = &progress->cheapest[place];
+    if (net->group.links) walk->steps = slowest_run(net, walk->order).delay;
+    last->most_sends = 0;
+    for (int node = 0; node < net->group.size; node++)
+        last->most_sends = larger(last->most_sends, sends_of(net, node));
     memcpy(last->gate, walk->net.gate, sizeof last->gate);
     last->messages = walk->messages, last->steps = walk->steps, last->worth = shape_value(&walk->net);
     last->senders = how_many(one_of_each(&walk->net, signals_of(&walk->net))), last->brief = walk->brief;
@@ -86,7 +94,8 @@ static bool survives(Walk *walk, int mutants) {
 /* Makes the net the newest anchor. The one before is kept too if that is the first, or has led well down. */
 static void drop_anchor(Walk *walk) {
     Anchor *top = &walk->anchors[walk->depth];
-    if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + ANCHOR_SPACING <= top[-1].messages))
+    int spacing = ANCHOR_SPACING * walk->net.tactics->unit;
+    if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
     top->messages = walk->messages;
@@ -135,12 +144,24 @@ static void continue_proof(Walk *walk) {
         walk->rested = walk->clock + tactics->calm + tactics->proof_rest * (walk->clock - walk->proof_began);
 }
 
+/* Whether a silent set that has no clock yet makes the net late. It then gets one. */
+static bool is_late_after_all(Walk *walk) {
+    const Net *net = &walk->net;
+    if (!net->group.links || !net->tactics->steps || walk->late) return false;
+    Slowest slowest = slowest_run(net, walk->order);
+    walk->clock += net->group.links->silent_set_count / CLOCKS * PROBE_WORK;
+    if (slowest.delay <= net->tactics->steps) return false;
+    set_clock(&walk->clocks, walk->next_clock++ % CLOCKS, net, slowest.silent);
+    reassess(walk);
+    return true;
+}
+
 /* An anchor is proved briefly when the descent pauses, and in full when it has stopped, since a full proof of
    a dense net takes longer than the whole descent from it. */
 static void try_anchor(Walk *walk) {
     const Tactics *tactics = walk->net.tactics;
     Progress *progress = walk->progress;
-    if (!survives(walk, tactics->mutants)) return;
+    if (!survives(walk, tactics->mutants) || is_late_after_all(walk)) return;
     index_readers(&walk->refuter);
     for (int tries = tactics->audits; tries--;)
         if (is_refuted(walk, roll_below(&walk->dice, 1 + roll_below(&walk->dice, walk->hostile)),
@@ -191,7 +212,8 @@ void walk_start(Walk *walk, const Gate *gates) {
     load(walk, gates);
     memcpy(walk->anchors->gate, walk->net.gate, sizeof walk->net.gate);
     walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING;
-    walk->late_price = fminf(walk->net.tactics->late_price / walk->pinned, walk->net.tactics->weight);
+    int lanes = walk->net.group.links ? CLOCKS : walk->pinned;
+    walk->late_price = fminf(walk->net.tactics->late_price / lanes, walk->net.tactics->weight);
     walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }
 
@@ -229,9 +251,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         Scenario scenario = silence(group->placements[index]);
         store(walk, walk->room + index - hostile, &scenario);
     }
+    if (group->links) set_clocks(&walk->clocks, net, 0);
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
-        Scenario scenario = silence(walk->placements[drawn % walk->hostile]);
+        Scenario scenario = silence(walk->placements[drawn % larger(hostile, 1)]);
         scenario.kept = roll(&walk->dice) | roll(&walk->dice);
         for (int node = 0; node < group->size; node++)
             scenario.helps[node] |=

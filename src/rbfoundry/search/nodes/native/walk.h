@@ -3,9 +3,10 @@
    A per-node protocol is a net of gates. Each node owns a run of slots: some signals, and last its delivery.
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
-enum { SLOTS = 64, TERMS = 4, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 20, GATE_TRAITS = 12, ODDS_TABLE = 256 };
-enum { LATE = 10000 }; /* counts as this many messages more, where nets are ranked */
+enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
+enum { MOVE_KINDS = 22, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
+enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one. */
 typedef struct {
@@ -35,6 +36,17 @@ typedef struct {
     uint64_t kept, helps[MOST_NODES];
 } Scenario;
 
+/* A real network. On one, `messages` always means their price, and `steps` means ticks of delay. */
+typedef struct {
+    int price[MOST_NODES][MOST_NODES];
+    int16_t delay[MOST_NODES][MOST_NODES];
+    uint64_t linked[MOST_NODES], near[MOST_NODES]; /* the slots of a node's neighbours, and of its site */
+    const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
+    int liar_set_count, silent_set_count;
+    const uint64_t *liar_sets;   /* as slots */
+    const uint32_t *silent_sets; /* as nodes: the faulty ones of the placements that spare the origin */
+} Links;
+
 /* Only the first `core` nodes may send. The last node stands for `copies` like nodes. */
 typedef struct {
     int size, core, stride, copies, liars, degree; /* degree: the fewest nodes that each must hear from */
@@ -42,11 +54,14 @@ typedef struct {
     int pool;                                      /* the room for scenarios with a faulty origin */
     int placement_count;
     const Placement *placements;
+    int terms;          /* the most that an edit may give a gate */
+    const Links *links; /* NULL if all nodes and links are alike */
 } Group;
 
 /* Everything that is a matter of policy. It may change between calls. */
 typedef struct {
     uint8_t moves[ODDS_TABLE];  /* a move is drawn evenly from this table */
+    float unit;                 /* the price that counts as one message, against heat and weights */
     float heat, again, twins;   /* again: the odds of one more edit; twins: that like gates follow an edit */
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
@@ -61,6 +76,7 @@ typedef struct {
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
     int steps;                  /* the limit, or 0 */
+    int most_sends;             /* the limit for each node, or 0. A message over it counts as being late */
     float late_price, late_rise; /* of a node that misses it: at first, and its growth while any does */
     int drift_to;                /* if not 0, the walk seeks this many messages instead of the fewest */
     float drift_pull;
@@ -75,7 +91,7 @@ typedef struct {
 /* A net that no scenario beats. `messages` is 0 if there is none. */
 typedef struct {
     Gate gate[SLOTS];
-    int messages, steps, senders;
+    int messages, steps, senders, most_sends;
     float worth;
     bool brief; /* the proof */
 } Proved;

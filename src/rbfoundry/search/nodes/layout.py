@@ -1,0 +1,96 @@
+"""A problem on a network, as the tables that a walk needs. Sets of nodes are masks over its ranks."""
+
+from functools import cached_property
+from random import Random
+
+from rbfoundry.core.adversary import Adversary, Placement
+from rbfoundry.core.model import Model
+from rbfoundry.core.network import Link
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.language.obstacles import obstacles
+from rbfoundry.search.nodes._native import lib
+from rbfoundry.search.nodes.net import WIDTH, Net, renumbered
+
+_MOST_HOPS = 40  # on the slowest link, that a run without a limit on delay can be timed for
+_NO_LINK = Link(0, 0)  # no gate reads over it
+
+
+class Layout:
+    def __init__(self, problem: Problem, max_delay: int | None = None) -> None:
+        """Delays are counted in ticks, which are milliseconds unless `max_delay` is too long for 16 bits."""
+        network, self.adversary, self.n = problem.network, problem.adversary, problem.n
+        links = [[link or _NO_LINK for link in row] for row in network.links]
+        longest = _MOST_HOPS * max(link.delay for row in links for link in row)
+        self.tick: int = min(max_delay or longest, longest) // lib.NEVER + 1
+        self.limit: int | None = max(min(max_delay, longest) // self.tick, 1) if max_delay else None
+        self.prices = [[link.price for link in row] for row in links]
+        self.ticks = [[min(-(-link.delay // self.tick), lib.NEVER) for link in row] for row in links]
+        self.sites = list(network.sites.values())
+        self.linked = [network.neighbours(rank) | 1 << rank for rank in range(self.n)]
+        self.near = [
+            next(site for site in self.sites if site >> rank & 1) & self.linked[rank]
+            for rank in range(self.n)
+        ]
+
+    @cached_property
+    def covering(self) -> Model:
+        """The threshold model with as many liars, and as many faults, as any placement."""
+        liars = max(map(int.bit_count, self.adversary.liar_sets))
+        return Model(self.n, liars, max(map(int.bit_count, self.adversary.faulty_sets)) - liars)
+
+    @cached_property
+    def is_threshold(self) -> bool:
+        """Whether the faults are just those of `covering`, so that Theorem 1 holds."""
+        singles = {1 << rank for rank in range(self.n)}
+        [model, *others] = self.adversary.models
+        alike = not others and all(set(term.units) == singles for term in model.terms)
+        return alike and self.covering.f + 2 <= self.n
+
+    @cached_property
+    def placements(self) -> list[Placement]:
+        return _needed(self.adversary)
+
+    @cached_property
+    def silent_sets(self) -> list[int]:
+        """The faulty nodes of the placements that spare the origin, in no order."""
+        sets = sorted({one.faulty for one in self.placements if not one.faulty & ORIGIN})
+        Random(0).shuffle(sets)
+        return sets
+
+    @cached_property
+    def enough_writers(self) -> bytes:
+        """Bit `node << n | writers` says whether Theorem N3 allows these to be all that write to the node."""
+        known = obstacles(self.adversary)
+        table = sum(known.enough_writers(1 << node) << (node << self.n) for node in range(1, self.n))
+        return table.to_bytes((self.n << self.n) // 8 + 1, "little")
+
+    def within_links(self, net: Net) -> Net:
+        """A signal that has no link to come by is taken never to come."""
+
+        def linked_to(node: int) -> dict[int, int]:
+            return {slot: slot for slot in (0, *net.gates) if self.linked[node] >> slot // WIDTH & 1}
+
+        heard = [linked_to(node) for node in range(self.n)]
+        gates = {slot: renumbered(gate, heard[slot // WIDTH].get) for slot, gate in net.gates.items()}
+        return Net(net.size, gates)
+
+
+def _needed(adversary: Adversary) -> list[Placement]:
+    """Without those whose every violation is one of a placement with a fault more.
+
+    A violation speaks of two nodes, of which one is the origin if that is correct. So there must be three
+    nodes that could each be made worse, or two besides a correct origin.
+    """
+    uniform_at = {(liars, crashers): uniform for liars, crashers, uniform in adversary.placements}
+
+    def is_needed(liars: int, crashers: int, uniform: bool) -> bool:
+        spare = 0 if (liars | crashers) & ORIGIN else 1
+        for node in (1 << rank for rank in ranks((1 << adversary.n) - 1 & ~liars & ~spare)):
+            worse = {(liars | node, crashers & ~node), (liars, crashers | node)} - {(liars, crashers)}
+            spare += any(uniform_at.get(larger, -1) >= uniform for larger in worse)
+            if spare == 3:
+                return False
+        return True
+
+    return [Placement(*nodes, uniform) for nodes, uniform in uniform_at.items() if is_needed(*nodes, uniform)]

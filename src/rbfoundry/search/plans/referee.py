@@ -1,0 +1,121 @@
+"""Keeps the charges that have been reached, and takes the nets that improve on them to the checker.
+
+Writing and checking a plan takes as long as tens of thousands of edits, and each answer costs the cluster a
+proof. So an improvement that nobody awaits is held back, and for longer as the search gets older.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from functools import cache, partial
+from typing import NamedTuple
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.verdict import Outcome, Verdict
+from rbfoundry.language.cost import cost, floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.language.plan_bounds import lowest_price
+from rbfoundry.language.printer import render
+from rbfoundry.language.tariff import Charges, charges
+from rbfoundry.search.goal import Found, Harvest, Limits
+from rbfoundry.search.nodes.export import to_rules
+from rbfoundry.search.nodes.net import Net
+from rbfoundry.search.tidy import arranged
+
+_LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.25, 0.15, 2.0  # seconds of search, and a share of its age
+_CHECK_SECONDS = 1.0
+_CHECK_STATES = 2_000_000
+
+
+class Candidate(NamedTuple):
+    """The charges are the walk's own estimate. `refuted` is called if the net proves wrong."""
+
+    charges: Charges
+    build: Callable[[], Net]
+    refuted: Callable[[], None]
+
+
+class PlanReferee:
+    def __init__(self, problem: Problem, check: Callable[..., Verdict]) -> None:
+        self._problem, self._check = problem, check
+        self._bound = cache(partial(lowest_price, problem))
+        self.targets, self.harvest, self.clock = [Limits()], Harvest(), 0.0
+        self.points: dict[str | Charges, Charges] = {}  # by a name that can withdraw them
+        self._held: dict[Limits, tuple[float, Candidate]] = {}  # the best for each target, and when it is due
+        self._rejected: set[str] = set()
+
+    def cheapest(self, limits: Limits) -> tuple[float, float]:
+        """The best price and delay that have been reached within the limits, whatever the budget."""
+        within = filter(limits._replace(budget=None).admit, self.points.values())
+        return min(map(_rank, within), default=(math.inf, math.inf))
+
+    def is_settled(self, limits: Limits) -> bool:
+        bound = self._bound(limits.max_delay, limits.max_sends)
+        return bound is None or self.cheapest(limits)[0] <= bound
+
+    def is_met(self, limits: Limits) -> bool:
+        return any(map(limits.admit, self.points.values()))
+
+    def reject(self, source: str) -> None:
+        self._rejected.add(source)
+        self.points.pop(source, None)
+
+    def offer(self, candidate: Candidate) -> None:
+        hold = min(max(_HOLD_SHARE * self.clock, _LEAST_HOLD), _MOST_HOLD)
+        for limits in self._improved_by(candidate.charges):
+            due, rival = self._held.get(limits, (self.clock + hold, candidate))
+            if _rank(candidate.charges) <= _rank(rival.charges):
+                first = limits.admit(candidate.charges) and not self.is_met(limits)
+                optimal = candidate.charges.price == self._bound(limits.max_delay, limits.max_sends)
+                self._held[limits] = (0 if first or optimal else due), candidate
+
+    def hand_over(self, *, everything: bool = False) -> None:
+        for limits, (due, held) in list(self._held.items()):
+            if everything or due <= self.clock:
+                del self._held[limits]
+                if self._improved_by(held.charges) and not self._judge(held.build()):
+                    held.refuted()
+
+    def judge_plan(self, source: str, ranks: tuple[str, ...], protocol: Protocol) -> bool:
+        """Harvests it if it is right and an improvement. False if it is wrong, or cannot be served."""
+        problem = self._problem.ranked(ranks)
+        charged = charges(protocol, problem.adversary, problem.network)
+        if charged.delay is None or source in self._rejected or floodable(protocol, problem.adversary):
+            return False
+        if not self._improved_by(charged):
+            return True
+        messages, steps = reckoned = cost(protocol, problem.adversary)
+        verdict = self._check(
+            protocol, problem.adversary, max_states=_CHECK_STATES, seconds=_CHECK_SECONDS, cost=reckoned
+        )
+        if verdict.outcome is Outcome.FAILED or steps is None:
+            return False
+        found = Found(source, messages, steps, (verdict.key,), ranks, charged)
+        if verdict.outcome is Outcome.VERIFIED:
+            self.points[source] = charged
+            self.harvest.found.append(found)
+        else:
+            self.harvest.oversized.append(found)
+        return True
+
+    def _judge(self, net: Net) -> bool:
+        problem = self._problem
+        protocol, order = arranged(net.size, to_rules(net, locks_matter=any(problem.adversary.liar_sets)))
+        source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
+        try:
+            return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary))
+        except InputError:  # It is past a limit of the language.
+            return False
+
+    def _improved_by(self, charged: Charges) -> list[Limits]:
+        return [
+            limits
+            for limits in self.targets
+            if limits._replace(budget=None).admit(charged) and _rank(charged) < self.cheapest(limits)
+        ]
+
+
+def _rank(charged: Charges) -> tuple[float, float]:
+    return charged.price, charged.delay or 0

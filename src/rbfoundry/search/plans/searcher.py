@@ -1,0 +1,124 @@
+"""One worker's search for one origin's plans on a network, run in short steps.
+
+Time is counted in work and not read from a clock, so a seed gives the same search on any machine.
+"""
+
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from random import Random
+
+from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import Charges
+from rbfoundry.search.goal import Harvest, Limits
+from rbfoundry.search.nodes.fitting import to_net
+from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.nodes.line import SLICE
+from rbfoundry.search.nodes.net import Net
+from rbfoundry.search.plans.referee import PlanReferee
+from rbfoundry.search.plans.search import PlanSearch
+from rbfoundry.search.plans.tactics import PlanTactics
+
+_SLICE_SECONDS = 0.003  # about what one step takes
+_SEEDS_REMEMBERED, _SEEDS_WAITING, _NETS_KEPT = 1024, 32, 8
+_UNMET_ODDS = 10  # of a target that no plan meets yet, against one that is being improved on
+
+
+class PlanSearcher:
+    """Not thread-safe. It holds no file or socket, so to stop a search, drop it."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        seed: int,
+        *,
+        tactics: PlanTactics | None = None,
+        checker: Callable[..., Verdict] = check,
+    ) -> None:
+        self._problem, self._tactics, self._random = problem, tactics or PlanTactics(), Random(seed)
+        self._referee = PlanReferee(problem, checker)
+        self._searches: dict[Limits, PlanSearch] = {}  # by their limits on delay and sends
+        self._seen: dict[tuple[str, tuple[str, ...]], None] = {}
+        self._arrivals: deque[tuple[str, tuple[str, ...]]] = deque(maxlen=_SEEDS_WAITING)
+        self._nets: deque[Net] = deque(maxlen=_NETS_KEPT)  # of seeds, for the targets that come later
+
+    @property
+    def settled(self) -> bool:
+        """Whether each target has a plan at the lower bound, or can have none."""
+        return all(map(self._referee.is_settled, self._referee.targets))
+
+    def aim(self, targets: Iterable[Limits]) -> None:
+        """What open requests want. With none, it seeks the cheapest plan."""
+        self._referee.targets = list(targets) or [Limits()]
+        wanted = {limits._replace(budget=None) for limits in self._referee.targets}
+        self._searches = {limits: search for limits, search in self._searches.items() if limits in wanted}
+
+    def add_seed(self, source: str, ranks: Sequence[str]) -> None:
+        """A plan for these nodes, from any origin, right or wrong. If it is an improvement, it is an answer."""
+        if (seed := (source, tuple(ranks))) not in self._seen:
+            self._seen = dict.fromkeys([*self._seen, seed][-_SEEDS_REMEMBERED:])
+            self._arrivals.append(seed)
+
+    def raise_bar(self, charges: Charges) -> None:
+        """What someone has reached already. Only what improves on it is handed over."""
+        self._referee.points[charges] = charges
+
+    def lower_bar(self, charges: Charges) -> None:
+        """Withdraw what was given to `raise_bar`, since its plan was not confirmed."""
+        self._referee.points.pop(charges, None)
+
+    def reject(self, source: str) -> None:
+        """Withdraw a text that was handed over but not confirmed, so that it bars no other."""
+        self._referee.reject(source)
+
+    def run(self, seconds: float) -> Harvest:
+        """Search for about `seconds`, and at least one step. Returns at once on a new answer."""
+        harvest = self._referee.harvest = Harvest()
+        deadline = time.perf_counter() + seconds
+        while not self.settled:
+            if self._arrivals:
+                with suppress(InputError):  # A seed is only a hint.
+                    self._take_seed(*self._arrivals.popleft())
+            else:
+                self._next_search().step()
+                harvest.screened += SLICE
+            self._referee.clock += _SLICE_SECONDS
+            self._referee.hand_over()
+            if harvest.found or time.perf_counter() >= deadline:
+                break
+        return harvest
+
+    def flush(self) -> Harvest:
+        """Hand over the improvements that are being held back. For the end of a search, or a pause."""
+        harvest = self._referee.harvest = Harvest()
+        self._referee.hand_over(everything=True)
+        return harvest
+
+    def _next_search(self) -> PlanSearch:
+        referee = self._referee
+        targets = [limits for limits in referee.targets if not referee.is_settled(limits)]
+        odds = [1 if referee.is_met(limits) else _UNMET_ODDS for limits in targets]
+        limits = self._random.choices(targets, odds)[0]._replace(budget=None)
+        if limits not in self._searches:
+            layout = Layout(self._problem, limits.max_delay)
+            self._searches[limits] = PlanSearch(layout, limits, referee, self._tactics, self._random)
+            for net in self._nets:
+                self._searches[limits].add_seed(net)
+        return self._searches[limits]
+
+    def _take_seed(self, source: str, ranks: tuple[str, ...]) -> None:
+        """Another origin's plan is tried with the two origins in each other's places."""
+        own = self._problem.ranks
+        self._problem.ranked(ranks)
+        ranks = (own[0], *(ranks[0] if name == own[0] else name for name in ranks[1:]))
+        protocol = parse(source, self._problem.ranked(ranks).adversary)
+        if net := to_net(protocol):
+            self._nets.append(net.among([ranks.index(name) for name in own]))
+            for search in self._searches.values():
+                search.add_seed(self._nets[-1])
+        self._referee.judge_plan(source, ranks, protocol)
