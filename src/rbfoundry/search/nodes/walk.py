@@ -163,7 +163,9 @@ class Proved:
 class Walk:
     """Its pool of scenarios lasts from one start to the next."""
 
-    def __init__(self, group: Group, tactics: Tactics, steps: int | None, seed: int, most_sends: int = 0) -> None:
+    def __init__(
+        self, group: Group, tactics: Tactics, steps: int | None, seed: int, most_sends: int = 0
+    ) -> None:
         self.group, placements, self._links = group, _placements(group), _links(group)
         self._tactics, self.progress = _native_tactics(tactics, group.degree, steps), ffi.new("Progress *")
         self._tactics.most_sends = most_sends
@@ -171,7 +173,9 @@ class Walk:
         shape = group.size, group.core, group.stride, group.copies, group.liars, degree
         discount, pool = group.imagined * group.degree, max(round(tactics.pool), 1)
         walk = lib.walk_new(
-            ffi.new("Group *", (*shape, discount, pool, len(placements), placements, group.terms, self._links[0])),
+            ffi.new(
+                "Group *", (*shape, discount, pool, len(placements), placements, group.terms, self._links[0])
+            ),
             self._tactics,
             self.progress,
             seed,

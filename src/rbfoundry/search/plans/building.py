@@ -109,7 +109,9 @@ class Builder:
         """A hasty net has every node hear all that could make it deliver sooner."""
         linked, honest = self._layout.linked, self._alive[0]
         echoes = {
-            node: [Count(1, ORIGIN)] if linked[0] >> node & 1 else self._trust(voters & linked[node] & ~(1 << node))
+            node: [Count(1, ORIGIN)]
+            if linked[0] >> node & 1
+            else self._trust(voters & linked[node] & ~(1 << node))
             for node in ranks(voters & ~ORIGIN)
         }
         echoed = self._spread([honest] + [0] * (self._n - 1), echoes)
@@ -143,7 +145,8 @@ class Builder:
 
     def _votes(self, voters: int, echoed: list[int], word: Rules, hasty: bool) -> tuple[Rules, list[int]]:
         """Quorums of which any two share a node that does not lie, and the lanes in which nodes get ready."""
-        linked, votes, ready = self._layout.linked, {}, [0] * self._n
+        linked, ready = self._layout.linked, [0] * self._n
+        votes: Rules = {}
         chosen: list[Count] = []
         jitter = self._random.choice([0.5, 3])
         views = {node: (voters & linked[node]).bit_count() + jitter * self._random.random() for node in word}
@@ -169,7 +172,11 @@ class Builder:
             least = max(least, (nodes.bit_count() + (nodes & liars).bit_count()) // 2 + 1)
             for other in others:
                 least = max(
-                    least, (nodes | other.nodes).bit_count() + (nodes & other.nodes & liars).bit_count() - other.least + 1
+                    least,
+                    (nodes | other.nodes).bit_count()
+                    + (nodes & other.nodes & liars).bit_count()
+                    - other.least
+                    + 1,
                 )
         return Count(least, nodes)
 
@@ -180,7 +187,8 @@ class Builder:
         """
         n = self._n
         calm = {
-            node: holding(node, n) | ~reduce(or_, map(self._reaching, counts), 0) for node, counts in word.items()
+            node: holding(node, n) | ~reduce(or_, map(self._reaching, counts), 0)
+            for node, counts in word.items()
         }
         excused: dict[int, int] = {}  # for each set of faulty nodes: those whose deliveries never count
         for liars, crashers, uniform in self._layout.placements:
@@ -209,7 +217,7 @@ class Builder:
         return chosen
 
     def _told(self, done: list[int], hasty: bool) -> Rules:
-        """Outwards from the nodes that are always done, each hears from a few cheap ones, or else from all."""
+        """Outwards from the nodes that are always done, each hears a few cheap ones, or else all."""
         layout, told, noise = self._layout, {}, self._random.choice([0.05, 0.3])
         served = mask(node for node in range(self._n) if done[node] == self._alive[node])
 
@@ -246,7 +254,9 @@ class Builder:
         )
         chosen: list[Count] = []
         for count in counts:
-            implied = any(count.least - (count.nodes & ~nodes).bit_count() >= least for least, nodes in chosen)
+            implied = any(
+                count.least - (count.nodes & ~nodes).bit_count() >= least for least, nodes in chosen
+            )
             if count.least <= count.nodes.bit_count() and not implied:
                 chosen.append(count)
         return chosen[:_TRUST_TERMS]

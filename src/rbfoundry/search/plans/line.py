@@ -6,6 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE
 from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
@@ -15,10 +16,14 @@ Slices = Iterator[list[Proved]]
 
 
 class PlanLine:
-    def __init__(self, group: Group, most_sends: int, tactics: PlanTactics, random: Random) -> None:
-        assert group.layout
-        self._layout, self._tactics, self._random, self._most_sends = group.layout, tactics, random, most_sends
-        self.walk = Walk(group, tactics.walk, group.layout.limit, random.getrandbits(64), most_sends)
+    def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random) -> None:
+        self._layout, self._tactics, self._random, self._most_sends = (
+            layout,
+            tactics,
+            random,
+            most_sends,
+        )
+        self.walk = Walk(Group.on(layout), tactics.walk, layout.limit, random.getrandbits(64), most_sends)
         self.best: Proved | None = None
         self.bar = math.inf  # the lowest price of any line
         self.idle = 0  # excursions since it last gained
@@ -29,18 +34,27 @@ class PlanLine:
         """Its best price, and more if that net is over a limit or has had only a brief proof."""
         if not (best := self.best):
             return math.inf
-        return best.messages * (1.1 if best.brief else 1) * (2 * self._excess(best) ** 2 if self._excess(best) else 1)
+        return (
+            best.messages
+            * (1.1 if best.brief else 1)
+            * (2 * self._excess(best) ** 2 if self._excess(best) else 1)
+        )
 
     def excursion(self) -> Slices:
         """A dear unit moves the messages between sites. A cheap one, at the end, tidies those within them."""
         tactics, random, walk = self._tactics, self._random, self.walk
         prices = sorted({price for row in self._layout.prices for price in row} - {0})
-        unit = random.choice(prices[1:] or prices) * tactics.unit * random.lognormvariate(0, tactics.unit_spread)
+        unit = (
+            random.choice(prices[1:] or prices) * tactics.unit * random.lognormvariate(0, tactics.unit_spread)
+        )
         heat = tactics.walk.heat * random.lognormvariate(0, tactics.heat_spread)
         self.idle += 1
         if best := self.best:
             ended = walk.last()
-            near = not (ended.brief or self._excess(ended)) and ended.messages <= best.messages + tactics.keep * unit
+            near = (
+                not (ended.brief or self._excess(ended))
+                and ended.messages <= best.messages + tactics.keep * unit
+            )
             self._steer(unit, heat * tactics.drift_heat)
             walk.resume(base := ended if near else best)
             if random.random() < tactics.drift_share:
@@ -71,7 +85,10 @@ class PlanLine:
 
     def _excess(self, proved: Proved) -> float:
         """How many times its limits it takes, or 0 if it is within them."""
-        ratio = max(proved.steps / (self._layout.limit or math.inf), proved.most_sends / (self._most_sends or math.inf))
+        ratio = max(
+            proved.steps / (self._layout.limit or math.inf),
+            proved.most_sends / (self._most_sends or math.inf),
+        )
         return ratio if ratio > 1 else 0
 
     def _slice(self) -> list[Proved]:

@@ -10,7 +10,7 @@ from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.walk import Group, Proved
+from rbfoundry.search.nodes.walk import Proved
 from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
@@ -25,7 +25,7 @@ class PlanSearch:
     ) -> None:
         self._layout, self._limits, self._referee = layout, limits, referee
         self._tactics, self._random = tactics, random
-        self._group, self._builder = Group.on(layout), Builder(layout, random)
+        self._builder = Builder(layout, random)
         self._lines: list[PlanLine] = []
         self._seeds: deque[Net] = deque(maxlen=_LINES)
         self._bar = math.inf  # the lowest price that a line of its own has proved
@@ -59,7 +59,7 @@ class PlanSearch:
                     self._lines.remove(line)
 
     def _try_start(self, net: Net) -> Iterator[None]:
-        line = PlanLine(self._group, self._limits.max_sends or 0, self._tactics, self._random)
+        line = PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)
         self._slices[True] += 1
         yield
         if line.walk.start(net):

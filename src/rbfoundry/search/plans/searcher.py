@@ -59,7 +59,7 @@ class PlanSearcher:
         self._searches = {limits: search for limits, search in self._searches.items() if limits in wanted}
 
     def add_seed(self, source: str, ranks: Sequence[str]) -> None:
-        """A plan for these nodes, from any origin, right or wrong. If it is an improvement, it is an answer."""
+        """A plan for these nodes, from any origin, right or wrong. If it improves, it is an answer."""
         if (seed := (source, tuple(ranks))) not in self._seen:
             self._seen = dict.fromkeys([*self._seen, seed][-_SEEDS_REMEMBERED:])
             self._arrivals.append(seed)

@@ -31,8 +31,8 @@ static inline int16_t later(int16_t a, int16_t b) {
 }
 
 static inline void set_times(Times *times, int16_t time) {
-    EACH_CLOCK (lane)
-        times->at[lane] = time;
+    EACH_CLOCK(lane)
+    times->at[lane] = time;
 }
 
 static inline void set_clock(Clocks *clocks, int lane, const Net *net, uint32_t silent) {
@@ -43,8 +43,8 @@ static inline void set_clock(Clocks *clocks, int lane, const Net *net, uint32_t 
 /* To the network's silent sets from `first` on, round and round. */
 static inline void set_clocks(Clocks *clocks, const Net *net, int first) {
     const Links *links = net->group.links;
-    EACH_CLOCK (lane)
-        set_clock(clocks, lane, net, links->silent_sets[(first + lane) % links->silent_set_count]);
+    EACH_CLOCK(lane)
+    set_clock(clocks, lane, net, links->silent_sets[(first + lane) % links->silent_set_count]);
 }
 
 /* A test holds at the count-th arrival, a term at its last test, and a gate at its first term. */
@@ -57,20 +57,20 @@ static inline void time_gate(const Net *net, int slot, const Times *fired, Times
             for (int place = 0; place < count; place++)
                 set_times(&soonest[place], NEVER);
             EACH_SLOT (signal, T->from[test]) {
-                EACH_CLOCK (lane)
-                    arrives.at[lane] = fired[signal].at[lane] + delay[net->owner[signal]];
+                EACH_CLOCK(lane)
+                arrives.at[lane] = fired[signal].at[lane] + delay[net->owner[signal]];
                 for (int place = 0; place < count; place++)
-                    EACH_CLOCK (lane) {
+                    EACH_CLOCK(lane) {
                         int16_t was = soonest[place].at[lane];
                         soonest[place].at[lane] = sooner(was, arrives.at[lane]);
                         arrives.at[lane] = later(was, arrives.at[lane]);
                     }
             }
-            EACH_CLOCK (lane)
-                holds.at[lane] = later(holds.at[lane], soonest[count - 1].at[lane]);
+            EACH_CLOCK(lane)
+            holds.at[lane] = later(holds.at[lane], soonest[count - 1].at[lane]);
         }
-        EACH_CLOCK (lane)
-            first->at[lane] = sooner(first->at[lane], holds.at[lane]);
+        EACH_CLOCK(lane)
+        first->at[lane] = sooner(first->at[lane], holds.at[lane]);
     }
 }
 
@@ -86,7 +86,7 @@ static inline void time_net(const Clocks *clocks, const Net *net, const uint8_t 
             if (!(net->gate[*slot].reads & news)) continue;
             time_gate(net, *slot, fired, &when);
             int16_t change = 0;
-            EACH_CLOCK (lane) {
+            EACH_CLOCK(lane) {
                 when.at[lane] = later(when.at[lane], clocks->silent[net->owner[*slot]].at[lane]);
                 change |= when.at[lane] ^ fired[*slot].at[lane];
             }
@@ -94,8 +94,8 @@ static inline void time_net(const Clocks *clocks, const Net *net, const uint8_t 
         }
     for (int node = 0; node < net->group.size; node++) {
         time_gate(net, delivery_of(net, node), fired, &when);
-        EACH_CLOCK (lane)
-            delivered[node].at[lane] = clocks->silent[node].at[lane] ? 0 : when.at[lane];
+        EACH_CLOCK(lane)
+        delivered[node].at[lane] = clocks->silent[node].at[lane] ? 0 : when.at[lane];
     }
 }
 
@@ -110,10 +110,10 @@ static inline int count_excess(const Clocks *clocks, const Net *net, const uint8
     int shift = 31 - __builtin_clz(limit / LATE_SHARES | 1);
     int16_t grace = limit - (1 << shift) + 1;
     for (int node = 0; node < net->group.size; node++)
-        EACH_CLOCK (lane)
-            late.at[lane] += sooner(later(delivered[node].at[lane] - grace, 0) >> shift, MOST_LATENESS);
-    EACH_CLOCK (lane)
-        excess += late.at[lane];
+        EACH_CLOCK(lane)
+    late.at[lane] += sooner(later(delivered[node].at[lane] - grace, 0) >> shift, MOST_LATENESS);
+    EACH_CLOCK(lane)
+    excess += late.at[lane];
     return excess;
 }
 
@@ -127,11 +127,11 @@ WIDE static Slowest slowest_run(const Net *net, const uint8_t *order) {
         set_clocks(&clocks, net, first);
         time_net(&clocks, net, order, delivered);
         for (int node = 0; node < net->group.size; node++)
-            EACH_CLOCK (lane)
-                last.at[lane] = later(last.at[lane], delivered[node].at[lane]);
-        EACH_CLOCK (lane)
-            if (last.at[lane] > slowest.delay)
-                slowest = (Slowest){last.at[lane], links->silent_sets[(first + lane) % links->silent_set_count]};
+            EACH_CLOCK(lane)
+        last.at[lane] = later(last.at[lane], delivered[node].at[lane]);
+        EACH_CLOCK(lane)
+        if (last.at[lane] > slowest.delay)
+            slowest = (Slowest){last.at[lane], links->silent_sets[(first + lane) % links->silent_set_count]};
     }
     return slowest;
 }

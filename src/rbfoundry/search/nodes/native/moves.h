@@ -345,11 +345,10 @@ static bool change_places(const Spot *at) {
    any node. */
 enum { FIRST_GATE_MOVE = 10, LAST_GATE_MOVE = 19 };
 static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
-    drop_message,  add_message,        swap_message, withdraw_signal, spread_signal,
-    merge_signals, split_signal,       new_signal,   adopt_signal,    copy_node,
-    toggle_input,  swap_input,         change_count, toggle_relay,    new_term,
-    drop_term,     change_second_test, borrow_term,  borrow_gate,     shortcut,
-    detour,        change_places};
+    drop_message, add_message,  swap_message, withdraw_signal, spread_signal,      merge_signals,
+    split_signal, new_signal,   adopt_signal, copy_node,       toggle_input,       swap_input,
+    change_count, toggle_relay, new_term,     drop_term,       change_second_test, borrow_term,
+    borrow_gate,  shortcut,     detour,       change_places};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node, Slots among) {
@@ -395,7 +394,8 @@ static inline void keep_symmetry(Net *net, Dice *dice) {
 static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
     int move = net->tactics->moves[roll(dice) % ODDS_TABLE];
     bool at_node = move < FIRST_GATE_MOVE || move > LAST_GATE_MOVE;
-    Slots choices = region & (at_node ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
+    Slots choices =
+        region & (at_node ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
     if (!choices) return false;
     Spot at = {net, dice, .slot = roll_member(dice, choices)};
     at.node = net->owner[at.slot];
