@@ -23,6 +23,12 @@ proof. It is a row in the ledger, which raised the format to 6. No stored row ch
 
 A cancelled cell keeps its finds. Dropping them looked simpler, but a worker that still holds the search reports no find twice, so the next request could have lost its only protocol.
 
+**Shards outlived the cancel.** On four real workers, `status` showed no task after the cancel while the workers still used 294% of a core. Hosts take a silent director for a lost one, so they
+worked on for 10 s and kept their memory for 60 s. The coordinator now tells them to drop a shard whose job has ended. A proof that is only put off for a closing request also leaves
+the queue, and may hold hours of work, so the test is whether its find is still wanted. One second after a sharded check on three workers was cancelled, they went from 300% to 0.
+
+**A standby's list was old.** It copies the active coordinator's view twice a second, so a test that asked one and then the other failed now and then. `status` now uses the answer that it fetches anyway.
+
 **The find that was left out.** The ledger already had the cost of each unproven find, in case its text was lost. A closed request now shows the cheapest as `unproven`. It is beside the answer,
 like `cheaper`, since an answer never changes.
 

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
@@ -10,8 +11,8 @@ from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, Rep
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
-from tests.catalog.bench import evidence
-from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP, asked
+from tests.catalog.bench import LIAR, evidence, proved
+from tests.coordinator.test_closing import EVERYTHING, FAIR, OPTIMAL, TWO_STEP, asked
 from tests.coordinator.world import TICK, World
 
 ADA, BOB, OPERATOR = api.Engineer("ada"), api.Engineer("bob"), api.Engineer("root", operator=True)
@@ -177,3 +178,54 @@ def test_cancelling_all_that_is_listed_idles_every_worker(seed):
             break
         assert cancel(world, chance.choice(seen.tasks).id).cancelled
     assert not any(orders.search or orders.jobs for orders in world.orders.values())
+
+
+def with_shards(world, job):
+    """Each worker holds a shard of the job."""
+    poll = world.poll
+    world.poll = lambda *arguments: replace(poll(*arguments), shard=("space", 1))
+    world.scheduler.lend(BorrowHosts("w0", 9, job, "space"), world.now)
+    world.run(TICK)
+
+
+def test_a_host_of_shards_is_not_handed_the_idle_audit_anew_in_each_plan():
+    world = with_a_find_left_out()
+    world.scheduler.lend(BorrowHosts("w0", 9, "job", "space"), world.now)
+    world.round(0)
+    assert (world.round(0), world.holders(AuditJob)) == (False, [])
+
+
+def told_to_drop(world):
+    return {orders.drop_shard for orders in world.orders.values()}
+
+
+@pytest.mark.parametrize("ending", ["cancelled", "beaten", "a cancelled check"])
+def test_the_hosts_of_a_job_that_has_ended_drop_its_shards(ending):
+    world = with_a_find_left_out()
+    world.check("k")
+    world.run(TICK)
+    proof = next(order.job for o in world.orders.values() for order in o.jobs if "/07/" in order.job.id)
+    with_shards(world, "k" if "check" in ending else proof.id)
+    assert told_to_drop(world) == {""}
+    if ending == "beaten":
+        world.offer(proved(OPTIMAL, LIAR))
+        world.run(TICK)
+    else:
+        cancel(world, task_for(world, "holding shards").id)
+    assert told_to_drop(world) == {"space"}
+
+
+@pytest.mark.parametrize("event", ["takeover", "put off"])
+def test_the_shards_of_a_proof_that_leaves_the_queue_for_a_moment_are_kept(event, monkeypatch):
+    world = with_a_find_left_out()
+    proof = next(order.job for o in world.orders.values() for order in o.jobs if "/07/" in order.job.id)
+    with_shards(world, proof.id)
+    if event == "takeover":
+        world.fail_over()
+        world.run(0)
+        world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "space"), world.now)
+    else:
+        monkeypatch.setattr(world.scheduler.searches, "jobs", list)
+    for _ in range(20):
+        world.run(TICK)
+        assert (world.scheduler.backlog.get(proof.id), told_to_drop(world)) == (None, {""})

@@ -391,6 +391,9 @@ class Cell:
             return timing.GAIN_GRACE
         return min(timing.SLIGHT_GRACE * max(1.0, _gain(entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE)
 
+    def proof_id(self, find: Candidate) -> str:
+        return f"prove/{self.scope}/{find.entry.digest}"
+
     def is_passed_over(self, job: AnyJob) -> bool:
         """Whether it is a proof that has had its allowance. It must not use up its engineer's turns."""
         if not (self.needs.closing and isinstance(job, ProveJob)) or job.local:

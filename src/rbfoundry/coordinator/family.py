@@ -138,7 +138,7 @@ class Family:
         cell.hold_back(min(other.needs.closing_since for other in self.cells.values()), now)
         jobs: list[AnyJob] = [one.job for one in cell.carrying if one.digests is None]
         for one in cell.candidates.to_prove(cell.roomy, cell.needs.sole):
-            job_id = f"prove/{cell.scope}/{one.entry.digest}"
+            job_id = cell.proof_id(one)
             quick = one.checked and one.entry.lines <= SHORT_LINES
             jobs.append(ProveJob(job_id, one.source, cell.models, one.entry.grown, one.carried, quick))
         return [*jobs, *cell.needs.live.values()]

@@ -27,6 +27,8 @@ class _Loan(NamedTuple):
     engineer: str
     asked_at: float
     spare: bool
+    was_open: bool
+    """This coordinator has known its job. A new one may hear of a loan before it hears of the job."""
 
 
 class Loans:
@@ -34,6 +36,8 @@ class Loans:
         self._seats, self._is_open = seats, is_open
         self._loans: dict[str, _Loan] = {}
         """By subject, oldest first. A loan counts as new when its check first fills its shards."""
+        self.unwanted: set[str] = set()
+        """The subjects of shards whose job has ended. Their hosts would go on, awaiting another director."""
         self._counted_at: dict[int, float] = {}
         """For each number of workers, when there last were as many."""
         self._searching_since, self._dealt_at = math.inf, -math.inf
@@ -62,6 +66,7 @@ class Loans:
         self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
         self._end(lambda loan: now - loan.asked_at > timing.LOAN and not self._is_under_way(loan.ask))
+        self.unwanted &= {seat.shard for seat in self._seats.values()} if self.unwanted else set()
         for seat in self._seats.values():
             if seat.lent_to not in self._loans:
                 seat.lent_to = None
@@ -70,7 +75,14 @@ class Loans:
         return self._is_open(ask.job) and any(seat.shard == ask.subject for seat in self._seats.values())
 
     def end(self, job: str) -> None:
+        self.unwanted |= {subject for subject, loan in self._loans.items() if loan.ask.job == job}
         self._end(lambda loan: loan.ask.job == job)
+
+    def closed_jobs(self) -> list[str]:
+        """Those that have a loan and have left the backlog, perhaps only for a moment."""
+        return [
+            one.ask.job for one in self._loans.values() if one.was_open and not self._is_open(one.ask.job)
+        ]
 
     def _end(self, is_over: Callable[[_Loan], bool]) -> None:
         """An engineer whose first loan ends has had a turn, and their others go to the back."""
@@ -89,7 +101,11 @@ class Loans:
             del self._loans[ask.subject]
         elif earlier and earlier.ask.least and not ask.least and self._is_under_way(ask):
             ask = replace(ask, least=earlier.ask.least)  # A new director does not know of earlier fills.
-        self._loans[ask.subject] = _Loan(ask, engineer, now, spare)
+        if is_open := self._is_open(ask.job):
+            self.unwanted.discard(ask.subject)
+        self._loans[ask.subject] = _Loan(
+            ask, engineer, now, spare, is_open or bool(earlier and earlier.was_open)
+        )
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
             self._deal_again(usable, now)
         return [seat.address for seat in usable if seat.lent_to == ask.subject]

@@ -213,6 +213,8 @@ class Placing:
 
         def suits(seat: Seat) -> bool:
             young = (other for other in seat.jobs if seat.report(other).computed < APART_SECONDS)
+            if is_background(job) and seat.lent_to:  # The next plan would take it away again.
+                return False
             return job.id not in seat.jobs and not (is_suspect and any(map(retries.is_suspect, young)))
 
         worker = retries.choose(job.id, free, now, bool(fault))

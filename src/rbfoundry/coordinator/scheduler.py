@@ -25,7 +25,7 @@ so losing it costs time and nothing else. The ledger refuses a deposed one's epo
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
-from itertools import islice
+from itertools import filterfalse, islice
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -232,6 +232,8 @@ class Scheduler:
         self.searches.review(len(usable))
         claims = self.searches.claims()
         self.backlog.derive(self.searches.jobs())
+        for job_id in filterfalse(self.searches.may_prove, self._loans.closed_jobs()):
+            self._loans.end(job_id)
         if self.backlog.owners or any(claim.used < timing.STRETCH_CPU for claim in claims):
             self._pressed_at = now
         calm = now >= self._pressed_at + timing.CALM
@@ -452,7 +454,7 @@ class Scheduler:
             if seat.search not in shared:
                 shared[seat.search] = self.searches.order(seat.search, self._now)
             order = replace(shared[seat.search], stream=seat.stream)
-        orders = Orders(order, tuple(seat.jobs.values()))
+        orders = Orders(order, tuple(seat.jobs.values()), seat.shard * (seat.shard in self._loans.unwanted))
         if orders == seat.orders and seat.number:
             return False
         self._number += 1

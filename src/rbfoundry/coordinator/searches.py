@@ -245,6 +245,11 @@ class Searches:
         wanted = (run for run in runs if task_id(run.id) not in self._cancelled)
         return [] if self._is_cancelled(cell) else [*wanted, *cell.to_polish()]
 
+    def may_prove(self, job_id: str) -> bool:
+        """Whether that proof is still wanted, even if it is put off for now."""
+        cells = filterfalse(self._is_cancelled, self.active.values())
+        return any(cell.proof_id(one) == job_id for cell in cells for one in cell.candidates)
+
     def _is_cancelled(self, cell: Cell) -> bool:
         """It keeps its finds for the next request, since a worker reports none twice."""
         return bool(self._cancelled) and not cell.waiters and task_id(cell.subject) in self._cancelled

@@ -110,10 +110,11 @@ class JobReport(Struct, array_like=True, frozen=True):
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing."""
+    """All that a worker should be doing. `drop_shard` is the subject of one whose job has ended."""
 
     search: SearchOrder | None = None
     jobs: tuple[JobOrder, ...] = ()
+    drop_shard: str = ""
 
 
 class Work(Struct, array_like=True, frozen=True):

@@ -183,6 +183,8 @@ class _Shift:
             self._note_heard(poll, polled.epoch)
             self._direct_searches()
             self._direct_jobs()
+            if polled.orders:
+                self._host.drop(polled.orders.drop_shard)
 
     def _heartbeat(self) -> Poll:
         return Poll(

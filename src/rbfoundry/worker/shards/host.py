@@ -165,6 +165,11 @@ class ShardHost:
         self._pumping = asyncio.create_task(self._pump())
         return self.address
 
+    def drop(self, subject: str) -> None:
+        """Its job has ended, so no director will come for that shard."""
+        if subject == self._machine.subject:
+            self._machine.shard = None
+
     def close(self) -> None:
         if self._pumping:
             self._pumping.cancel()
