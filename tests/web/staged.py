@@ -32,7 +32,7 @@ def found(text, n, *faults, live="confirmed"):
 class StagedService:
     def __init__(self):
         self.saved = {}
-        self.checks = {}
+        self.saved_checks = {}
         self.keys = {}
         self.raised = []
         self.cells = ()
@@ -92,17 +92,28 @@ class StagedService:
         return [r for r in older if not (query.open_only and r.closed)][: query.limit]
 
     async def submit_check(self, engineer, question, check_id):
-        self.checks[check_id] = api.Check(
+        self.saved_checks[check_id] = api.Check(
             check_id, engineer.name, question, "running", None, {"states": 4321}
         )
-        return self.checks[check_id]
+        return self.saved_checks[check_id]
 
     async def check(self, check_id, wait=0):
-        return self.checks[check_id]
+        return self.saved_checks[check_id]
+
+    async def checks(self, engineer, limit, before):
+        ids = list(reversed(self.saved_checks))
+        older = [self.saved_checks[name] for name in ids[ids.index(before) + 1 if before else 0 :]]
+        return [
+            api.ListedCheck(
+                c.id, c.engineer, 0.0, c.question.source.split()[1], c.question.n, c.question.fault, c.state
+            )
+            for c in older
+            if engineer in (None, c.engineer)
+        ][:limit]
 
     async def cancel_check(self, engineer, check_id):
-        self.checks[check_id] = replace(self.checks[check_id], state="cancelled")
-        return self.checks[check_id]
+        self.saved_checks[check_id] = replace(self.saved_checks[check_id], state="cancelled")
+        return self.saved_checks[check_id]
 
     async def cancel(self, engineer, request_id):
         self.change(request_id, state="cancelled")

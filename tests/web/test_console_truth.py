@@ -162,7 +162,7 @@ def test_work_that_no_worker_can_take_says_why(console, service):
 
     service.request, service.check = barred(service.request), barred(service.check)
     save(service, "r", api.Question(4, ("crash:1",), 99), "queued")
-    service.checks["c"] = api.Check(
+    service.saved_checks["c"] = api.Check(
         "c", "engineer", api.CheckQuestion(source("bracha"), 4, "crash:1"), "queued"
     )
     expect(go(console, "requests/r").locator("#delay")).to_contain_text(BARRED)

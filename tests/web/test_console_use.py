@@ -145,3 +145,20 @@ def test_a_diagram_is_readable_at_any_size(console, service, n, width):
     assert min(circle["width"] for circle in circles) >= 20
     assert all(a["right"] <= b["left"] for a, b in combinations(circles, 2))
     assert console.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_checks_are_listed_a_page_at_a_time(console, service):
+    for number in range(60):
+        question = api.CheckQuestion(source("bracha").replace("bracha", f"p{number}"), 4, "byzantine:1")
+        service.saved_checks[f"c{number}"] = api.Check(f"c{number}", "engineer", question, "cancelled")
+    expect((page := go(console, "check")).locator("tbody tr")).to_have_count(50)
+    page.get_by_role("link", name="Older checks").click()
+    expect(page.locator("tbody tr")).to_have_count(10)
+    page.get_by_role("link", name="p3", exact=True).click()
+    expect(page.locator("h1")).to_contain_text("Protocol p3")
+
+
+def test_health_says_when_each_replica_started(console, service):
+    replica = api.ReplicaStatus("replica-1", "127.0.0.1:1", "follower", started=86_400.0)
+    service.health = api.Status(True, (), (replica,), ())
+    expect(go(console, "health")).to_contain_text("1970-01-02 00:00:00 UTC")

@@ -69,6 +69,11 @@ async def _listing(call: Call) -> pages.Listing:
     return pages.Listing(found[:PAGE_SIZE], len(found) > PAGE_SIZE, call.query, call.engineer.name)
 
 
+async def _checks(call: Call) -> pages.Checks:
+    found = await call.service.checks(call.query.engineer, PAGE_SIZE + 1, call.query.before)
+    return pages.Checks(found[:PAGE_SIZE], len(found) > PAGE_SIZE, call.query)
+
+
 async def _answer(call: Call) -> api.Request | api.Check:
     """An alarm names requests and checks alike."""
     try:
@@ -106,8 +111,8 @@ table = [
     _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
     _page("atlas", _atlas, pages.atlas),
     _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
-    _page("check", lambda call: asyncio.sleep(0), pages.check_form),  # An empty form reads nothing.
-    _page("check/{name}", lambda call: call.service.check(call.name), pages.check_form),
+    _page("check", _checks, pages.checks),
+    _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
     _page("checks/{name}", _check, pages.check),
     _page("health", lambda call: call.service.status(), pages.health),
     _page("alarms", lambda call: call.service.alarms(), pages.alarms),

@@ -46,6 +46,12 @@ class Listing(NamedTuple):
     me: str
 
 
+class Checks(NamedTuple):
+    checks: list[api.ListedCheck]
+    has_more: bool
+    asked: Query
+
+
 class AtlasPage(NamedTuple):
     cells: list[api.Cell]
     next: str | None
@@ -131,8 +137,12 @@ def key(report: api.KeyReport) -> str:
     )
 
 
-def check_form(earlier: api.Check | None) -> str:
-    return _render("check", question=earlier.question if earlier else _EXAMPLE, max_nodes=MAX_NODES)
+def checks(listing: Checks) -> str:
+    return _render("checks", question=_EXAMPLE, max_nodes=MAX_NODES, **listing._asdict())
+
+
+def check_again(earlier: api.Check) -> str:
+    return _render("check", question=earlier.question, max_nodes=MAX_NODES)
 
 
 def check(shown: api.Check) -> str:
