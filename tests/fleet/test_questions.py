@@ -48,6 +48,7 @@ def keys(found):
         (listed("Model", "SEL-3530", "SEL-3530 x2"), ("column", "Model"), "ignore", SEVENS),
         (listed("Model", "SEL-3530", "Blanking Plate"), ("column", "Model"), "ignore", SEVENS),
         (listed().replace("RTU-14", "GPS-1"), ("controller", "GPS-#"), "0", SEVENS | {"South": 6}),
+        (listed("X", "", "x"), ("column", "X"), "ignore", SEVENS),
         (listed("Type", "RTU", "Heater"), ("column", "Type"), "ignore", SEVENS),
         (listed().replace("Budget", "Quota"), ("column", "Quota"), "budget", SEVENS),
         (listed("Status", "Active", "Retired"), ("inactive", "Status"), "skip", SEVENS | {"South": 6}),

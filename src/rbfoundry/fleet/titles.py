@@ -25,7 +25,7 @@ DESCRIBING = word_set("""
     inspection inspected maintenance maint serviced tested calibration calibrated audit audited review
     reviewed checked verified criticality priority condition drawing document url path project dnp dnp3
     modbus asdu iec baud poll polling scan retry retries point points load customers capacity kva mvar
-    facility oid objectid global shape x y cage face enclosure abc sort snapshot export exported extract
+    facility oid objectid global shape cage face enclosure abc sort snapshot export exported extract
     sync synced update inspector contacted manager supervisor fitter crew purdue gis lifetime manuf health
     risk wbs ntp supply
 """)
@@ -38,6 +38,7 @@ _BESIDE_DESCRIBING = word_set("""
     management port rate s element order server power link score index plan config security service
     description peak served indicator field source planning life useful expected reference region area
     network zone replacement current total first info information details line station mobile capital ot it
+    x y
 """)
 _LABEL = "id|name|no|number|nr|num|code|tag|ref|identifier|label|key"
 _SURVIVE = r"must|toler\w+|surviv\w+|withstand"
