@@ -71,6 +71,10 @@ class Odds(Struct, frozen=True):
     shortcut: float = 0.68
     detour: float = 0  # these are for networks alone
     change_places: float = 0
+    swap_nearby: float = 0
+    trade_messages: float = 0
+    redirect: float = 0
+    rely_on_site: float = 0
 
 
 class Tactics(Struct, frozen=True):
@@ -82,6 +86,8 @@ class Tactics(Struct, frozen=True):
     # The native walk; native/walk.h describes each.
     unit: float = 1
     heat: float = 0.23
+    focus: float = 0
+    hunting: float = 0
     again: float = 0.054
     twins: float = 0.16
     weight: float = 2.4

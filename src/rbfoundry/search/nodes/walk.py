@@ -85,10 +85,15 @@ class Group(NamedTuple):
 
 
 class Symmetry(NamedTuple):
-    """From node 1 on, `cycles` runs of `length` nodes. Rotating them all at once leaves the net as it is."""
+    """Runs of `length` nodes, each from one of `cycles` on. Rotating them all leaves the net as it is."""
 
     length: int = 1
-    cycles: int = 0
+    cycles: tuple[int, ...] = ()
+
+    @classmethod
+    def leading(cls, length: int, count: int) -> "Symmetry":
+        """With this many runs, from node 1 on."""
+        return cls(length, tuple(range(1, length * count + 1, length)))
 
 
 @lru_cache(maxsize=64)
@@ -151,6 +156,13 @@ class Proved:
     def gates(self) -> Any:
         return self._copy.gate
 
+    def writers(self, node: int) -> list[int]:
+        """The sender of each message to this node."""
+        stride, heard = self.group.stride, 0
+        for gate in self.gates[node * stride : (node + 1) * stride]:
+            heard |= gate.reads if gate.terms else 0
+        return [slot // stride for slot in slots(heard) if slot // stride != node]
+
     def net(self) -> Net:
         return _read(self.group, self.gates)
 
@@ -197,12 +209,24 @@ class Walk:
     def steer(self, tactics: Tactics, symmetry: Symmetry) -> None:
         """Takes up the heat, weight and slack at once, and the symmetry from the next start."""
         native, length = self._tactics, symmetry.length
-        native.cycle, native.cycles = symmetry
+        native.cycle, native.cycles = length, sum(1 << first for first in symmetry.cycles)
         # An edit is repeated round the cycles, so all that it gains or loses is that much greater.
         native.unit = tactics.unit
         native.heat = tactics.heat * length**tactics.symmetric_heat
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
+
+    def retune(self, tactics: Tactics) -> None:
+        """Takes up all of the tactics, and lifts any drift, toll and symmetry."""
+        old = self._tactics
+        most_sends, old[0] = old.most_sends, _shared_tactics(tactics, self.group.degree, old.steps)[0]
+        old.most_sends = most_sends
+
+    def shun(self, senders: dict[int, int], toll: float) -> None:
+        """Each of these nodes pays the toll for each message from its mask of senders."""
+        self._tactics.toll = toll
+        for node in range(self.group.size):
+            self._tactics.shunned[node] = self.group.slots_of(slots(senders.get(node, 0)))
 
     def drift_to(self, messages: int) -> None:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
@@ -288,6 +312,8 @@ def _read(group: Group, gates: Any) -> Net:
 
 _REAL_TACTICS = [
     "unit",
+    "hunting",
+    "focus",
     "heat",
     "again",
     "twins",
@@ -354,3 +380,7 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
         "double_value": value.doubled_links,
     }
     return ffi.new("Tactics *", fields)
+
+
+_shared_tactics = lru_cache(maxsize=32)(_native_tactics)
+"""Only to be copied."""

@@ -8,7 +8,7 @@ is safe for the node's neighbours under the placements.
 
 from collections.abc import Iterable, Iterator
 from functools import cache, reduce
-from itertools import combinations
+from itertools import accumulate, combinations
 from operator import or_
 from random import Random
 from typing import NamedTuple
@@ -27,6 +27,7 @@ from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.cost import at_least
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery
+from rbfoundry.search.nodes.walk import Symmetry
 
 ECHO, READY, DONE = range(3)  # the origin's echo is its broadcast
 _TERMS, _TRUST_TERMS = 6, 2  # of a gate, and of those the ones that take other nodes' word
@@ -68,10 +69,9 @@ class Builder:
         self._within = cache(lambda nodes: with_any(ONLY_EMPTY, nodes, n))
         self._trust = cache(self._trusted_counts)
 
-    def build(self, whole: bool = False) -> Built:
+    def build(self, symmetry: Symmetry, whole: bool = False) -> Built:
         """With `whole`, every node is in the core. Otherwise the core grows until no delivery fails."""
-        order, random = self._by_distance(), self._random
-        prefixes = [mask(order[:size]) for size in range(1, self._n + 1)]
+        random, prefixes = self._random, list(accumulate(self._by_distance(symmetry), or_))
         able = [nodes for nodes in prefixes if self._can_vote(nodes)] or prefixes[-1:]
         place, first_hand = int(random.expovariate(1.2)), random.random() < 0.5
         while True:
@@ -79,25 +79,33 @@ class Builder:
             core = self._everyone if whole else able[min(place + int(random.expovariate(1.5)), len(able) - 1)]
             if first_hand and self._can_vote(voters & self._layout.linked[0]):
                 voters &= self._layout.linked[0]
-            built = self._built(voters, core, hasty=whole or random.random() < 0.3)
+            built = self._built(voters, core, hasty=whole or bool(symmetry.cycles) or random.random() < 0.3)
             if not built.gaps or place >= len(able) - 1:
                 return built
             place += 1 + place // 2
 
-    def _by_distance(self) -> list[int]:
-        """The origin first, and then always a node that is cheap to reach from those before it."""
-        layout, random, order = self._layout, self._random, [0]
+    def _by_distance(self, symmetry: Symmetry) -> list[int]:
+        """The origin first, and then always a cycle or a node that is cheap to reach from those before it.
+
+        The nodes that a site's cycles leave over come last.
+        """
+        layout, random, order = self._layout, self._random, [ORIGIN]
         noise, mates = random.choice([0.1, 0.5, 1.2]), random.choice([0, 1, 1])
+        cycles = [(1 << symmetry.length) - 1 << first for first in symmetry.cycles]
+        cycled = sum(cycles)
         luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
         dearest = 2 * max(map(max, layout.prices))
 
-        def remoteness(node: int) -> float:
-            prices = [layout.prices[node][other] or dearest for other in (order if mates else order[:1])]
-            site_luck = next(factor for site, factor in luck.items() if site >> node & 1)
-            return sum(prices) * site_luck * random.lognormvariate(0, noise / 3)
+        def remoteness(nodes: int) -> tuple[bool, float]:
+            site = next(site for site in layout.sites if site & nodes)
+            prices = (layout.prices[ranks(nodes)[0]][other] for other in ranks(sum(order) if mates else ORIGIN))
+            distance = sum(price or dearest for price in prices) * luck[site]
+            return bool(site & cycled and not nodes & cycled), distance * random.lognormvariate(0, noise / 3)
 
-        while rest := [node for node in range(self._n) if node not in order]:
+        rest = cycles + [1 << node for node in ranks(self._everyone & ~cycled & ~ORIGIN)]
+        while rest:
             order.append(min(rest, key=remoteness))
+            rest.remove(order[-1])
         return order
 
     def _can_vote(self, voters: int) -> bool:

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE
-from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
+from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.walk import LATE, Group, Proved, Symmetry, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
 
 Slices = Iterator[list[Proved]]
@@ -16,7 +17,7 @@ Slices = Iterator[list[Proved]]
 
 
 class PlanLine:
-    def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random) -> None:
+    def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random, symmetry: Symmetry) -> None:
         self._layout, self._tactics, self._random, self._most_sends = (
             layout,
             tactics,
@@ -24,6 +25,8 @@ class PlanLine:
             most_sends,
         )
         self.walk = Walk(Group.on(layout), tactics.walk, layout.limit, random.getrandbits(64), most_sends)
+        self.walk.steer(tactics.walk, symmetry)
+        self._symmetry = symmetry
         self.best: Proved | None = None
         self.bar = math.inf  # the lowest price of any line
         self.idle = 0  # excursions since it last gained
@@ -47,37 +50,49 @@ class PlanLine:
         unit = (
             random.choice(prices[1:] or prices) * tactics.unit * random.lognormvariate(0, tactics.unit_spread)
         )
-        heat = tactics.walk.heat * random.lognormvariate(0, tactics.heat_spread)
+        heat = random.lognormvariate(0, tactics.heat_spread)
+        if self._symmetry.cycles and self.idle >= tactics.symmetric_rounds:
+            self._symmetry, self.idle = ASYMMETRIC, 0
         self.idle += 1
+        usual = tactics.walk if self.best else tactics.first
+        heat *= usual.heat
+        walk.retune(usual)
         if best := self.best:
             ended = walk.last()
-            near = (
-                not (ended.brief or self._excess(ended))
-                and ended.messages <= best.messages + tactics.keep * unit
-            )
-            self._steer(unit, heat * tactics.drift_heat)
+            near = not self._excess(ended) and ended.messages <= best.messages + tactics.keep * unit
+            self._steer(replace(usual, weight=usual.weight * tactics.drift_weight), unit, heat * tactics.drift_heat)
             walk.resume(base := ended if near else best)
-            if random.random() < tactics.drift_share:
+            if random.random() < tactics.shun_share:
+                walk.shun(self._draw_shunned(base), tactics.toll)
+            else:
                 walk.drift_to(base.messages + 1 + int(random.random() * tactics.kick * unit))
-                for _ in range(1 + int(2 * random.random() * tactics.drift / SLICE)):
-                    yield self._slice()
-                walk.drift_to(0)
-        self._steer(unit, heat)
+            for _ in range(1 + int(2 * random.random() * tactics.drift / SLICE)):
+                yield self._slice()
+            walk.shun({}, 0)
+            walk.drift_to(0)
+        self._steer(usual, unit, heat)
         yield from self._descend(tactics.stall * self.idle**tactics.persistence)
-        if walk.lows[0]:
-            self._steer(max(unit * tactics.fine_unit, prices[0]), heat)
+        if walk.lows[0] and walk.lows[0] <= self.standing + tactics.fine_margin * unit:
+            self._steer(usual, max(unit * tactics.fine_unit, prices[0]), heat)
             yield from self._descend(tactics.stall * tactics.fine_stall)
 
-    def _steer(self, unit: float, heat: float) -> None:
-        usual = self._tactics.walk
-        self.walk.steer(replace(usual, unit=unit, heat=heat, slack=usual.slack + 1 / unit), ASYMMETRIC)
+    def _draw_shunned(self, base: Proved) -> dict[int, int]:
+        """A few of its messages, the dearer the likelier. A node shuns the sender's whole site."""
+        layout, random = self._layout, self._random
+        messages = [(node, writer) for node in range(layout.n) for writer in base.writers(node)]
+        odds = [layout.prices[node][writer] for node, writer in messages]
+        drawn = random.choices(messages, odds, k=1 + int(random.expovariate(1 / self._tactics.shuns)))
+        return {node: layout.near[writer] if random.random() < 0.5 else 1 << writer for node, writer in drawn}
+
+    def _steer(self, usual: Tactics, unit: float, heat: float) -> None:
+        self.walk.steer(replace(usual, unit=unit, heat=heat, slack=usual.slack + 1 / unit), self._symmetry)
 
     def _descend(self, stall: float) -> Slices:
         walk = self.walk
         lows, gained = walk.lows, walk.progress.moves
         while True:
             hope = math.exp(-max(lows[0] % LATE / self.bar - 1, 0) / self._tactics.hope) if lows[0] else 0
-            if walk.progress.moves - gained > stall * max(hope, 0.4):
+            if walk.progress.moves - gained > (stall * max(hope, 0.4) if lows[0] else self._tactics.repair):
                 return
             yield self._slice()
             if walk.lows != lows:
@@ -93,7 +108,7 @@ class PlanLine:
 
     def _slice(self) -> list[Proved]:
         best = self.best
-        ceiling = best.messages if best and not best.brief and not self._excess(best) else LATE - 1
+        ceiling = best.messages - 1 if best and not best.brief and not self._excess(best) else LATE - 1
         self.walk.run(SLICE, int(min(ceiling, (1 + self._tactics.proof_margin) * self.bar)))
         found = self.walk.take_cheapest()
         for proved in found:

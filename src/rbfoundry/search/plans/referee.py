@@ -25,7 +25,7 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
 _LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.25, 0.15, 2.0  # seconds of search, and a share of its age
-_CHECK_SECONDS = 1.0
+_CHECK_SECONDS = 0.5
 _CHECK_STATES = 2_000_000
 
 

@@ -6,39 +6,53 @@ from rbfoundry.search.nodes.tactics import Odds, Tactics, Values
 
 _NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
 _SHAPE = {
-    "signal_terms": 0.21,
-    "delivery_terms": 0.21,
-    "second_tests": 0.1,
-    "inputs": 0.07,
+    "signals": 0.5,
+    "signal_terms": 0.3,
+    "delivery_terms": 0.3,
+    "second_tests": 0.3,
+    "inputs": 0.15,
     "relays": -0.21,
     "relay_count": 0.1,
 }
-
+_WALK = Tactics(
+        Values(**_NO_VALUES | _SHAPE),
+        Odds(swap_message=5, add_message=2, drop_message=3, detour=0.5, merge_signals=3, withdraw_signal=1.5, change_places=0.5,
+        swap_nearby=2, trade_messages=2, redirect=2, rely_on_site=2),
+        heat=0.18,
+        focus=0.4,
+        audits=2,
+        pool=700, hunting=3.5, mutants=1200, weight=1.8,
+        proof_gap=10000,
+        anchor_gap=300,
+        patience=1000,
+    )
 
 class PlanTactics(Struct, frozen=True):
     """Lengths of time are in edits tried. A *unit* is the price that a walk counts as one message."""
 
-    walk: Tactics = Tactics(
-        Values(**_NO_VALUES | _SHAPE),
-        Odds(swap_message=7, add_message=2, drop_message=4, detour=3, change_places=0.5),
-        heat=0.12,
-        audits=2,
-        pool=300,
-    )
+    walk: Tactics = _WALK
+    first: Tactics = _WALK
     unit: float = 0.55  # of the price of a link between sites
     unit_spread: float = 0.5
     heat_spread: float = 0.3
     fine_unit: float = 0.2  # of the unit, for the end of a descent
-    stall: float = 20_000
+    fine_margin: float = 1
+    stall: float = 15_000
     fine_stall: float = 0.33
-    persistence: float = 0.3
+    persistence: float = 0.1
     hope: float = 0.3
-    drift_share: float = 0.7
-    drift: float = 10_000
+    shun_share: float = 0.5
+    shuns: float = 1.5
+    toll: float = 10
+    drift: float = 12_000
     drift_heat: float = 1.5
+    drift_weight: float = 1
     kick: float = 6
-    keep: float = 1
-    fresh_share: float = 0.3
+    keep: float = 2
+    repair: float = 8000
+    fresh_share: float = 0.1
+    symmetric_share: float = 1
+    symmetric_rounds: float = 4
     whole_share: float = 0.15
     tolerance: float = 0.1
     proof_margin: float = 0.3

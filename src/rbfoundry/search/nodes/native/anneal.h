@@ -25,7 +25,8 @@ struct Walk {
     Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
-    Block mutants;
+    Lanes hopeful;
+    Block mutants, hunters;
     Clocks clocks; /* on a network: the silent sets that have been seen to make a net late */
     uint8_t noise[DENSITIES]
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
@@ -41,6 +42,7 @@ struct Walk {
     uint8_t order[SLOTS];     /* the signals as they fire without faults, which makes fixed points quick */
     int messages, depth;
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
+    Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
@@ -157,6 +159,7 @@ static inline float price_of(const Walk *walk, int messages) {
 static inline void adopt(Walk *walk, int messages, float price, float penalty) {
     walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
     walk->late = walk->trial_late;
+    if (penalty == 0) walk->suspects = 0;
     for (int index = 0; index < walk->block_count; index++)
         walk->blocks[index].beaten = walk->blocks[index].trial;
     if (--walk->trusted > 0) return;
@@ -173,8 +176,11 @@ static void load(Walk *walk, const Gate *gates) {
     Net *net = &walk->net;
     memcpy(net->gate, gates, sizeof net->gate);
     walk->trusted = net->cycled = net->wrapping = 0;
-    for (int node = 1; node <= net->tactics->cycle * net->tactics->cycles; node++)
-        net->cycled |= net->own[node], net->wrapping |= node % net->tactics->cycle ? 0 : net->own[node];
+    EACH_SLOT (first, net->tactics->cycles) {
+        for (int place = 0; place < net->tactics->cycle; place++)
+            net->cycled |= net->own[first + place];
+        net->wrapping |= net->own[first + net->tactics->cycle - 1];
+    }
     net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
     settle(net);
     sort_signals(net, walk->order);
@@ -239,7 +245,8 @@ static inline void try_move(Walk *walk) {
     Dice *dice = &walk->dice;
     const Tactics *tactics = net->tactics;
     begin_edit(net);
-    bool viable = make_move(net, dice, ~(Slots)0, roll_chance(dice, tactics->twins));
+    bool focused = tactics->focus > 0 && walk->suspects && roll_chance(dice, tactics->focus);
+    bool viable = make_move(net, dice, focused ? walk->suspects : ~(Slots)0, roll_chance(dice, tactics->twins));
     while (viable && !net->shuffled && roll_chance(dice, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
@@ -273,6 +280,9 @@ static inline void try_move(Walk *walk) {
     }
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     if (net->shuffled) walk->trusted = 0;
+    if (penalty > walk->penalty)
+        EACH_SLOT (slot, net->touched)
+            walk->suspects |= net->own[net->owner[slot]];
     adopt(walk, messages, price, penalty);
     walk->unprobed = true, walk->progress->accepted++;
 }

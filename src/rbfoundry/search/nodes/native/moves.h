@@ -329,7 +329,7 @@ static bool detour(const Spot *at) {
 static bool change_places(const Spot *at) {
     Net *net = at->net;
     int a = at->node, b = roll_below(at->dice, net->group.size), stride = net->group.stride;
-    if (!a || !b || net->group.links->near[a] & net->own[b] || net->touched) return false;
+    if (!a || !b || net->group.links->near[a] & net->own[b] || net->touched || net->cycled) return false;
     Slots both = net->own[a] | net->own[b];
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST & ~both)
         if (net->gate[slot].reads & both) *edit_gate(net, slot) = mirrored(net, net->gate[slot], a, b);
@@ -341,6 +341,51 @@ static bool change_places(const Spot *at) {
     return net->shuffled = true;
 }
 
+/* On a network: the node hears another signal from the same site as this one. */
+static bool swap_nearby(const Spot *at) {
+    const Net *net = at->net;
+    Slots choices = signals_of(net) & ~net->wiring.hears[at->node] & net->group.links->near[net->owner[at->heard]];
+    return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
+}
+
+/* On a network: two nodes trade a message each, so that no signal gains or loses a reader. */
+static bool trade_messages(const Spot *at) {
+    const Net *net = at->net;
+    Slots partners = net->deliveries & around(net, at->dice, at->node) & ~net->own[at->node] & ~net->own[0];
+    if (!partners) return false;
+    int partner = net->owner[roll_member(at->dice, partners)];
+    Slots choices = heard_at(net, partner) & ~net->wiring.hears[at->node] & within_reach(net, at->node);
+    if (!choices || net->wiring.hears[partner] >> at->heard & 1) return false;
+    int other = roll_member(at->dice, choices);
+    return hear_instead(at, 1u << at->node, at->heard, other) && hear_instead(at, 1u << partner, other, at->heard);
+}
+
+/* On a network: a message from afar goes to another node of the site, and this one listens to that. */
+static bool redirect(const Spot *at) {
+    const Net *net = at->net;
+    Slots near = net->group.links->near[at->node], afar = heard_at(net, at->node) & ~near;
+    Slots mates = net->deliveries & near & ~net->own[at->node] & ~net->own[0];
+    if (!afar || !mates) return false;
+    int signal = roll_member(at->dice, afar), mate = net->owner[roll_member(at->dice, mates)];
+    int beside = roll_member(at->dice, net->wiring.hears[mate]);
+    Slots local = signals_of(net) & ~net->wiring.hears[at->node] & (roll_coin(at->dice) ? net->own[mate] : near);
+    Slots in = local && roll_chance(at->dice, 0.7f) ? one_slot(roll_member(at->dice, local)) : 0;
+    reread(at, 1u << at->node, signal, one_slot(signal), in, following(at->dice));
+    return reread(at, 1u << mate, beside, roll_coin(at->dice) ? one_slot(beside) : 0, one_slot(signal), following(at->dice));
+}
+
+/* On a network: the node drops a message from afar, for one or two from its own site. */
+static bool rely_on_site(const Spot *at) {
+    const Net *net = at->net;
+    Slots near = net->group.links->near[at->node], afar = heard_at(net, at->node) & ~near;
+    Slots local = signals_of(net) & near & ~net->wiring.hears[at->node], in = 0;
+    if (!afar) return false;
+    for (int more = roll_below(at->dice, 3); local && more--;)
+        in |= one_slot(roll_member(at->dice, local));
+    int signal = roll_member(at->dice, afar);
+    return reread(at, 1u << at->node, signal, one_slot(signal), in, following(at->dice));
+}
+
 /* Those from FIRST_GATE_MOVE to LAST_GATE_MOVE start from any gate that is free to change, and the rest from
    any node. */
 enum { FIRST_GATE_MOVE = 10, LAST_GATE_MOVE = 19 };
@@ -348,7 +393,7 @@ static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
     drop_message, add_message,  swap_message, withdraw_signal, spread_signal,      merge_signals,
     split_signal, new_signal,   adopt_signal, copy_node,       toggle_input,       swap_input,
     change_count, toggle_relay, new_term,     drop_term,       change_second_test, borrow_term,
-    borrow_gate,  shortcut,     detour,       change_places};
+    borrow_gate,  shortcut,     detour,       change_places, swap_nearby, trade_messages, redirect, rely_on_site};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node, Slots among) {
@@ -366,9 +411,11 @@ static inline void edit_twins(Net *net, int node, Slots among) {
     }
 }
 
-/* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike. */
+/* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike,
+   though on a network it may deliver on fewer. */
 static inline void keep_symmetry(Net *net, Dice *dice) {
     Slots edited = net->unsettled, core = one_slot(net->group.core * net->group.stride - 1) * 2 - 1;
+    if (net->group.links) core &= ~net->deliveries;
     EACH_SLOT (slot, edited & core & ~net->cycled)
         for (int term = 0; term < net->gate[slot].terms; term++)
             for (int test = 0; test < 2; test++) {

@@ -293,7 +293,7 @@ static inline int messages_of(const Net *net) {
 static inline float shape_value(const Net *net) {
     const Tactics *tactics = net->tactics;
     float value = tactics->fan_value[0][net->wiring.fan[0]];
-    int doubles = 0;
+    int doubles = 0, tolls = 0;
     EACH_SLOT (slot, signals_of(net) & ~BROADCAST)
         value += net->gate[slot].worth +
                  tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
@@ -301,7 +301,8 @@ static inline float shape_value(const Net *net) {
         Slots heard = heard_at(net, node);
         value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];
         doubles += how_many(heard ^ one_of_each(net, heard));
+        tolls += how_many(heard & tactics->shunned[node]);
     }
-    return value + tactics->double_value * doubles +
+    return value + tactics->toll * tolls + tactics->double_value * doubles +
            tactics->sender_value * how_many(one_of_each(net, signals_of(net)));
 }

@@ -4,7 +4,7 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 22, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 26, GATE_TRAITS = 12, ODDS_TABLE = 256 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
@@ -80,8 +80,13 @@ typedef struct {
     float late_price, late_rise; /* of a node that misses it: at first, and its growth while any does */
     int drift_to;                /* if not 0, the walk seeks this many messages instead of the fewest */
     float drift_pull;
+    uint64_t shunned[MOST_NODES]; /* the signals for which each node pays a toll */
+    float toll;
+    float hunting; /* the odds that a probe is a hunt */
+    float focus; /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
-    int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
+    int cycle;         /* the length of some runs of nodes, whose rotation keeps the net */
+    uint32_t cycles;   /* the first node of each */
     float gate_value[GATE_TRAITS];
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
