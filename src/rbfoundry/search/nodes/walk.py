@@ -312,7 +312,6 @@ def _read(group: Group, gates: Any) -> Net:
 
 _REAL_TACTICS = [
     "unit",
-    "hunting",
     "focus",
     "heat",
     "again",
@@ -330,6 +329,7 @@ _WHOLE_TACTICS = [
     "probe_gap",
     "anchor_gap",
     "mutants",
+    "hunts",
     "patience",
     "calm",
     "proof_gap",

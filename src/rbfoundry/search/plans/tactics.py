@@ -6,25 +6,26 @@ from rbfoundry.search.nodes.tactics import Odds, Tactics, Values
 
 _NO_VALUES = dict.fromkeys(Values.__struct_fields__, 0.0)
 _SHAPE = {
-    "signals": 0.5,
-    "signal_terms": 0.3,
-    "delivery_terms": 0.3,
-    "second_tests": 0.3,
-    "inputs": 0.15,
+    "signals": 1.2,
+    "signal_terms": 0.6,
+    "delivery_terms": 0.6,
+    "second_tests": 1,
+    "easy_deliveries": 0.6,
+    "inputs": 0.3,
     "relays": -0.21,
     "relay_count": 0.1,
 }
 _WALK = Tactics(
         Values(**_NO_VALUES | _SHAPE),
         Odds(swap_message=5, add_message=2, drop_message=3, detour=0.5, merge_signals=3, withdraw_signal=1.5, change_places=0.5,
-        swap_nearby=2, trade_messages=2, redirect=2, rely_on_site=2),
+        swap_nearby=2, trade_messages=2, redirect=2, rely_on_site=4, borrow_gate=2),
         heat=0.18,
         focus=0.4,
-        audits=2,
-        pool=700, hunting=3.5, mutants=1200, weight=1.8,
+        audits=12, audit_states=300,
+        pool=700, hunts=2, mutants=1200, weight=1.4,
         proof_gap=10000,
         anchor_gap=300,
-        patience=1000,
+        patience=600,
     )
 
 class PlanTactics(Struct, frozen=True):
@@ -32,7 +33,7 @@ class PlanTactics(Struct, frozen=True):
 
     walk: Tactics = _WALK
     first: Tactics = _WALK
-    unit: float = 0.55  # of the price of a link between sites
+    unit: float = 0.35  # of the price of a link between sites
     unit_spread: float = 0.5
     heat_spread: float = 0.3
     fine_unit: float = 0.2  # of the unit, for the end of a descent
@@ -51,7 +52,7 @@ class PlanTactics(Struct, frozen=True):
     keep: float = 2
     repair: float = 8000
     fresh_share: float = 0.1
-    symmetric_share: float = 1
+    symmetric_share: float = 0
     symmetric_rounds: float = 4
     whole_share: float = 0.15
     tolerance: float = 0.1

@@ -25,7 +25,6 @@ struct Walk {
     Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
-    Lanes hopeful;
     Block mutants, hunters;
     Clocks clocks; /* on a network: the silent sets that have been seen to make a net late */
     uint8_t noise[DENSITIES]
@@ -48,6 +47,7 @@ struct Walk {
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
+    int posted;         /* the placements that hunters have been given so far */
     int next_clock;     /* the lane that the next such set takes */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */

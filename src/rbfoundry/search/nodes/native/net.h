@@ -9,6 +9,8 @@ typedef uint64_t Slots;
     for (__typeof__(&(gate)->term[0]) T = (gate)->term; T < (gate)->term + (gate)->terms; T++)
 #define BROADCAST ((Slots)1)
 
+enum { MOST_INPUTS = 24 };
+
 enum {
     TESTS,
     SECOND_TESTS,
@@ -21,7 +23,10 @@ enum {
     PURE_ECHO,
     FORWARDS,
     LEAST_COUNT,
-    RELAY_COUNT
+    RELAY_COUNT,
+    EASY_DELIVERIES,
+    EASY_SENDS,
+    EASY_RELAYS
 };
 
 static inline Slots one_slot(int slot) {
@@ -51,6 +56,7 @@ typedef struct {
     Slots own[MOST_NODES], firsts, deliveries, usable; /* usable: the slots that a new signal can take */
     Slots cycled, wrapping;                            /* of the nodes in cycles, and of the last of each */
     uint8_t owner[SLOTS];
+    float tails[MOST_INPUTS + 1][MOST_COUNT + 1]; /* of the binomial distribution */
     Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
     Wiring wiring, wiring_before;
     Slots touched, unsettled;
@@ -152,6 +158,21 @@ static inline bool normalize_term(Term *T, Slots allowed) {
            T->count[1] <= smaller(MOST_COUNT, how_many(T->from[1]));
 }
 
+/* The odds that a test holds if each of its signals comes by the toss of a coin. */
+static inline float odds_of(const Net *net, Slots from, int count) {
+    return net->tails[smaller(how_many(from), MOST_INPUTS)][count];
+}
+
+/* A net is safest with deliveries as hard as can be, and relays as easy. Attacks on the others are rare. */
+static inline float worth_of_ease(const Net *net, int slot) {
+    const float *value = net->tactics->gate_value;
+    float odds[2] = {0, 0};
+    EACH_TERM (T, &net->gate[slot])
+        odds[T->relay] += odds_of(net, T->from[0], T->count[0]) * odds_of(net, T->from[1], T->count[1]);
+    float worth = odds[0] ? value[net->deliveries >> slot & 1 ? EASY_DELIVERIES : EASY_SENDS] * log2f(2 * odds[0]) : 0;
+    return odds[1] ? worth + value[EASY_RELAYS] * fminf(log2f(2 * odds[1]), 1) : worth;
+}
+
 static inline float worth_of(const Net *net, int slot) {
     const Gate *gate = &net->gate[slot];
     const float *value = net->tactics->gate_value;
@@ -163,6 +184,7 @@ static inline float worth_of(const Net *net, int slot) {
     }
     float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
                   value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
+    if (net->group.links) worth += worth_of_ease(net, slot);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
         worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +

@@ -63,21 +63,25 @@ static inline void set_lane(Lanes *lanes, int lane, bool on) {
     *word = (*word & ~one_slot(lane % 64)) | (uint64_t)on << lane % 64;
 }
 
-static void store_scenario(Block *block, int lane, const Net *net, const Scenario *scenario) {
-    Placement at = scenario->placement;
-    int slots = net->group.size * net->group.stride;
+static inline void store_placement(Block *block, int lane, const Net *net, Placement at) {
     set_lane(&block->used, lane, true);
     set_lane(&block->honest, lane, !((at.liars | at.crashers) & BROADCAST));
-    for (int slot = 0; slot < slots; slot++)
-        set_lane(&block->kept[slot], lane, scenario->kept >> slot & 1);
     for (int node = 0; node < net->group.size; node++) {
         bool lies = at.liars & net->own[node], crashes = at.crashers & net->own[node];
         set_lane(&block->liar[node], lane, lies);
         set_lane(&block->correct[node], lane, !lies && !crashes);
         set_lane(&block->counted[node], lane, !lies && (!crashes || at.uniform));
+    }
+}
+
+static void store_scenario(Block *block, int lane, const Net *net, const Scenario *scenario) {
+    int slots = net->group.size * net->group.stride;
+    store_placement(block, lane, net, scenario->placement);
+    for (int slot = 0; slot < slots; slot++)
+        set_lane(&block->kept[slot], lane, scenario->kept >> slot & 1);
+    for (int node = 0; node < net->group.size; node++)
         for (int slot = 0; slot < slots; slot++)
             set_lane(&block->helps[node][slot], lane, scenario->helps[node] >> slot & 1);
-    }
 }
 
 static inline Slots lane_of(const Lanes *lanes, int lane) {

@@ -21,6 +21,7 @@
 #include "clocks.h"
 
 #include "anneal.h"
+#include "hunt.h"
 
 /* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
@@ -60,71 +61,6 @@ WIDE static bool probe(Walk *walk) {
     return true;
 }
 
-static inline Lanes noise_of(Walk *walk, int density) {
-    Lanes flips;
-    memcpy(&flips, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof flips);
-    return flips;
-}
-
-/* The lanes in which the attack may yet succeed: a correct node lacks 0, or one has delivered 1. */
-static inline Lanes undecided(const Block *block, const Net *net, const Replay *replay) {
-    Lanes open = {0};
-    for (int node = 0; node < net->group.size; node++) {
-        int slot = delivery_of(net, node);
-        open |= (~replay->fired[0][slot] & block->correct[node]) | (replay->fired[1][slot] & block->counted[node]);
-    }
-    return open;
-}
-
-WIDE static bool hunt(Walk *walk) {
-    const Net *net = &walk->net;
-    Block *block = &walk->hunters;
-    Replay *replay = &walk->replays[!walk->current];
-    int size = net->group.size;
-    uint8_t turns[MOST_NODES];
-    Lanes bare = ~walk->hopeful | noise_of(walk, 0), shy = noise_of(walk, 0) | noise_of(walk, 0), broken, was[SLOTS], kept[SLOTS];
-    for (int node = 0; node < size; node++) {
-        Lanes shed = (bare | noise_of(walk, 0)) & block->correct[node];
-        for (int slot = 0; slot < size * net->group.stride; slot++)
-            block->helps[node][slot] &= ~shed | block->correct[net->owner[slot]];
-        EACH_SLOT (slot, net->own[node])
-            block->kept[slot] = (block->kept[slot] & ~shed) | ~shy;
-        int place = roll_below(&walk->dice, node + 1);
-        turns[node] = turns[place], turns[place] = node;
-    }
-    walk->hopeful = (Lanes){0};
-    for (int turn = 0; turn < size; turn++) {
-        int node = turns[turn];
-        Lanes partly = noise_of(walk, 0), helped = ~noise_of(walk, 1);
-        Slots heard = net->wiring.hears[node], own = signals_of(net) & net->own[node];
-        EACH_SLOT (slot, heard)
-            was[slot] = block->helps[node][slot], block->helps[node][slot] |= helped & ~(partly & (noise_of(walk, 0) | noise_of(walk, 0)));
-        EACH_SLOT (slot, own)
-            kept[slot] = block->kept[slot], block->kept[slot] |= ~noise_of(walk, 1);
-        replay_block(block, net, walk->order, replay);
-        judge(block, net, replay, &broken);
-        keep_ordered(block, net, walk->order, replay, &broken);
-        walk->clock += PROBE_WORK, walk->progress->probes++;
-        if (any_lane(&broken)) {
-            Scenario scenario = scenario_in(block, roll_lane(&walk->dice, &broken), net);
-            for (int node = 0; node < size; node++)
-                if (!(heard_at(net, node) & (scenario.placement.liars | scenario.placement.crashers) & ~scenario.helps[node]) && roll_coin(&walk->dice)) scenario.helps[node] = ~(Slots)0;
-            remember(walk, &scenario);
-            reassess(walk);
-            memcpy(walk->progress->refuted, net->gate, sizeof net->gate);
-            walk->progress->probe_hits++;
-            return true;
-        }
-        Lanes open = undecided(block, net, replay);
-        walk->hopeful |= open;
-        EACH_SLOT (slot, heard)
-            block->helps[node][slot] &= open | was[slot];
-        EACH_SLOT (slot, own)
-            block->kept[slot] &= open | kept[slot];
-    }
-    return false;
-}
-
 static inline int rank_of(const Walk *walk) {
     return walk->messages + (walk->late ? LATE : 0);
 }
@@ -153,7 +89,7 @@ static bool survives(Walk *walk, int mutants) {
     int probes = mutants / LANES + 1;
     while (walk->penalty == 0 && probes-- && !probe(walk))
         ;
-    for (int hunts = walk->net.tactics->hunting; walk->penalty == 0 && hunts-- && !hunt(walk);)
+    for (int hunts = walk->net.tactics->hunts; walk->penalty == 0 && hunts-- && !hunt(walk);)
         ;
     return walk->penalty == 0;
 }
@@ -307,6 +243,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         EACH_SLOT (slot, net->own[node])
             net->owner[slot] = node;
     }
+    for (int inputs = 0; inputs <= MOST_INPUTS; inputs++)
+        for (int count = 0; count <= MOST_COUNT; count++)
+            net->tails[inputs][count] =
+                !count || !inputs ? !count : (net->tails[inputs - 1][count] + net->tails[inputs - 1][count - 1]) / 2;
     for (int density = 0; density < DENSITIES; density++)
         for (size_t byte = 0; byte < sizeof *walk->noise; byte++)
             walk->noise[density][byte] =
@@ -319,12 +259,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         store(walk, walk->room + index - hostile, &scenario);
     }
     if (group->links) set_clocks(&walk->clocks, net, 0);
-    for (int lane = 0; group->links && lane < LANES; lane++) {
-        Scenario scenario = silence(walk->placements[lane % larger(hostile, 1)]);
-        for (int node = 0; node < group->size; node++)
-            scenario.helps[node] |= scenario.placement.crashers & net->own[node] ? ~(Slots)0 : 0;
-        store_scenario(&walk->hunters, lane, net, &scenario);
-    }
+    if (group->links) post_hunters(walk, LANES);
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
         Scenario scenario = silence(walk->placements[drawn % larger(hostile, 1)]);

@@ -4,7 +4,7 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 26, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 26, GATE_TRAITS = 15, ODDS_TABLE = 256 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
@@ -66,7 +66,7 @@ typedef struct {
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
-    int mutants;                /* that an anchor must survive */
+    int mutants, hunts;         /* that an anchor must survive */
     int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a brief proof: since the last gain, and since the last proof */
     int brief_states;           /* that such a proof may visit, for each placement */
@@ -82,7 +82,6 @@ typedef struct {
     float drift_pull;
     uint64_t shunned[MOST_NODES]; /* the signals for which each node pays a toll */
     float toll;
-    float hunting; /* the odds that a probe is a hunt */
     float focus; /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle;         /* the length of some runs of nodes, whose rotation keeps the net */
