@@ -124,7 +124,7 @@ def test_a_symmetric_walk_keeps_its_rotation(length, cycles):
     start, tactics = two_rounds(7, (5, 3, 5)), Tactics(full_calm=0)
     assert start.like_nodes(7) == [[1, 2, 3, 4, 5, 6]]
     walk = Walk(Group((Model(7, liars=2),), 7), tactics, None, 4)
-    walk.steer(tactics, Symmetry.leading(length, cycles))
+    walk.steer(tactics, Symmetry(length, cycles))
     walk.start(start)
     net = proved_by(walk, 40)[-1].net()
     turned = [node - length + 1 if node % length == 0 else node + 1 for node in range(1, length * cycles + 1)]

@@ -52,6 +52,11 @@ class Layout:
         return _needed(self.adversary)
 
     @cached_property
+    def sure_of_itself(self) -> bool:
+        """Whether the origin may deliver at once, since that counts only if it is correct."""
+        return not any(one.uniform and one.crashers & ORIGIN for one in self.placements)
+
+    @cached_property
     def silent_sets(self) -> list[int]:
         """The faulty nodes of the placements that spare the origin, in no order."""
         sets = sorted({one.faulty for one in self.placements if not one.faulty & ORIGIN})

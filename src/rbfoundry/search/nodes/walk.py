@@ -85,15 +85,10 @@ class Group(NamedTuple):
 
 
 class Symmetry(NamedTuple):
-    """Runs of `length` nodes, each from one of `cycles` on. Rotating them all leaves the net as it is."""
+    """From node 1 on, `cycles` runs of `length` nodes. Rotating them all at once leaves the net as it is."""
 
     length: int = 1
-    cycles: tuple[int, ...] = ()
-
-    @classmethod
-    def leading(cls, length: int, count: int) -> "Symmetry":
-        """With this many runs, from node 1 on."""
-        return cls(length, tuple(range(1, length * count + 1, length)))
+    cycles: int = 0
 
 
 @lru_cache(maxsize=64)
@@ -209,7 +204,7 @@ class Walk:
     def steer(self, tactics: Tactics, symmetry: Symmetry) -> None:
         """Takes up the heat, weight and slack at once, and the symmetry from the next start."""
         native, length = self._tactics, symmetry.length
-        native.cycle, native.cycles = length, sum(1 << first for first in symmetry.cycles)
+        native.cycle, native.cycles = symmetry
         # An edit is repeated round the cycles, so all that it gains or loses is that much greater.
         native.unit = tactics.unit
         native.heat = tactics.heat * length**tactics.symmetric_heat

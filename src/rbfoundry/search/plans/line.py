@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE
 from rbfoundry.search.nodes.tactics import Tactics
-from rbfoundry.search.nodes.walk import LATE, Group, Proved, Symmetry, Walk
+from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
 
 Slices = Iterator[list[Proved]]
@@ -17,7 +17,7 @@ Slices = Iterator[list[Proved]]
 
 
 class PlanLine:
-    def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random, symmetry: Symmetry) -> None:
+    def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random) -> None:
         self._layout, self._tactics, self._random, self._most_sends = (
             layout,
             tactics,
@@ -25,8 +25,6 @@ class PlanLine:
             most_sends,
         )
         self.walk = Walk(Group.on(layout), tactics.walk, layout.limit, random.getrandbits(64), most_sends)
-        self.walk.steer(tactics.walk, symmetry)
-        self._symmetry = symmetry
         self.best: Proved | None = None
         self.bar = math.inf  # the lowest price of any line
         self.idle = 0  # excursions since it last gained
@@ -51,8 +49,6 @@ class PlanLine:
             random.choice(prices[1:] or prices) * tactics.unit * random.lognormvariate(0, tactics.unit_spread)
         )
         heat = random.lognormvariate(0, tactics.heat_spread)
-        if self._symmetry.cycles and self.idle >= tactics.symmetric_rounds:
-            self._symmetry, self.idle = ASYMMETRIC, 0
         self.idle += 1
         usual = tactics.walk if self.best else tactics.first
         heat *= usual.heat
@@ -85,7 +81,7 @@ class PlanLine:
         return {node: layout.near[writer] if random.random() < 0.5 else 1 << writer for node, writer in drawn}
 
     def _steer(self, usual: Tactics, unit: float, heat: float) -> None:
-        self.walk.steer(replace(usual, unit=unit, heat=heat, slack=usual.slack + 1 / unit), self._symmetry)
+        self.walk.steer(replace(usual, unit=unit, heat=heat, slack=usual.slack + 1 / unit), ASYMMETRIC)
 
     def _descend(self, stall: float) -> Slices:
         walk = self.walk

@@ -10,9 +10,7 @@ from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.walk import Proved, Symmetry
-from rbfoundry.search.nodes.line import ASYMMETRIC
-from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.search.nodes.walk import Proved
 from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
@@ -48,9 +46,8 @@ class PlanSearch:
             if self._seeds:
                 yield from self._try_start(self._seeds.pop())
             elif not self._lines or self._slices[True] < share * sum(self._slices):
-                whole = self._random.random() < tactics.whole_share
-                symmetry = self._draw_symmetry() if self._random.random() < tactics.symmetric_share else ASYMMETRIC
-                yield from self._try_start(self._builder.build(symmetry, whole).net, symmetry)
+                hasty = self._random.random() < tactics.whole_share
+                yield from self._try_start((yield from self._builder.build(round(tactics.thinning), hasty)))
             else:
                 lowest = min(line.standing for line in self._lines)
                 line = min(
@@ -61,18 +58,8 @@ class PlanSearch:
                 if line.dropped or (line.best and line.best.brief and not line.walk.lows[0]):
                     self._lines.remove(line)
 
-    def _draw_symmetry(self) -> Symmetry:
-        """Cycles of one length within the sites. The more nodes they hold, the likelier."""
-        sites = [ranks(site & ~ORIGIN) for site in self._layout.sites]
-        choices = [
-            Symmetry(length, tuple(first for site in sites for first in site[: len(site) - length + 1 : length] if len(site) >= length))
-            for length in range(2, max(map(len, sites)) + 1)
-        ]
-        odds = [math.pow((length - 1) * len(cycles), 4) for length, cycles in choices]
-        return self._random.choices(choices, odds)[0] if choices else ASYMMETRIC
-
-    def _try_start(self, net: Net, symmetry: Symmetry = ASYMMETRIC) -> Iterator[None]:
-        line = PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random, symmetry)
+    def _try_start(self, net: Net) -> Iterator[None]:
+        line = PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)
         self._slices[True] += 1
         yield
         if line.walk.start(net):

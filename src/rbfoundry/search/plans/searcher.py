@@ -40,8 +40,7 @@ class PlanSearcher:
         tactics: PlanTactics | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
-        self._problem = problem = problem.from_origin(problem.ranks[0])  # so that each site's nodes are a run
-        self._tactics, self._random = tactics or PlanTactics(), Random(seed)
+        self._problem, self._tactics, self._random = problem, tactics or PlanTactics(), Random(seed)
         self._referee = PlanReferee(problem, checker)
         self._searches: dict[Limits, PlanSearch] = {}  # by their limits on delay and sends
         self._seen: dict[tuple[str, tuple[str, ...]], None] = {}

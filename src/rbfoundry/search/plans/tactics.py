@@ -21,9 +21,9 @@ _WALK = Tactics(
         swap_nearby=2, trade_messages=2, redirect=2, rely_on_site=4, borrow_gate=2),
         heat=0.18,
         focus=0.4,
-        audits=12, audit_states=300,
-        pool=700, hunts=2, mutants=1200, weight=1.4,
-        proof_gap=10000,
+        audits=5, audit_states=300, calm=500, full_calm=500, proof_rest=0.5, brief_states=3000, doubts=8,
+        pool=300, hunts=1.5, mutants=2000, weight=1.4,
+        proof_gap=6000,
         anchor_gap=300,
         patience=600,
     )
@@ -38,22 +38,21 @@ class PlanTactics(Struct, frozen=True):
     heat_spread: float = 0.3
     fine_unit: float = 0.2  # of the unit, for the end of a descent
     fine_margin: float = 1
-    stall: float = 15_000
+    stall: float = 8_000
     fine_stall: float = 0.33
     persistence: float = 0.1
     hope: float = 0.3
     shun_share: float = 0.5
     shuns: float = 1.5
     toll: float = 10
-    drift: float = 12_000
+    drift: float = 6_000
     drift_heat: float = 1.5
     drift_weight: float = 1
     kick: float = 6
     keep: float = 2
     repair: float = 8000
     fresh_share: float = 0.1
-    symmetric_share: float = 0
-    symmetric_rounds: float = 4
+    thinning: float = 40
     whole_share: float = 0.15
     tolerance: float = 0.1
     proof_margin: float = 0.3

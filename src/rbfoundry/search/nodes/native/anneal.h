@@ -176,11 +176,8 @@ static void load(Walk *walk, const Gate *gates) {
     Net *net = &walk->net;
     memcpy(net->gate, gates, sizeof net->gate);
     walk->trusted = net->cycled = net->wrapping = 0;
-    EACH_SLOT (first, net->tactics->cycles) {
-        for (int place = 0; place < net->tactics->cycle; place++)
-            net->cycled |= net->own[first + place];
-        net->wrapping |= net->own[first + net->tactics->cycle - 1];
-    }
+    for (int node = 1; node <= net->tactics->cycle * net->tactics->cycles; node++)
+        net->cycled |= net->own[node], net->wrapping |= node % net->tactics->cycle ? 0 : net->own[node];
     net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
     settle(net);
     sort_signals(net, walk->order);

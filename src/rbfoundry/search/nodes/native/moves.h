@@ -329,7 +329,7 @@ static bool detour(const Spot *at) {
 static bool change_places(const Spot *at) {
     Net *net = at->net;
     int a = at->node, b = roll_below(at->dice, net->group.size), stride = net->group.stride;
-    if (!a || !b || net->group.links->near[a] & net->own[b] || net->touched || net->cycled) return false;
+    if (!a || !b || net->group.links->near[a] & net->own[b] || net->touched) return false;
     Slots both = net->own[a] | net->own[b];
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST & ~both)
         if (net->gate[slot].reads & both) *edit_gate(net, slot) = mirrored(net, net->gate[slot], a, b);
@@ -411,11 +411,9 @@ static inline void edit_twins(Net *net, int node, Slots among) {
     }
 }
 
-/* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike,
-   though on a network it may deliver on fewer. */
+/* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike. */
 static inline void keep_symmetry(Net *net, Dice *dice) {
     Slots edited = net->unsettled, core = one_slot(net->group.core * net->group.stride - 1) * 2 - 1;
-    if (net->group.links) core &= ~net->deliveries;
     EACH_SLOT (slot, edited & core & ~net->cycled)
         for (int term = 0; term < net->gate[slot].terms; term++)
             for (int test = 0; test < 2; test++) {

@@ -84,8 +84,7 @@ typedef struct {
     float toll;
     float focus; /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
-    int cycle;         /* the length of some runs of nodes, whose rotation keeps the net */
-    uint32_t cycles;   /* the first node of each */
+    int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
     float gate_value[GATE_TRAITS];
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
