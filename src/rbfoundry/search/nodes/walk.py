@@ -211,6 +211,10 @@ class Walk:
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
 
+    def prove(self) -> None:
+        """Begins a full proof of the net, which the next run carries on."""
+        lib.walk_prove(self._walk)
+
     def retune(self, tactics: Tactics) -> None:
         """Takes up all of the tactics, and lifts any drift, toll and symmetry."""
         old = self._tactics

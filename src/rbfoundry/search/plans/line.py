@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE
+from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
@@ -40,6 +41,18 @@ class PlanLine:
             * (1.1 if best.brief else 1)
             * (2 * self._excess(best) ** 2 if self._excess(best) else 1)
         )
+
+    def staleness(self, bar: float) -> float:
+        return math.log(self.idle + 1) + (self.standing / bar - 1) / self._tactics.tolerance
+
+    def start(self, net: Net, *, is_right: bool) -> bool:
+        """False if the net does not fit. One that is thought to be right is proved before any edit."""
+        if not self.walk.start(net):
+            return False
+        self.best, self.idle, self.dropped = None, 0, False
+        if is_right:
+            self.walk.prove()
+        return True
 
     def excursion(self) -> Slices:
         """A dear unit moves the messages between sites. A cheap one, at the end, tidies those within them."""

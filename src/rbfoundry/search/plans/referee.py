@@ -25,7 +25,7 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
 _LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.25, 0.15, 2.0  # seconds of search, and a share of its age
-_CHECK_SECONDS = 0.5
+_FIRST_CHECK_SECONDS, _CHECK_SECONDS = 0.6, 0.15
 _CHECK_STATES = 2_000_000
 
 
@@ -75,39 +75,43 @@ class PlanReferee:
         for limits, (due, held) in list(self._held.items()):
             if everything or due <= self.clock:
                 del self._held[limits]
-                if self._improved_by(held.charges) and not self._judge(held.build()):
+                if self._improved_by(held.charges) and not self.judge(held.build()):
                     held.refuted()
 
-    def judge_plan(self, source: str, ranks: tuple[str, ...], protocol: Protocol) -> bool:
-        """Harvests it if it is right and an improvement. False if it is wrong, or cannot be served."""
-        problem = self._problem.ranked(ranks)
-        charged = charges(protocol, problem.adversary, problem.network)
-        if charged.delay is None or source in self._rejected or floodable(protocol, problem.adversary):
-            return False
-        if not self._improved_by(charged):
-            return True
-        messages, steps = reckoned = cost(protocol, problem.adversary)
-        verdict = self._check(
-            protocol, problem.adversary, max_states=_CHECK_STATES, seconds=_CHECK_SECONDS, cost=reckoned
-        )
-        if verdict.outcome is Outcome.FAILED or steps is None:
-            return False
-        found = Found(source, messages, steps, (verdict.key,), ranks, charged)
-        if verdict.outcome is Outcome.VERIFIED:
-            self.points[source] = charged
-            self.harvest.found.append(found)
-        else:
-            self.harvest.oversized.append(found)
-        return True
-
-    def _judge(self, net: Net) -> bool:
+    def judge(self, net: Net) -> Charges | None:
+        """As `judge_plan`, for the text that the net is written as."""
         problem = self._problem
         protocol, order = arranged(net.size, to_rules(net, locks_matter=any(problem.adversary.liar_sets)))
         source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
         try:
             return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary))
         except InputError:  # It is past a limit of the language.
-            return False
+            return None
+
+    def judge_plan(self, source: str, ranks: tuple[str, ...], protocol: Protocol) -> Charges | None:
+        """Checks and harvests it if it is an improvement. None if it proves wrong, or cannot be served.
+
+        The first plan for a target must be verified to bar others. A later one is not worth a long check,
+        since the search goes on from it meanwhile, and the cluster proves the last in any case.
+        """
+        problem = self._problem.ranked(ranks)
+        charged = charges(protocol, problem.adversary, problem.network)
+        if charged.delay is None or source in self._rejected or floodable(protocol, problem.adversary):
+            return None
+        if not (improved := self._improved_by(charged)):
+            return charged
+        is_first = any(self.cheapest(limits)[0] == math.inf for limits in improved)
+        messages, steps = reckoned = cost(protocol, problem.adversary)
+        seconds = _FIRST_CHECK_SECONDS if is_first else _CHECK_SECONDS
+        verdict = self._check(protocol, problem.adversary, max_states=_CHECK_STATES, seconds=seconds, cost=reckoned)
+        if verdict.outcome is Outcome.FAILED or steps is None:
+            return None
+        is_verified = verdict.outcome is Outcome.VERIFIED
+        found = Found(source, messages, steps, (verdict.key,), ranks, charged)
+        (self.harvest.found if is_verified else self.harvest.oversized).append(found)
+        if is_verified or not is_first:
+            self.points[source] = charged
+        return charged
 
     def _improved_by(self, charged: Charges) -> list[Limits]:
         return [

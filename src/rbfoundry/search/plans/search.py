@@ -1,8 +1,8 @@
 """Decides what the walks try under one pair of limits: which line goes on, and where a new one starts."""
 
 import math
-from collections import deque
-from collections.abc import Iterator
+from collections import Counter, deque
+from collections.abc import Generator, Iterator
 from functools import partial
 from random import Random
 
@@ -16,7 +16,8 @@ from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.tactics import PlanTactics
 
-_LINES = 12  # kept, at half a megabyte each
+_LINES = 8  # kept, at half a megabyte each
+_OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
 
 class PlanSearch:
@@ -27,61 +28,82 @@ class PlanSearch:
         self._tactics, self._random = tactics, random
         self._builder = Builder(layout, random)
         self._lines: list[PlanLine] = []
-        self._seeds: deque[Net] = deque(maxlen=_LINES)
-        self._bar = math.inf  # the lowest price that a line of its own has proved
-        self._slices = [0, 0]  # of old lines, and of new ones
+        self._leader: tuple[int, Net] | None = None  # the cheapest seed within the limits, until it is taken up
+        self._follower: PlanLine | None = None  # the line that took up the last one
+        self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
+        self._slices: Counter[str] = Counter()
         self._steps = self._run()
 
-    def add_seed(self, net: Net) -> None:
-        self._seeds.append(net)
+    def add_seed(self, net: Net, charges: Charges | None) -> None:
+        """It has `charges` if it is this origin's and is thought to be right."""
+        if not charges or not self._limits.admit(charges):
+            self._guesses.append(net)
+        elif charges.price < min(self._bar, self._leader[0] if self._leader else math.inf):
+            self._leader = charges.price, net
 
     def step(self) -> None:
-        """One slice of one walk, or one try at a start."""
+        """One slice of one walk, or of building a start."""
         next(self._steps)
 
+    @property
+    def _bar(self) -> float:
+        return min((line.standing for line in self._lines), default=math.inf)
+
     def _run(self) -> Iterator[None]:
-        tactics = self._tactics
+        tactics, slices = self._tactics, self._slices
         while True:
-            share = tactics.fresh_share if self._bar < math.inf else 0.7
-            if self._seeds:
-                yield from self._try_start(self._seeds.pop())
-            elif not self._lines or self._slices[True] < share * sum(self._slices):
-                hasty = self._random.random() < tactics.whole_share
-                yield from self._try_start((yield from self._builder.build(round(tactics.thinning), hasty)))
+            served = self._referee.cheapest(self._limits)[0] < math.inf
+            if self._leader:
+                yield from self._take_up(self._leader[1])
+            elif self._guesses and slices[_ADAPTED] <= tactics.adapted_share * slices.total():
+                yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
+            elif not self._lines or slices[_BUILT] < (tactics.built_share if served else 0.4) * slices.total():
+                net = yield from self._build()
+                if not served:
+                    self._referee.judge(net)
+                yield from self._try_start(self._new_line(), net, _BUILT)
             else:
-                lowest = min(line.standing for line in self._lines)
-                line = min(
-                    self._lines,
-                    key=lambda one: math.log(one.idle + 1) + (one.standing / lowest - 1) / tactics.tolerance,
-                )
-                yield from self._follow(line, is_new=False)
-                if line.dropped or (line.best and line.best.brief and not line.walk.lows[0]):
-                    self._lines.remove(line)
+                bar = self._bar
+                yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
 
-    def _try_start(self, net: Net) -> Iterator[None]:
-        line = PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)
-        self._slices[True] += 1
+    def _build(self) -> Generator[None, None, Net]:
+        """The cheapest of a few."""
+        nets = []
+        for _ in range(round(self._tactics.drafts)):
+            building = self._builder.build(round(self._tactics.thinning), self._random.random() < self._tactics.whole_share)
+            nets.append((yield from building))
+        return min(nets, key=self._layout.price_of)
+
+    def _new_line(self) -> PlanLine:
+        return PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)
+
+    def _take_up(self, net: Net) -> Iterator[None]:
+        """Successive leaders are much alike, so one line's pool of attacks serves them all."""
+        self._follower, self._leader = self._follower or self._new_line(), None
+        yield from self._try_start(self._follower, net, _OLD)
+
+    def _try_start(self, line: PlanLine, net: Net, kind: str) -> Iterator[None]:
+        self._slices[kind] += 1
         yield
-        if line.walk.start(net):
-            yield from self._follow(line, is_new=True)
-        if line.best and not line.dropped:
-            self._lines = sorted([*self._lines, line], key=lambda one: one.standing)[:_LINES]
+        if line.start(net, is_right=kind == _OLD):
+            yield from self._follow(line, kind)
 
-    def _follow(self, line: PlanLine, *, is_new: bool) -> Iterator[None]:
-        line.bar = self._bar
+    def _follow(self, line: PlanLine, kind: str) -> Iterator[None]:
+        line.bar = min(self._bar, self._referee.cheapest(self._limits)[0])
         for found in line.excursion():
-            self._slices[is_new] += 1
+            self._slices[kind] += 1
             for proved in found:
                 self._offer(proved, line)
             yield
-            if line.dropped:
-                return
+            if line.dropped or (self._leader and line is self._follower and self._leader[0] < line.standing):
+                break
+        kept = [one for one in dict.fromkeys([*self._lines, line]) if one.best and not one.dropped]
+        self._lines = sorted(kept, key=lambda one: one.standing)[:_LINES]
 
     def _offer(self, proved: Proved, line: PlanLine) -> None:
-        line.bar = self._bar = min(self._bar, proved.messages)
         charges = Charges(proved.messages, proved.steps * self._layout.tick, proved.most_sends)
         self._referee.offer(Candidate(charges, proved.net, partial(self._drop, line)))
 
     def _drop(self, line: PlanLine) -> None:
         line.dropped = True
-        self._bar = min((one.standing for one in self._lines if not one.dropped), default=math.inf)
+        self._lines = [other for other in self._lines if other is not line]

@@ -14,7 +14,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import Charges
+from rbfoundry.language.tariff import Charges, missing_links
 from rbfoundry.search.goal import Harvest, Limits
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
@@ -45,7 +45,7 @@ class PlanSearcher:
         self._searches: dict[Limits, PlanSearch] = {}  # by their limits on delay and sends
         self._seen: dict[tuple[str, tuple[str, ...]], None] = {}
         self._arrivals: deque[tuple[str, tuple[str, ...]]] = deque(maxlen=_SEEDS_WAITING)
-        self._nets: deque[Net] = deque(maxlen=_NETS_KEPT)  # of seeds, for the targets that come later
+        self._nets: deque[tuple[Net, Charges | None]] = deque(maxlen=_NETS_KEPT)  # for targets that come later
 
     @property
     def settled(self) -> bool:
@@ -89,7 +89,7 @@ class PlanSearcher:
                 harvest.screened += SLICE
             self._referee.clock += _SLICE_SECONDS
             self._referee.hand_over()
-            if harvest.found or time.perf_counter() >= deadline:
+            if harvest.found or harvest.oversized or time.perf_counter() >= deadline:
                 break
         return harvest
 
@@ -107,18 +107,30 @@ class PlanSearcher:
         if limits not in self._searches:
             layout = Layout(self._problem, limits.max_delay)
             self._searches[limits] = PlanSearch(layout, limits, referee, self._tactics, self._random)
-            for net in self._nets:
-                self._searches[limits].add_seed(net)
+            for net, charges in self._nets:
+                self._searches[limits].add_seed(net, charges)
         return self._searches[limits]
 
     def _take_seed(self, source: str, ranks: tuple[str, ...]) -> None:
-        """Another origin's plan is tried with the two origins in each other's places."""
-        own = self._problem.ranks
-        self._problem.ranked(ranks)
-        ranks = (own[0], *(ranks[0] if name == own[0] else name for name in ranks[1:]))
-        protocol = parse(source, self._problem.ranked(ranks).adversary)
+        problem, is_own = self._problem, ranks[:1] == self._problem.ranks[:1]
+        protocol = parse(source, problem.ranked(ranks).adversary)
+        ranks = ranks if is_own else self._moved(ranks)
+        fits = is_own and not missing_links(protocol, problem.ranked(ranks).network)
+        charges = self._referee.judge_plan(source, ranks, protocol) if fits else None
         if net := to_net(protocol):
-            self._nets.append(net.among([ranks.index(name) for name in own]))
+            self._nets.append((net.among([ranks.index(name) for name in problem.ranks]), charges))
             for search in self._searches.values():
-                search.add_seed(self._nets[-1])
-        self._referee.judge_plan(source, ranks, protocol)
+                search.add_seed(*self._nets[-1])
+
+    def _moved(self, ranks: tuple[str, ...]) -> tuple[str, ...]:
+        """The two origins change places, and so do their sites, as far as their sizes allow."""
+        network = self._problem.network
+
+        def site_from(origin: str) -> list[str]:
+            mates = next(names for site in network.sites.values() if origin in (names := network.names(site)))
+            return sorted(mates, key=lambda name: name != origin)
+
+        own, other = site_from(self._problem.ranks[0]), site_from(ranks[0])
+        pairs = list(zip(own, other, strict=False))[: 1 if other[0] in own else None]
+        counterpart = dict(pairs) | {one: two for two, one in pairs}
+        return tuple(counterpart.get(name, name) for name in ranks)

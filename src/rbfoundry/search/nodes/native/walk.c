@@ -220,6 +220,14 @@ void walk_start(Walk *walk, const Gate *gates) {
     walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
 }
 
+void walk_prove(Walk *walk) {
+    reassess(walk);
+    while (is_late_after_all(walk))
+        ;
+    index_readers(&walk->refuter);
+    walk->proving = walk->steps = walk->brief = 0, walk->proof_began = walk->clock;
+}
+
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed) {
     int hostile = 0, count = group->placement_count;

@@ -111,4 +111,5 @@ typedef struct Walk Walk;
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed);
 void walk_free(Walk *walk);
 void walk_start(Walk *walk, const Gate *gates);
+void walk_prove(Walk *walk);
 void walk_run(Walk *walk, int work);
