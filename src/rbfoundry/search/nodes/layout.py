@@ -10,7 +10,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN, ranks
 from rbfoundry.language.obstacles import obstacles
 from rbfoundry.search.nodes._native import lib
-from rbfoundry.search.nodes.net import WIDTH, Net, reads, renumbered, slots
+from rbfoundry.search.nodes.net import WIDTH, Net, renumbered
 
 _MOST_HOPS = 40  # on the slowest link, that a run without a limit on delay can be timed for
 _NO_LINK = Link(0, 0)  # no gate reads over it
@@ -69,12 +69,6 @@ class Layout:
         known = obstacles(self.adversary)
         table = sum(known.enough_writers(1 << node) << (node << self.n) for node in range(1, self.n))
         return table.to_bytes((self.n << self.n) // 8 + 1, "little")
-
-    def price_of(self, net: Net) -> int:
-        heard = [0] * self.n
-        for slot, gate in net.gates.items():
-            heard[slot // WIDTH] |= reads(gate)
-        return sum(self.prices[node][slot // WIDTH] for node in range(self.n) for slot in slots(heard[node]))
 
     def within_links(self, net: Net) -> Net:
         """A signal that has no link to come by is taken never to come."""

@@ -104,6 +104,7 @@ class Tactics(Struct, frozen=True):
     calm: float = 1_800
     proof_gap: float = 4_200
     proof_rest: float = 0.91
+    brief_rest: float = 0
     doubts: float = 16
     memory: float = 65
     drift_pull: float = 0.64

@@ -215,6 +215,11 @@ class Walk:
         """Begins a full proof of the net, which the next run carries on."""
         lib.walk_prove(self._walk)
 
+    @property
+    def delay(self) -> int:
+        """Of its net, on a network."""
+        return int(lib.walk_delay(self._walk))
+
     def retune(self, tactics: Tactics) -> None:
         """Takes up all of the tactics, and lifts any drift, toll and symmetry."""
         old = self._tactics
@@ -319,6 +324,7 @@ _REAL_TACTICS = [
     "decay",
     "drift_pull",
     "proof_rest",
+    "brief_rest",
     "late_price",
     "late_rise",
     "promotion",

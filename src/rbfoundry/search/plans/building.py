@@ -15,11 +15,14 @@ from typing import NamedTuple
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery
+from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.plans.counting import TRUST_TERMS, Count, Counting, Rules
 
 ECHO, READY, DONE = range(3)  # the origin's echo is its broadcast
 _OWN_TERMS = 6 - TRUST_TERMS  # that a gate has room for, besides those that take others' word
-_BALLOTS, _LAST_BALLOTS = 3, 30  # tries at quorums for one set of voters, and when all nodes vote
+_BALLOTS, _LAST_BALLOTS = 4, 30  # tries at quorums for one set of voters, and when all nodes vote
+_TELLER_TRIES = 8  # at leaving out messages of being done, which take as long as one for the core's
 
 Senders = dict[int, int]
 """For each node, the others that it hears."""
@@ -29,67 +32,88 @@ class _Vote(NamedTuple):
     echoes: Rules
     quorums: Rules
     decided: list[int]  # the lanes in which each node's quorums are met
+    gaps: int = 0  # those in which a node of the core is never ready
 
 
 class _Draft(NamedTuple):
-    """`gaps` counts the lanes in which a node is left out, which the walk would have to repair."""
-
+    vote: _Vote
+    core: int
+    senders: Senders  # of word that they are ready
     word: Rules
     sure: Rules  # of being done
     direct: Rules  # of delivering, which needs no safety where the node itself crashes
     done: list[int]  # the lanes in which `sure` is met
     untold: list[int]  # and those in which `direct` is not
-    gaps: int
+    unready: int  # as the vote's `gaps`, with only those senders
 
 
 class Builder:
     def __init__(self, layout: Layout, random: Random) -> None:
         self._layout, self._random, self._counting = layout, random, Counting(layout)
         self._everyone, self._alive = (1 << layout.n) - 1, self._counting.alive
+        self._clock = Walk(Group.on(layout), Tactics(), None, 0)  # only to time nets
 
     def build(self, thinning: int, hasty: bool) -> Generator[None, None, Net]:
-        """Yields every few milliseconds. The core grows from the origin until no node is left out.
+        """Yields every few milliseconds. It grows a core until that will do, and then leaves out what it can.
 
-        `thinning` is the number of tries at leaving messages out. In a hasty net, every node of the core
-        counts the votes itself.
+        `thinning` is the number of tries at the core's messages. In a hasty net, each node of the core counts
+        the votes itself, and the others need not wait to be told.
         """
-        random, linked = self._random, self._layout.linked
-        prefixes = list(accumulate((1 << node for node in self._by_distance()), or_))
+        order, drafts = self._by_distance(), []
+        prefixes = list(accumulate((1 << node for node in order), or_))
         able = [nodes for nodes in prefixes if self._counting.can_vote(nodes)] or prefixes[-1:]
-        place, first_hand, last = int(random.expovariate(1.2)), random.random() < 0.5, len(able) - 1
-        while True:
-            voters, core = able[min(place, last)], able[min(place + int(random.expovariate(1.5)), last)]
-            if first_hand and self._counting.can_vote(voters & linked[0]) and place <= last:
-                voters &= linked[0]
-            senders = self._neighbours(core, self._everyone)
-            vote = yield from self._vote(voters, core, hasty, _LAST_BALLOTS if place > last else _BALLOTS)
-            draft = self._draft(vote, core, senders)
-            yield
-            if not draft.gaps or place > last:
-                break
-            place += 1 + place // 2
-        if thinning:
-            gaps = draft.gaps
-            yield from self._thin(senders, lambda some: self._draft(vote, core, some).gaps <= gaps, core, thinning)
-            draft = self._draft(vote, core, senders)
         tellers = self._neighbours(self._everyone, self._everyone)
-        if thinning:
-            gaps = self._untold(draft, tellers)
-            yield from self._thin(tellers, lambda some: self._untold(draft, some) <= gaps, self._everyone, 5 * thinning)
-        return self._net(vote, draft, self._word(tellers))
+        for core in dict.fromkeys(able[min(place, len(able) - 1)] for place in (0, 1, 2, 4, 7, len(able))):
+            senders = dict.fromkeys(order, 0) | self._neighbours(core, self._everyone if hasty else core)
+            vote = yield from self._vote(core, core, hasty, _LAST_BALLOTS if core == able[-1] else _BALLOTS)
+            draft = self._draft(vote, core, senders)
+            drafts.append((flaws := self._flaws(draft, tellers), len(drafts), draft))
+            if not any(flaws):
+                break
+        flaws, _, draft = min(drafts)
+        vote, core, senders = draft.vote, draft.core, draft.senders
+
+        def will_do(some: Senders) -> bool:
+            thinner = self._draft(vote, core, some)
+            tells_more = any(thinner.untold[node] and not draft.untold[node] for node in ranks(core))
+            return not tells_more and self._flaws(thinner, tellers) <= flaws
+
+        voters = core
+        for node in order[:0:-1]:  # Each voter doubles the runs that a proof has to try.
+            if voters >> node & 1 and self._counting.can_vote(fewer := voters ^ 1 << node):
+                smaller = yield from self._vote(fewer, core, hasty, _BALLOTS)
+                if smaller.gaps <= vote.gaps and self._flaws(draft._replace(vote=smaller), tellers) <= flaws:
+                    voters, vote = fewer, smaller
+        yield from self._thin(senders, will_do, thinning)
+        draft = self._draft(vote, core, senders)
+        yield from self._thin(tellers, lambda some: self._flaws(draft, some) <= flaws, _TELLER_TRIES * thinning)
+        return self._net(draft, self._word(tellers))
+
+    def _flaws(self, draft: _Draft, tellers: Senders) -> tuple[int, int]:
+        """What the walk would have to repair: the lanes in which a node is left out, and the ticks too late."""
+        told = self._word(tellers)
+        done = self._counting.spread(draft.done, told)
+        gaps = draft.unready + sum(
+            (lanes & ~self._counting.met(told[node], done)).bit_count()
+            for node, lanes in enumerate(draft.untold)
+            if lanes and (node or not self._layout.sure_of_itself)
+        )
+        if gaps or not (limit := self._layout.limit):
+            return gaps, 0
+        return (0, max(self._clock.delay - limit, 0)) if self._clock.start(self._net(draft, told)) else (1, 0)
 
     def _by_distance(self) -> list[int]:
         """The origin first, and then always a node that is cheap to reach from those before it."""
         layout, random, order = self._layout, self._random, [0]
-        noise, from_all = random.choice([0.1, 0.5, 1.2]), random.random() < 0.6
-        crowding = random.choice([1, 1, 2, 4])  # a site is this much further for each of its nodes so far
+        noise = random.choice([0.1, 0.5, 1.2])
+        crowding = random.choice([1, 1.5, 4])  # a site is this much further for each of its nodes so far
         luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
         dearest = 2 * max(map(max, layout.prices))
 
         def remoteness(node: int) -> float:
             site = next(site for site in layout.sites if site >> node & 1)
-            distance = sum(layout.prices[node][other] or dearest for other in (order if from_all else [0]))
-            crowded: int = crowding ** (site & mask(order)).bit_count()
+            distance = sum(layout.prices[node][other] or dearest for other in order)
+            crowded: float = crowding ** (site & mask(order)).bit_count()
             return distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
 
         while rest := [node for node in range(layout.n) if node not in order]:
@@ -125,11 +149,11 @@ class Builder:
                 vote.quorums[node], vote.decided[node] = quorums, counting.met(quorums, echoed) & alive[node]
                 ready[node] |= vote.decided[node]
                 ready = counting.spread(ready, word) if quorums else ready
-            ballots.append((self._unready(ready, core), vote))
+            ballots.append(vote._replace(gaps=self._unready(ready, core)))
             yield
-            if not ballots[-1][0]:
+            if not ballots[-1].gaps:
                 break
-        return min(ballots, key=lambda ballot: ballot[0])[1]
+        return min(ballots, key=lambda ballot: ballot.gaps)
 
     def _unready(self, ready: list[int], core: int) -> int:
         return sum((self._alive[node] & self._alive[0] & ~ready[node]).bit_count() for node in ranks(core))
@@ -139,32 +163,25 @@ class Builder:
         word = self._word({node: senders[node] for node in ranks(core)})
         all_ready = [lanes * (core >> node & 1) for node, lanes in enumerate(alive)]
         in_doubt, doubts = counting.doubts(core, word)
-        draft = _Draft(word, {}, {}, [], [], self._unready(counting.spread(vote.decided, word), core))
+        draft = _Draft(vote, core, senders, word, {}, {}, [], [], self._unready(counting.spread(vote.decided, word), core))
         for node, lanes in enumerate(alive):
             heard = senders[node] | core & 1 << node
             for rules, unsafe in ((draft.sure, in_doubt), (draft.direct, doubts[node])):
                 rules[node] = counting.covering(counting.safe_counts(heard, unsafe), lanes, all_ready, _OWN_TERMS)
             draft.done.append(counting.met(draft.sure[node], all_ready) & lanes)
             draft.untold.append(lanes & ~counting.met(draft.direct[node], all_ready))
-        untold = self._untold(draft, self._neighbours(self._everyone, self._everyone))
-        return draft._replace(gaps=draft.gaps + untold)
-
-    def _untold(self, draft: _Draft, tellers: Senders) -> int:
-        told = self._word(tellers)
-        done = self._counting.spread(draft.done, told)
-        waiting = ((node, lanes) for node, lanes in enumerate(draft.untold) if lanes and node >= self._layout.sure_of_itself)
-        return sum((lanes & ~self._counting.met(told[node], done)).bit_count() for node, lanes in waiting)
+        return draft
 
     def _thin(
-        self, senders: Senders, will_do: Callable[[Senders], bool], needed: int, tries: int
+        self, senders: Senders, will_do: Callable[[Senders], bool], tries: int
     ) -> Generator[None, None, None]:
         """Leaves out messages, the dearest first, in batches that grow while they pass and shrink if not."""
         layout, random = self._layout, self._random
         edges = [(node, other) for node, nodes in senders.items() for other in ranks(nodes & ~layout.near[node])]
-        odds = {edge: layout.prices[edge[0]][edge[1]] ** 0.5 * random.random() for edge in edges}
+        odds = {edge: layout.prices[edge[0]][edge[1]] * random.lognormvariate(0, 0.5) for edge in edges}
         edges.sort(key=odds.__getitem__, reverse=True)
         size = len(edges) // 4 + 1
-        for tried in range(tries):
+        for _ in range(tries):
             if not edges:
                 return
             fewer = dict(senders)
@@ -179,12 +196,12 @@ class Builder:
                 size //= 2
             yield
 
-    def _net(self, vote: _Vote, draft: _Draft, told: Rules) -> Net:
+    def _net(self, draft: _Draft, told: Rules) -> Net:
         gates: dict[int, Gate] = {}
         for node in range(self._layout.n):
             word, telling = _terms(draft.word.get(node, ()), READY), _terms(told[node], DONE)
-            gates[WIDTH * node + ECHO] = _terms(vote.echoes.get(node, ()), ECHO, relay=False)
-            gates[WIDTH * node + READY] = word + _terms(vote.quorums.get(node, ()), ECHO, relay=False)
+            gates[WIDTH * node + ECHO] = _terms(draft.vote.echoes.get(node, ()), ECHO, relay=False)
+            gates[WIDTH * node + READY] = word + _terms(draft.vote.quorums.get(node, ()), ECHO, relay=False)
             gates[WIDTH * node + DONE] = telling + _terms(draft.sure[node], READY)
             gates[delivery(node)] = (telling if draft.untold[node] else ()) + _terms(draft.direct[node], READY)
         if self._layout.sure_of_itself:

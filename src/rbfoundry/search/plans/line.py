@@ -67,14 +67,14 @@ class PlanLine:
         heat *= usual.heat
         walk.retune(usual)
         if best := self.best:
-            ended = walk.last()
-            near = not self._excess(ended) and ended.messages <= best.messages + tactics.keep * unit
+            ended, boldness = walk.last(), self.idle**tactics.boldness
+            near = not self._excess(ended) and ended.messages <= best.messages + tactics.keep * boldness * unit
             self._steer(replace(usual, weight=usual.weight * tactics.drift_weight), unit, heat * tactics.drift_heat)
             walk.resume(base := ended if near else best)
             if random.random() < tactics.shun_share:
                 walk.shun(self._draw_shunned(base), tactics.toll)
             else:
-                walk.drift_to(base.messages + 1 + int(random.random() * tactics.kick * unit))
+                walk.drift_to(base.messages + 1 + int(random.random() * tactics.kick * boldness * unit))
             for _ in range(1 + int(2 * random.random() * tactics.drift / SLICE)):
                 yield self._slice()
             walk.shun({}, 0)

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Generator, Iterator
+from collections.abc import Iterator
 from functools import partial
 from random import Random
 
@@ -57,8 +57,9 @@ class PlanSearch:
                 yield from self._take_up(self._leader[1])
             elif self._guesses and slices[_ADAPTED] <= tactics.adapted_share * slices.total():
                 yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
-            elif not self._lines or slices[_BUILT] < (tactics.built_share if served else 0.4) * slices.total():
-                net = yield from self._build()
+            elif not self._lines or slices[_BUILT] < self._built_share(served) * slices.total():
+                hasty = self._random.random() < (tactics.hurried_share if self._layout.limit else tactics.hasty_share)
+                net = yield from self._builder.build(round(tactics.thinning), hasty)
                 if not served:
                     self._referee.judge(net)
                 yield from self._try_start(self._new_line(), net, _BUILT)
@@ -66,13 +67,9 @@ class PlanSearch:
                 bar = self._bar
                 yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
 
-    def _build(self) -> Generator[None, None, Net]:
-        """The cheapest of a few."""
-        nets = []
-        for _ in range(round(self._tactics.drafts)):
-            building = self._builder.build(round(self._tactics.thinning), self._random.random() < self._tactics.whole_share)
-            nets.append((yield from building))
-        return min(nets, key=self._layout.price_of)
+    def _built_share(self, served: bool) -> float:
+        is_stuck = not served or self._lines[0].idle > self._tactics.stale
+        return self._tactics.stuck_share if is_stuck else self._tactics.built_share
 
     def _new_line(self) -> PlanLine:
         return PlanLine(self._layout, self._limits.max_sends or 0, self._tactics, self._random)

@@ -20,8 +20,8 @@ _WALK = Tactics(
         Odds(swap_message=5, add_message=2, drop_message=3, detour=0.5, merge_signals=3, withdraw_signal=1.5, change_places=0.5,
         swap_nearby=2, trade_messages=2, redirect=2, rely_on_site=4, borrow_gate=2),
         heat=0.18,
-        focus=0.4,
-        audits=5, audit_states=300, calm=500, full_calm=500, proof_rest=0.5, brief_states=3000, doubts=8,
+        focus=0.4, late_price=30,
+        audits=5, audit_states=300, calm=500, full_calm=2000, proof_rest=2, brief_rest=1.5, brief_states=1000, doubts=8,
         pool=300, hunts=1.5, mutants=2000, weight=1.4,
         proof_gap=6000,
         anchor_gap=300,
@@ -53,8 +53,11 @@ class PlanTactics(Struct, frozen=True):
     repair: float = 8000
     built_share: float = 0.1
     adapted_share: float = 0.05
-    drafts: float = 1
-    thinning: float = 50
-    whole_share: float = 0.15
+    thinning: float = 30
+    stale: float = 20
+    stuck_share: float = 0.5
+    boldness: float = 0.25
+    hurried_share: float = 0.6
+    hasty_share: float = 0.15
     tolerance: float = 0.1
     proof_margin: float = 0.3

@@ -44,7 +44,7 @@ struct Walk {
     Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
-    int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
+    int64_t clock, probed, proof_began, proof_ended, rested, ready, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
     int posted;         /* the placements that hunters have been given so far */

@@ -143,6 +143,7 @@ static void continue_proof(Walk *walk) {
         record_proof(walk);
     }
     walk->proving = NOT_PROVING, walk->anchored = walk->proof_ended = walk->clock;
+    walk->ready = walk->clock + tactics->brief_rest * (walk->clock - walk->proof_began);
     if (!walk->brief)
         walk->rested = walk->clock + tactics->calm + tactics->proof_rest * (walk->clock - walk->proof_began);
 }
@@ -179,7 +180,8 @@ static void try_anchor(Walk *walk) {
     bool is_best = !progress->fewest || rank_of(walk) < progress->fewest;
     bool full =
         rank_of(walk) <= tactics->ceiling && calm >= tactics->full_calm && walk->clock >= walk->rested;
-    if (full || (calm >= tactics->calm && (is_best || walk->clock - walk->proof_ended >= tactics->proof_gap)))
+    bool due = is_best || walk->clock - walk->proof_ended >= tactics->proof_gap;
+    if (full || (due && calm >= tactics->calm && (!tactics->brief_rest || walk->clock >= walk->ready)))
         walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = !full;
 }
 
@@ -218,6 +220,10 @@ void walk_start(Walk *walk, const Gate *gates) {
     int lanes = walk->net.group.links ? CLOCKS : walk->pinned;
     walk->late_price = fminf(walk->net.tactics->late_price / lanes, walk->net.tactics->weight);
     walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
+}
+
+int walk_delay(const Walk *walk) {
+    return slowest_run(&walk->net, walk->order).delay;
 }
 
 void walk_prove(Walk *walk) {

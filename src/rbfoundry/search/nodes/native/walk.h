@@ -72,6 +72,7 @@ typedef struct {
     int brief_states;           /* that such a proof may visit, for each placement */
     int ceiling, full_calm;     /* a full proof is for a net that ranks no higher, after this much calm */
     float proof_rest;           /* and after this multiple of the last one's work */
+    float brief_rest;           /* the same for a brief one */
     int audits, audit_states;   /* placements that are searched a little before each anchor, and how far */
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
@@ -112,4 +113,5 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
 void walk_free(Walk *walk);
 void walk_start(Walk *walk, const Gate *gates);
 void walk_prove(Walk *walk);
+int walk_delay(const Walk *walk);
 void walk_run(Walk *walk, int work);
