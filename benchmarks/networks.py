@@ -39,7 +39,7 @@ _SEARCHERS: list[tuple[int, PlanSearcher, list[float]]] = []  # in each process,
 
 
 class Result(NamedTuple):
-    """Prices are means over all origins, and `history` has one for each turn after every origin has a plan."""
+    """`history` has the seconds and the mean price, for each turn after every origin has a plan."""
 
     history: list[tuple[float, float]]
     plans: list[Found | None]  # for each distinct origin
@@ -110,13 +110,14 @@ def _cases(names: Sequence[str]) -> Iterator[tuple[str, Problem, Limits, float |
 
 
 def _row(results: Sequence[Result], goal: float | None) -> str:
-    print([round(p) for _, p in results[0].history[::2]])
     def listed(numbers: Iterator[float | None]) -> str:
         return ", ".join("none" if number is None else f"{number:.4g}" for number in numbers)
 
     prices = listed(one.history[-1][1] if one.history else None for one in results)
     first = listed(one.history[0][0] if one.history else None for one in results)
-    return f"{prices} | {first}" + (f" | {listed(one.seconds_to(1.05 * goal) for one in results)}" if goal else "")
+    return f"{prices} | {first}" + (
+        f" | {listed(one.seconds_to(1.05 * goal) for one in results)}" if goal else ""
+    )
 
 
 def _save(folder: Path, name: str, problem: Problem, results: Sequence[Result]) -> None:
@@ -154,7 +155,9 @@ def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
     for name, problem, limits, goal in _cases(names):
         limits = Limits() if unlimited else limits
         results = [solve(problem, limits, workers, seconds, seed, cores) for seed in range(seeds)]
-        print(f"| `{name}` | {limits.max_delay} | {goal and round(goal)} | {_row(results, goal)} |", flush=True)
+        print(
+            f"| `{name}` | {limits.max_delay} | {goal and round(goal)} | {_row(results, goal)} |", flush=True
+        )
         if save:
             _save(save, name.removesuffix(".fast"), problem, results)
 
@@ -171,7 +174,9 @@ def drawn(first, last, workers, seconds, seeds, cores) -> None:
         bound = statistics.fmean(map(lowest_price, problem.origins()))
         results = [solve(problem, Limits(), workers, seconds, seed, cores) for seed in range(seeds)]
         shape, faults = SHAPES[number % len(SHAPES)], problem.faults[0]
-        print(f"| {number}, {shape} | {sizes} | `{faults}` | {bound:.0f} | {_row(results, None)} |", flush=True)
+        print(
+            f"| {number}, {shape} | {sizes} | `{faults}` | {bound:.0f} | {_row(results, None)} |", flush=True
+        )
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Draws networks like a utility's: 7 to 16 controllers in uneven sites, with faults that they can withstand."""
+"""Draws networks like a utility's: 7 to 16 controllers in uneven sites, and faults that they withstand."""
 
 import json
 import math
@@ -38,7 +38,9 @@ def _text(rng, shape, sizes):
     """Sites lie on a map. A link's delay follows its length, and some are metered radio at a higher price."""
     if shape != "hubs":
         rng.shuffle(sizes)
-    sites = {name: [f"{name}{i + 1}" for i in range(size)] for name, size in zip("abcde", sizes, strict=False)}
+    sites = {
+        name: [f"{name}{i + 1}" for i in range(size)] for name, size in zip("abcde", sizes, strict=False)
+    }
     names, places = list(sites), {name: (rng.random(), rng.random()) for name in sites}
     pairs = list(combinations(names, 2))
     if shape == "ring":

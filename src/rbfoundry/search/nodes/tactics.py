@@ -15,7 +15,7 @@ from rbfoundry.core.model import Model
 class Values(Struct, frozen=True):
     """The messages that each trait adds to a net's price. `degree` is the fewest that a node can hear."""
 
-    # Of a gate. The native walk takes these first twelve in this order.
+    # Of a gate. The native walk takes these first thirteen in this order.
     signal_terms: float = 0.33
     second_tests: float = 0.14
     inputs: float = 0.14  # for every five
@@ -29,8 +29,6 @@ class Values(Struct, frozen=True):
     least_count: float = 0.06
     relay_count: float = 0.24
     easy_deliveries: float = 0  # for each doubling of the odds that half of the signals fire it
-    easy_sends: float = 0
-    easy_relays: float = 0
     # Of a signal, by its readers.
     broadcast_readers: float = -0.34
     broadcast_readers_squared: float = -0.12
@@ -104,7 +102,6 @@ class Tactics(Struct, frozen=True):
     calm: float = 1_800
     proof_gap: float = 4_200
     proof_rest: float = 0.91
-    brief_rest: float = 0
     doubts: float = 16
     memory: float = 65
     drift_pull: float = 0.64

@@ -220,12 +220,6 @@ class Walk:
         """Of its net, on a network."""
         return int(lib.walk_delay(self._walk))
 
-    def retune(self, tactics: Tactics) -> None:
-        """Takes up all of the tactics, and lifts any drift, toll and symmetry."""
-        old = self._tactics
-        most_sends, old[0] = old.most_sends, _shared_tactics(tactics, self.group.degree, old.steps)[0]
-        old.most_sends = most_sends
-
     def shun(self, senders: dict[int, int], toll: float) -> None:
         """Each of these nodes pays the toll for each message from its mask of senders."""
         self._tactics.toll = toll
@@ -324,7 +318,6 @@ _REAL_TACTICS = [
     "decay",
     "drift_pull",
     "proof_rest",
-    "brief_rest",
     "late_price",
     "late_rise",
     "promotion",
@@ -385,7 +378,3 @@ def _native_tactics(tactics: Tactics, degree: int, steps: int | None) -> Any:
         "double_value": value.doubled_links,
     }
     return ffi.new("Tactics *", fields)
-
-
-_shared_tactics = lru_cache(maxsize=32)(_native_tactics)
-"""Only to be copied."""

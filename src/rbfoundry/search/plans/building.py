@@ -1,11 +1,12 @@
 """Builds nets that fit a network, as places for a walk to start. Nobody trusts them.
 
-A built net has up to three signals a node. Voters *echo* the origin. A node of the core is *ready* on a quorum
-of echoes, or on the word of nodes that cannot all be lying. A node is *done*, and delivers, once it has heard
-so much that every correct node of the core must become ready, or on such word from nodes that are done. No
-count is written here: each is the least that is safe for the node's senders under the placements.
+A built net has up to three signals a node. Voters *echo* the origin. A node of the core is *ready* on a
+quorum of echoes, or on the word of nodes that cannot all be lying. A node is *done*, and delivers, once it
+has heard so much that every correct node of the core must become ready, or on such word from nodes that are
+done. No count is written here: each is the least that is safe for the node's senders under the placements.
 """
 
+import math
 from collections.abc import Callable, Generator, Iterable
 from itertools import accumulate
 from operator import or_
@@ -19,13 +20,18 @@ from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.plans.counting import TRUST_TERMS, Count, Counting, Rules
 
-ECHO, READY, DONE = range(3)  # the origin's echo is its broadcast
+ECHO, READY, DONE = range(3)  # the origin's broadcast is its echo, and its word that it is ready
 _OWN_TERMS = 6 - TRUST_TERMS  # that a gate has room for, besides those that take others' word
 _BALLOTS, _LAST_BALLOTS = 4, 30  # tries at quorums for one set of voters, and when all nodes vote
 _TELLER_TRIES = 8  # at leaving out messages of being done, which take as long as one for the core's
 
 Senders = dict[int, int]
 """For each node, the others that it hears."""
+
+
+class Built(NamedTuple):
+    flaws: tuple[int, int]  # for the walk to repair: lanes in which a node is left out, and ticks too late
+    net: Net
 
 
 class _Vote(NamedTuple):
@@ -53,13 +59,13 @@ class Builder:
         self._everyone, self._alive = (1 << layout.n) - 1, self._counting.alive
         self._clock = Walk(Group.on(layout), Tactics(), None, 0)  # only to time nets
 
-    def build(self, thinning: int, hasty: bool) -> Generator[None, None, Net]:
+    def build(self, thinning: int, hasty: bool) -> Generator[None, None, Built]:
         """Yields every few milliseconds. It grows a core until that will do, and then leaves out what it can.
 
         `thinning` is the number of tries at the core's messages. In a hasty net, each node of the core counts
         the votes itself, and the others need not wait to be told.
         """
-        order, drafts = self._by_distance(), []
+        order, drafts = self._by_distance(), list[tuple[tuple[int, int], int, _Draft]]()
         prefixes = list(accumulate((1 << node for node in order), or_))
         able = [nodes for nodes in prefixes if self._counting.can_vote(nodes)] or prefixes[-1:]
         tellers = self._neighbours(self._everyone, self._everyone)
@@ -82,15 +88,20 @@ class Builder:
         for node in order[:0:-1]:  # Each voter doubles the runs that a proof has to try.
             if voters >> node & 1 and self._counting.can_vote(fewer := voters ^ 1 << node):
                 smaller = yield from self._vote(fewer, core, hasty, _BALLOTS)
-                if smaller.gaps <= vote.gaps and self._flaws(draft._replace(vote=smaller), tellers) <= flaws:
-                    voters, vote = fewer, smaller
+                if (
+                    smaller.gaps <= vote.gaps
+                    and (now := self._flaws(draft._replace(vote=smaller), tellers)) <= flaws
+                ):
+                    voters, vote, flaws = fewer, smaller, now
+        thinning *= not flaws[1]  # The walk will need every short cut.
         yield from self._thin(senders, will_do, thinning)
         draft = self._draft(vote, core, senders)
-        yield from self._thin(tellers, lambda some: self._flaws(draft, some) <= flaws, _TELLER_TRIES * thinning)
-        return self._net(draft, self._word(tellers))
+        yield from self._thin(
+            tellers, lambda some: self._flaws(draft, some) <= flaws, _TELLER_TRIES * thinning
+        )
+        return Built(flaws, self._net(draft, self._word(tellers)))
 
     def _flaws(self, draft: _Draft, tellers: Senders) -> tuple[int, int]:
-        """What the walk would have to repair: the lanes in which a node is left out, and the ticks too late."""
         told = self._word(tellers)
         done = self._counting.spread(draft.done, told)
         gaps = draft.unready + sum(
@@ -108,6 +119,8 @@ class Builder:
         noise = random.choice([0.1, 0.5, 1.2])
         crowding = random.choice([1, 1.5, 4])  # a site is this much further for each of its nodes so far
         luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
+        if layout.limit and random.random() < 0.3:  # The origin's site is no nearer to the others than it is.
+            luck[next(site for site in layout.sites if site & ORIGIN)] = math.inf
         dearest = 2 * max(map(max, layout.prices))
 
         def remoteness(node: int) -> float:
@@ -127,25 +140,45 @@ class Builder:
         return {node: self._counting.trusted(nodes) for node, nodes in senders.items()}
 
     def _vote(self, voters: int, core: int, hasty: bool, tries: int) -> Generator[None, None, _Vote]:
-        """A node that takes every quorum that it can may leave none for the others, so later tries take fewer."""
+        """A node that takes every quorum it can may leave the others none, so later tries take fewer."""
         counting, linked, alive = self._counting, self._layout.linked, self._alive
         echoes = self._word(self._neighbours(voters, voters & ~linked[0]))
         echoes |= {node: [Count(1, ORIGIN)] for node in ranks(voters & linked[0] & ~ORIGIN)}
+        for node in ranks(voters & linked[0] if hasty else 0):
+            ticks = self._layout.ticks
+            sooner = mask(
+                j
+                for j in ranks(voters & linked[0] & linked[node] & ~ORIGIN)
+                if ticks[0][j] + ticks[j][node] < ticks[0][node]
+            )
+            echoes[node] = echoes.get(node, []) + counting.trusted(sooner)
         echoed = counting.spread([alive[0]] + [0] * (self._layout.n - 1), echoes)
         word = self._word(self._neighbours(core, core))
         safe = {node: counting.safe_counts(voters & linked[node], counting.outvoted) for node in word}
         widest, ballots = max((voters & linked[node]).bit_count() for node in word), []
         for tried in range(tries):
-            floor, jitter = tried and widest - self._random.randrange(widest // 2 + 1), self._random.choice([0.5, 3])
-            views = {node: (voters & linked[node]).bit_count() + jitter * self._random.random() for node in word}
-            vote, ready, chosen = _Vote(echoes, {}, [0] * len(alive)), [0] * len(alive), set[Count]()
-            for node in sorted(word, key=views.__getitem__, reverse=True):
+            floor, jitter = (
+                tried and widest - self._random.randrange(widest // 2 + 1),
+                self._random.choice([0.5, 3]),
+            )
+            views = {
+                node: (voters & linked[node]).bit_count() + jitter * self._random.random() for node in word
+            }
+            vote, chosen = _Vote(echoes, {}, [alive[0]] + [0] * (len(alive) - 1)), set[Count]()
+            ready = counting.spread(vote.decided, word)
+            for node in sorted(ranks(core & ~ORIGIN), key=views.__getitem__, reverse=True):
                 wanted, quorums = alive[node] & alive[0] & (-1 if hasty else ~ready[node]), list[Count]()
                 while wanted and len(quorums) < _OWN_TERMS:
-                    counts = [counting.agreeing(Count(max(k, floor), nodes), chosen) for k, nodes in safe[node]]
+                    counts = [
+                        counting.agreeing(Count(max(k, floor), nodes), chosen) for k, nodes in safe[node]
+                    ]
                     if not (best := counting.covering(counts, wanted, echoed, 1)):
                         break
-                    quorums, chosen, wanted = quorums + best, chosen | {*best}, wanted & ~counting.met(best, echoed)
+                    quorums, chosen, wanted = (
+                        quorums + best,
+                        chosen | {*best},
+                        wanted & ~counting.met(best, echoed),
+                    )
                 vote.quorums[node], vote.decided[node] = quorums, counting.met(quorums, echoed) & alive[node]
                 ready[node] |= vote.decided[node]
                 ready = counting.spread(ready, word) if quorums else ready
@@ -163,11 +196,23 @@ class Builder:
         word = self._word({node: senders[node] for node in ranks(core)})
         all_ready = [lanes * (core >> node & 1) for node, lanes in enumerate(alive)]
         in_doubt, doubts = counting.doubts(core, word)
-        draft = _Draft(vote, core, senders, word, {}, {}, [], [], self._unready(counting.spread(vote.decided, word), core))
+        draft = _Draft(
+            vote,
+            core,
+            senders,
+            word,
+            {},
+            {},
+            [],
+            [],
+            self._unready(counting.spread(vote.decided, word), core),
+        )
         for node, lanes in enumerate(alive):
             heard = senders[node] | core & 1 << node
             for rules, unsafe in ((draft.sure, in_doubt), (draft.direct, doubts[node])):
-                rules[node] = counting.covering(counting.safe_counts(heard, unsafe), lanes, all_ready, _OWN_TERMS)
+                rules[node] = counting.covering(
+                    counting.safe_counts(heard, unsafe), lanes, all_ready, _OWN_TERMS
+                )
             draft.done.append(counting.met(draft.sure[node], all_ready) & lanes)
             draft.untold.append(lanes & ~counting.met(draft.direct[node], all_ready))
         return draft
@@ -177,7 +222,9 @@ class Builder:
     ) -> Generator[None, None, None]:
         """Leaves out messages, the dearest first, in batches that grow while they pass and shrink if not."""
         layout, random = self._layout, self._random
-        edges = [(node, other) for node, nodes in senders.items() for other in ranks(nodes & ~layout.near[node])]
+        edges = [
+            (node, other) for node, nodes in senders.items() for other in ranks(nodes & ~layout.near[node])
+        ]
         odds = {edge: layout.prices[edge[0]][edge[1]] * random.lognormvariate(0, 0.5) for edge in edges}
         edges.sort(key=odds.__getitem__, reverse=True)
         size = len(edges) // 4 + 1
@@ -203,7 +250,9 @@ class Builder:
             gates[WIDTH * node + ECHO] = _terms(draft.vote.echoes.get(node, ()), ECHO, relay=False)
             gates[WIDTH * node + READY] = word + _terms(draft.vote.quorums.get(node, ()), ECHO, relay=False)
             gates[WIDTH * node + DONE] = telling + _terms(draft.sure[node], READY)
-            gates[delivery(node)] = (telling if draft.untold[node] else ()) + _terms(draft.direct[node], READY)
+            gates[delivery(node)] = (telling if draft.untold[node] else ()) + _terms(
+                draft.direct[node], READY
+            )
         if self._layout.sure_of_itself:
             gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
         return Net(self._layout.n, {slot: gate for slot, gate in gates.items() if gate}).pruned()
@@ -211,6 +260,14 @@ class Builder:
 
 def _terms(counts: Iterable[Count], signal: int, relay: bool = True) -> Gate:
     return tuple(
-        Term((Quorum(least, sum(1 << WIDTH * node + signal for node in ranks(nodes))),), relay)
+        Term(
+            (
+                Quorum(
+                    least,
+                    mask(WIDTH * node + signal if node or signal == DONE else 0 for node in ranks(nodes)),
+                ),
+            ),
+            relay,
+        )
         for least, nodes in counts
     )

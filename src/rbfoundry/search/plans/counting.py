@@ -9,7 +9,16 @@ from itertools import combinations
 from operator import or_
 from typing import NamedTuple
 
-from rbfoundry.core.families import ONLY_EMPTY, Family, family_of, holding, subsets, unions, with_all, with_any
+from rbfoundry.core.families import (
+    ONLY_EMPTY,
+    Family,
+    family_of,
+    holding,
+    subsets,
+    unions,
+    with_all,
+    with_any,
+)
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.cost import at_least
 from rbfoundry.search.nodes.layout import Layout
@@ -40,7 +49,9 @@ class Counting:
         honest, false = family_of(layout.silent_sets, n), family_of(self._false_origins, n)
         self.outvoted = subsets(unions(honest, false, n), n) | self._lying & ~holding(0, n)
         """The sets that could vote for one value while the rest decide on another."""
-        self._excused: dict[int, int] = {}  # by faulty nodes, the origin among them: whose deliveries never count
+        self._excused: dict[
+            int, int
+        ] = {}  # by faulty nodes, the origin among them: whose deliveries never count
         for liars, crashers, uniform in layout.placements:
             if (nodes := liars | crashers) & ORIGIN:
                 self._excused[nodes] = self._excused.get(nodes, nodes) & (liars if uniform else nodes)
@@ -82,7 +93,8 @@ class Counting:
         """
         n, within = self._n, _within(core, self._n)
         calm = {
-            node: within & holding(node, n) | within ^ within & reduce(or_, (_meeting(one, n) for one in counts), 0)
+            node: within & holding(node, n)
+            | within ^ within & reduce(or_, (_meeting(one, n) for one in counts), 0)
             for node, counts in word.items()
         }
         in_doubt, doubts = self._lying, [self._lying] * n
@@ -123,7 +135,9 @@ class Counting:
     def _trusted(self, senders: int) -> list[Count]:
         """Counts that liars alone cannot meet: one over all the senders, and any lower one over a part."""
         chosen: list[Count] = []
-        for count in sorted(self.safe_counts(senders, self._lying), key=lambda one: one.least - one.nodes.bit_count()):
+        for count in sorted(
+            self.safe_counts(senders, self._lying), key=lambda one: one.least - one.nodes.bit_count()
+        ):
             if not any(count.least - (count.nodes & ~nodes).bit_count() >= least for least, nodes in chosen):
                 chosen.append(count)
         return chosen[:TRUST_TERMS]

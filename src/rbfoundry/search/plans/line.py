@@ -9,38 +9,32 @@ from msgspec.structs import replace
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import ASYMMETRIC, SLICE
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
 
 Slices = Iterator[list[Proved]]
-"""What each slice proved in full, within the limits."""
+"""What each slice proved within the limits."""
 
 
 class PlanLine:
     def __init__(self, layout: Layout, most_sends: int, tactics: PlanTactics, random: Random) -> None:
-        self._layout, self._tactics, self._random, self._most_sends = (
-            layout,
-            tactics,
-            random,
-            most_sends,
-        )
+        self._layout, self._tactics, self._random, self._most_sends = layout, tactics, random, most_sends
+        self._prices = sorted({price for row in layout.prices for price in row} - {0})
         self.walk = Walk(Group.on(layout), tactics.walk, layout.limit, random.getrandbits(64), most_sends)
         self.best: Proved | None = None
-        self.bar = math.inf  # the lowest price of any line
         self.idle = 0  # excursions since it last gained
         self.dropped = False  # the checker has failed one of its nets
 
     @property
+    def is_within_limits(self) -> bool:
+        return self.best is not None and not self._excess(self.best)
+
+    @property
     def standing(self) -> float:
-        """Its best price, and more if that net is over a limit or has had only a brief proof."""
-        if not (best := self.best):
+        """Its best price. A net that is over a limit comes after all others, and by how far it is over."""
+        if not self.best:
             return math.inf
-        return (
-            best.messages
-            * (1.1 if best.brief else 1)
-            * (2 * self._excess(best) ** 2 if self._excess(best) else 1)
-        )
+        return LATE * self._excess(self.best) ** 2 + self.best.messages
 
     def staleness(self, bar: float) -> float:
         return math.log(self.idle + 1) + (self.standing / bar - 1) / self._tactics.tolerance
@@ -57,74 +51,76 @@ class PlanLine:
     def excursion(self) -> Slices:
         """A dear unit moves the messages between sites. A cheap one, at the end, tidies those within them."""
         tactics, random, walk = self._tactics, self._random, self.walk
-        prices = sorted({price for row in self._layout.prices for price in row} - {0})
-        unit = (
-            random.choice(prices[1:] or prices) * tactics.unit * random.lognormvariate(0, tactics.unit_spread)
-        )
-        heat = random.lognormvariate(0, tactics.heat_spread)
+        unit = random.choice(self._prices[1:] or self._prices) * tactics.unit
+        unit = max(unit * random.lognormvariate(0, tactics.unit_spread), self._prices[0])
+        heat = tactics.walk.heat * random.lognormvariate(0, tactics.heat_spread)
+        if self._excess(self.best) if self.best else walk.delay > (self._layout.limit or math.inf):
+            unit *= tactics.hurry
         self.idle += 1
-        usual = tactics.walk if self.best else tactics.first
-        heat *= usual.heat
-        walk.retune(usual)
-        if best := self.best:
-            ended, boldness = walk.last(), self.idle**tactics.boldness
-            near = not self._excess(ended) and ended.messages <= best.messages + tactics.keep * boldness * unit
-            self._steer(replace(usual, weight=usual.weight * tactics.drift_weight), unit, heat * tactics.drift_heat)
-            walk.resume(base := ended if near else best)
-            if random.random() < tactics.shun_share:
-                walk.shun(self._draw_shunned(base), tactics.toll)
-            else:
-                walk.drift_to(base.messages + 1 + int(random.random() * tactics.kick * boldness * unit))
-            for _ in range(1 + int(2 * random.random() * tactics.drift / SLICE)):
-                yield self._slice()
-            walk.shun({}, 0)
-            walk.drift_to(0)
-        self._steer(usual, unit, heat)
-        yield from self._descend(tactics.stall * self.idle**tactics.persistence)
-        if walk.lows[0] and walk.lows[0] <= self.standing + tactics.fine_margin * unit:
-            self._steer(usual, max(unit * tactics.fine_unit, prices[0]), heat)
-            yield from self._descend(tactics.stall * tactics.fine_stall)
+        if self.best:
+            yield from self._drift(self.best, unit, heat * tactics.drift_heat)
+        yield from self._descend(unit, heat, tactics.stall)
+        if 0 < walk.lows[0] <= self.standing + unit:
+            fine_unit = max(unit * tactics.fine_unit, self._prices[0])
+            yield from self._descend(fine_unit, heat, tactics.stall * tactics.fine_stall)
+
+    def _drift(self, best: Proved, unit: float, heat: float) -> Slices:
+        tactics, random, walk = self._tactics, self._random, self.walk
+        ended, reach = walk.last(), unit * self.idle**tactics.boldness
+        is_near = (
+            self._excess(ended) <= self._excess(best)
+            and ended.messages <= best.messages + tactics.keep * reach
+        )
+        self._steer(unit, heat)
+        walk.resume(base := ended if is_near else best)
+        if random.random() < tactics.toll_share:
+            walk.shun(self._draw_shunned(base), tactics.toll)
+        else:
+            walk.drift_to(base.messages + 1 + int(random.random() * tactics.kick * reach))
+        for _ in range(1 + int(2 * random.random() * tactics.drift / SLICE)):
+            yield self._slice()
+        walk.shun({}, 0)
+        walk.drift_to(0)
 
     def _draw_shunned(self, base: Proved) -> dict[int, int]:
-        """A few of its messages, the dearer the likelier. A node shuns the sender's whole site."""
+        """A few of its messages, the dearer the likelier. A node shuns the sender, or the sender's site."""
         layout, random = self._layout, self._random
         messages = [(node, writer) for node in range(layout.n) for writer in base.writers(node)]
         odds = [layout.prices[node][writer] for node, writer in messages]
-        drawn = random.choices(messages, odds, k=1 + int(random.expovariate(1 / self._tactics.shuns)))
+        drawn = random.choices(messages, odds, k=1 + int(random.expovariate(1 / self._tactics.tolls)))
         return {node: layout.near[writer] if random.random() < 0.5 else 1 << writer for node, writer in drawn}
 
-    def _steer(self, usual: Tactics, unit: float, heat: float) -> None:
-        self.walk.steer(replace(usual, unit=unit, heat=heat, slack=usual.slack + 1 / unit), ASYMMETRIC)
+    def _steer(self, unit: float, heat: float) -> None:
+        self.walk.steer(replace(self._tactics.walk, unit=unit, heat=heat), ASYMMETRIC)
 
-    def _descend(self, stall: float) -> Slices:
-        walk = self.walk
-        lows, gained = walk.lows, walk.progress.moves
-        while True:
-            hope = math.exp(-max(lows[0] % LATE / self.bar - 1, 0) / self._tactics.hope) if lows[0] else 0
-            if walk.progress.moves - gained > (stall * max(hope, 0.4) if lows[0] else self._tactics.repair):
-                return
+    def _descend(self, unit: float, heat: float, stall: float) -> Slices:
+        """Proofs take longer than the descent between them, so only where it ends is proved."""
+        progress = self.walk.progress
+        self._steer(unit, heat)
+        lowest, gained = progress.lowest, progress.moves
+        while progress.moves - gained < (stall if lowest else self._tactics.repair):
             yield self._slice()
-            if walk.lows != lows:
-                lows, gained = walk.lows, walk.progress.moves
+            if progress.lowest != lowest:
+                lowest, gained = progress.lowest, progress.moves
+        is_wanted = lowest <= self.standing + self._tactics.keep * unit * self.idle**self._tactics.boldness
+        progress.concluding = bool(lowest) and is_wanted
+        while progress.concluding:
+            yield self._slice()
 
     def _excess(self, proved: Proved) -> float:
         """How many times its limits it takes, or 0 if it is within them."""
-        ratio = max(
-            proved.steps / (self._layout.limit or math.inf),
-            proved.most_sends / (self._most_sends or math.inf),
-        )
+        delay, sends = self._layout.limit or math.inf, self._most_sends or math.inf
+        ratio = max(proved.steps / delay, proved.most_sends / sends)
         return ratio if ratio > 1 else 0
 
     def _slice(self) -> list[Proved]:
-        best = self.best
-        ceiling = best.messages - 1 if best and not best.brief and not self._excess(best) else LATE - 1
-        self.walk.run(SLICE, int(min(ceiling, (1 + self._tactics.proof_margin) * self.bar)))
+        self.walk.run(SLICE)
         found = self.walk.take_cheapest()
         for proved in found:
             if not self.best or self._rank(proved) <= self._rank(self.best):
-                self.idle *= bool(self.best and proved.messages >= self.best.messages)
+                self.idle *= bool(self.best and self._rank(proved) == self._rank(self.best))
                 self.best = proved
-        return [proved for proved in found if not proved.brief and not self._excess(proved)]
+        return [proved for proved in found if not self._excess(proved)]
 
-    def _rank(self, proved: Proved) -> tuple[float, bool, int]:
-        return self._excess(proved), proved.brief, proved.messages
+    def _rank(self, proved: Proved) -> tuple[float, int]:
+        return self._excess(proved), proved.messages

@@ -103,7 +103,9 @@ class PlanReferee:
         is_first = any(self.cheapest(limits)[0] == math.inf for limits in improved)
         messages, steps = reckoned = cost(protocol, problem.adversary)
         seconds = _FIRST_CHECK_SECONDS if is_first else _CHECK_SECONDS
-        verdict = self._check(protocol, problem.adversary, max_states=_CHECK_STATES, seconds=seconds, cost=reckoned)
+        verdict = self._check(
+            protocol, problem.adversary, max_states=_CHECK_STATES, seconds=seconds, cost=reckoned
+        )
         if verdict.outcome is Outcome.FAILED or steps is None:
             return None
         is_verified = verdict.outcome is Outcome.VERIFIED

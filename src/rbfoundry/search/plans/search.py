@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from functools import partial
 from random import Random
 
@@ -11,7 +11,7 @@ from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.walk import Proved
-from rbfoundry.search.plans.building import Builder
+from rbfoundry.search.plans.building import Builder, Built
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.tactics import PlanTactics
@@ -28,7 +28,9 @@ class PlanSearch:
         self._tactics, self._random = tactics, random
         self._builder = Builder(layout, random)
         self._lines: list[PlanLine] = []
-        self._leader: tuple[int, Net] | None = None  # the cheapest seed within the limits, until it is taken up
+        self._leader: tuple[int, Net] | None = (
+            None  # the cheapest seed within the limits, until it is taken up
+        )
         self._follower: PlanLine | None = None  # the line that took up the last one
         self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
         self._slices: Counter[str] = Counter()
@@ -52,23 +54,29 @@ class PlanSearch:
     def _run(self) -> Iterator[None]:
         tactics, slices = self._tactics, self._slices
         while True:
-            served = self._referee.cheapest(self._limits)[0] < math.inf
             if self._leader:
                 yield from self._take_up(self._leader[1])
             elif self._guesses and slices[_ADAPTED] <= tactics.adapted_share * slices.total():
                 yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
-            elif not self._lines or slices[_BUILT] < self._built_share(served) * slices.total():
-                hasty = self._random.random() < (tactics.hurried_share if self._layout.limit else tactics.hasty_share)
-                net = yield from self._builder.build(round(tactics.thinning), hasty)
-                if not served:
-                    self._referee.judge(net)
-                yield from self._try_start(self._new_line(), net, _BUILT)
+            elif not self._lines or slices[_BUILT] < self._built_share() * slices.total():
+                built = yield from self._build()
+                if self._referee.cheapest(self._limits)[0] == math.inf and not any(built.flaws):
+                    self._referee.judge(built.net)
+                yield from self._try_start(self._new_line(), built.net, _BUILT)
             else:
                 bar = self._bar
                 yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
 
-    def _built_share(self, served: bool) -> float:
-        is_stuck = not served or self._lines[0].idle > self._tactics.stale
+    def _build(self) -> Generator[None, None, Built]:
+        """The first net that has no flaw, or else the best of a few."""
+        tactics, tried = self._tactics, list[Built]()
+        while len(tried) < tactics.drafts and (not tried or any(tried[-1].flaws)):
+            hasty = bool(tried) or self._random.random() < tactics.hasty_share
+            tried.append((yield from self._builder.build(round(tactics.thinning), hasty)))
+        return min(tried, key=lambda built: built.flaws)
+
+    def _built_share(self) -> float:
+        is_stuck = not self._lines[0].is_within_limits or self._lines[0].idle > self._tactics.stale
         return self._tactics.stuck_share if is_stuck else self._tactics.built_share
 
     def _new_line(self) -> PlanLine:
@@ -86,7 +94,6 @@ class PlanSearch:
             yield from self._follow(line, kind)
 
     def _follow(self, line: PlanLine, kind: str) -> Iterator[None]:
-        line.bar = min(self._bar, self._referee.cheapest(self._limits)[0])
         for found in line.excursion():
             self._slices[kind] += 1
             for proved in found:

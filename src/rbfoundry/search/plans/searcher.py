@@ -45,7 +45,9 @@ class PlanSearcher:
         self._searches: dict[Limits, PlanSearch] = {}  # by their limits on delay and sends
         self._seen: dict[tuple[str, tuple[str, ...]], None] = {}
         self._arrivals: deque[tuple[str, tuple[str, ...]]] = deque(maxlen=_SEEDS_WAITING)
-        self._nets: deque[tuple[Net, Charges | None]] = deque(maxlen=_NETS_KEPT)  # for targets that come later
+        self._nets: deque[tuple[Net, Charges | None]] = deque(
+            maxlen=_NETS_KEPT
+        )  # for targets that come later
 
     @property
     def settled(self) -> bool:

@@ -8,6 +8,7 @@ enum {
     FIRST_SCENARIOS = 128,
     ANCHORS = 12,
     ANCHOR_SPACING = 4, /* messages */
+    PRICE_SPACING = 2,  /* units, on a network */
     PROBE_WORK = WORDS - 1,
     DENSITIES = 3,
     NOISE_BYTES = 1024,
@@ -44,13 +45,14 @@ struct Walk {
     Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
-    int64_t clock, probed, proof_began, proof_ended, rested, ready, anchored, gained,
+    int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
     int posted;         /* the placements that hunters have been given so far */
     int next_clock;     /* the lane that the next such set takes */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */
+    bool punctual;      /* on a network: an anchor has kept the limits, so all later ones must */
     bool unprobed;
     Block blocks[];
 };
@@ -243,7 +245,8 @@ static inline void try_move(Walk *walk) {
     const Tactics *tactics = net->tactics;
     begin_edit(net);
     bool focused = tactics->focus > 0 && walk->suspects && roll_chance(dice, tactics->focus);
-    bool viable = make_move(net, dice, focused ? walk->suspects : ~(Slots)0, roll_chance(dice, tactics->twins));
+    bool viable =
+        make_move(net, dice, focused ? walk->suspects : ~(Slots)0, roll_chance(dice, tactics->twins));
     while (viable && !net->shuffled && roll_chance(dice, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);

@@ -15,7 +15,8 @@ static inline Lanes noise_of(Walk *walk, int density) {
 /* Gives the next lanes the next placements in which the origin is faulty. */
 static void post_hunters(Walk *walk, int lanes) {
     for (; walk->hostile && lanes--; walk->posted = (walk->posted + 1) % (LANES * walk->hostile))
-        store_placement(&walk->hunters, walk->posted % LANES, &walk->net, walk->placements[walk->posted % walk->hostile]);
+        store_placement(&walk->hunters, walk->posted % LANES, &walk->net,
+                        walk->placements[walk->posted % walk->hostile]);
 }
 
 /* A node that has all the help that it is wired for gets any other too, so that the scenario is likely to
@@ -38,7 +39,8 @@ static inline Lanes undecided(const Block *block, const Net *net, const Replay *
     Lanes open = {0};
     for (int node = 0; node < net->group.size; node++) {
         int slot = delivery_of(net, node);
-        open |= (~replay->fired[0][slot] & block->correct[node]) | (replay->fired[1][slot] & block->counted[node]);
+        open |= (~replay->fired[0][slot] & block->correct[node]) |
+                (replay->fired[1][slot] & block->counted[node]);
     }
     return open;
 }
@@ -64,7 +66,8 @@ WIDE static bool hunt(Walk *walk) {
         next ^= one_slot(gate), seen |= one_slot(gate), later |= reads;
         Lanes partly = noise_of(walk, 0), helped = ~noise_of(walk, 1), kept = block->kept[gate];
         EACH_SLOT (slot, reads)
-            had[slot] = block->helps[node][slot], block->helps[node][slot] |= helped & ~(partly & (noise_of(walk, 0) | noise_of(walk, 0)));
+            had[slot] = block->helps[node][slot],
+            block->helps[node][slot] |= helped & ~(partly & (noise_of(walk, 0) | noise_of(walk, 0)));
         block->kept[gate] |= helped;
         replay_block(block, net, walk->order, replay);
         judge(block, net, replay, &broken);

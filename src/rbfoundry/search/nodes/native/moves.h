@@ -344,7 +344,8 @@ static bool change_places(const Spot *at) {
 /* On a network: the node hears another signal from the same site as this one. */
 static bool swap_nearby(const Spot *at) {
     const Net *net = at->net;
-    Slots choices = signals_of(net) & ~net->wiring.hears[at->node] & net->group.links->near[net->owner[at->heard]];
+    Slots choices =
+        signals_of(net) & ~net->wiring.hears[at->node] & net->group.links->near[net->owner[at->heard]];
     return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
 }
 
@@ -357,7 +358,8 @@ static bool trade_messages(const Spot *at) {
     Slots choices = heard_at(net, partner) & ~net->wiring.hears[at->node] & within_reach(net, at->node);
     if (!choices || net->wiring.hears[partner] >> at->heard & 1) return false;
     int other = roll_member(at->dice, choices);
-    return hear_instead(at, 1u << at->node, at->heard, other) && hear_instead(at, 1u << partner, other, at->heard);
+    return hear_instead(at, 1u << at->node, at->heard, other) &&
+           hear_instead(at, 1u << partner, other, at->heard);
 }
 
 /* On a network: a message from afar goes to another node of the site, and this one listens to that. */
@@ -368,10 +370,12 @@ static bool redirect(const Spot *at) {
     if (!afar || !mates) return false;
     int signal = roll_member(at->dice, afar), mate = net->owner[roll_member(at->dice, mates)];
     int beside = roll_member(at->dice, net->wiring.hears[mate]);
-    Slots local = signals_of(net) & ~net->wiring.hears[at->node] & (roll_coin(at->dice) ? net->own[mate] : near);
+    Slots local =
+        signals_of(net) & ~net->wiring.hears[at->node] & (roll_coin(at->dice) ? net->own[mate] : near);
     Slots in = local && roll_chance(at->dice, 0.7f) ? one_slot(roll_member(at->dice, local)) : 0;
     reread(at, 1u << at->node, signal, one_slot(signal), in, following(at->dice));
-    return reread(at, 1u << mate, beside, roll_coin(at->dice) ? one_slot(beside) : 0, one_slot(signal), following(at->dice));
+    return reread(at, 1u << mate, beside, roll_coin(at->dice) ? one_slot(beside) : 0, one_slot(signal),
+                  following(at->dice));
 }
 
 /* On a network: the node drops a message from afar, for one or two from its own site. */
@@ -393,7 +397,8 @@ static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
     drop_message, add_message,  swap_message, withdraw_signal, spread_signal,      merge_signals,
     split_signal, new_signal,   adopt_signal, copy_node,       toggle_input,       swap_input,
     change_count, toggle_relay, new_term,     drop_term,       change_second_test, borrow_term,
-    borrow_gate,  shortcut,     detour,       change_places, swap_nearby, trade_messages, redirect, rely_on_site};
+    borrow_gate,  shortcut,     detour,       change_places,   swap_nearby,        trade_messages,
+    redirect,     rely_on_site};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node, Slots among) {

@@ -24,9 +24,7 @@ enum {
     FORWARDS,
     LEAST_COUNT,
     RELAY_COUNT,
-    EASY_DELIVERIES,
-    EASY_SENDS,
-    EASY_RELAYS
+    EASY_DELIVERIES
 };
 
 static inline Slots one_slot(int slot) {
@@ -57,7 +55,7 @@ typedef struct {
     Slots cycled, wrapping;                            /* of the nodes in cycles, and of the last of each */
     uint8_t owner[SLOTS];
     float tails[MOST_INPUTS + 1][MOST_COUNT + 1]; /* of the binomial distribution */
-    Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
+    Gate gate[SLOTS], before[SLOTS];              /* `before` holds the `touched` gates as they were */
     Wiring wiring, wiring_before;
     Slots touched, unsettled;
     bool shuffled; /* two nodes have changed places, so the last replay says nothing */
@@ -163,14 +161,13 @@ static inline float odds_of(const Net *net, Slots from, int count) {
     return net->tails[smaller(how_many(from), MOST_INPUTS)][count];
 }
 
-/* A net is safest with deliveries as hard as can be, and relays as easy. Attacks on the others are rare. */
-static inline float worth_of_ease(const Net *net, int slot) {
-    const float *value = net->tactics->gate_value;
-    float odds[2] = {0, 0};
-    EACH_TERM (T, &net->gate[slot])
-        odds[T->relay] += odds_of(net, T->from[0], T->count[0]) * odds_of(net, T->from[1], T->count[1]);
-    float worth = odds[0] ? value[net->deliveries >> slot & 1 ? EASY_DELIVERIES : EASY_SENDS] * log2f(2 * odds[0]) : 0;
-    return odds[1] ? worth + value[EASY_RELAYS] * fminf(log2f(2 * odds[1]), 1) : worth;
+/* A delivery that is easier than it need be gains nothing, and the attacks on it are rare and slow to find.
+ */
+static inline float ease_of(const Net *net, const Gate *gate) {
+    float odds = 0;
+    EACH_TERM (T, gate)
+        odds += odds_of(net, T->from[0], T->count[0]) * odds_of(net, T->from[1], T->count[1]);
+    return odds > 0 ? log2f(2 * odds) : 0;
 }
 
 static inline float worth_of(const Net *net, int slot) {
@@ -184,7 +181,8 @@ static inline float worth_of(const Net *net, int slot) {
     }
     float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
                   value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
-    if (net->group.links) worth += worth_of_ease(net, slot);
+    if (net->deliveries >> slot & 1 && value[EASY_DELIVERIES])
+        worth += value[EASY_DELIVERIES] * ease_of(net, gate);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
         worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +

@@ -97,7 +97,12 @@ static bool survives(Walk *walk, int mutants) {
 /* Makes the net the newest anchor. The one before is kept too if that is the first, or has led well down. */
 static void drop_anchor(Walk *walk) {
     Anchor *top = &walk->anchors[walk->depth];
-    int spacing = ANCHOR_SPACING * walk->net.tactics->unit;
+    int spacing = walk->net.group.links ? PRICE_SPACING * walk->net.tactics->unit : ANCHOR_SPACING;
+    if (walk->net.group.links && walk->depth == ANCHORS - 1) { /* a long descent forgets every other one */
+        for (int kept = 1; 2 * kept - 1 < ANCHORS; kept++)
+            walk->anchors[walk->depth = kept] = walk->anchors[2 * kept - 1];
+        top = &walk->anchors[walk->depth];
+    }
     if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
@@ -143,7 +148,6 @@ static void continue_proof(Walk *walk) {
         record_proof(walk);
     }
     walk->proving = NOT_PROVING, walk->anchored = walk->proof_ended = walk->clock;
-    walk->ready = walk->clock + tactics->brief_rest * (walk->clock - walk->proof_began);
     if (!walk->brief)
         walk->rested = walk->clock + tactics->calm + tactics->proof_rest * (walk->clock - walk->proof_began);
 }
@@ -172,6 +176,7 @@ static void try_anchor(Walk *walk) {
                        tactics->audit_states))
             return;
     drop_anchor(walk);
+    walk->punctual = walk->net.group.links && !walk->late;
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
     if (!progress->lowest || rank_of(walk) < progress->lowest)
@@ -180,9 +185,13 @@ static void try_anchor(Walk *walk) {
     bool is_best = !progress->fewest || rank_of(walk) < progress->fewest;
     bool full =
         rank_of(walk) <= tactics->ceiling && calm >= tactics->full_calm && walk->clock >= walk->rested;
-    bool due = is_best || walk->clock - walk->proof_ended >= tactics->proof_gap;
-    if (full || (due && calm >= tactics->calm && (!tactics->brief_rest || walk->clock >= walk->ready)))
+    if (full || (calm >= tactics->calm && (is_best || walk->clock - walk->proof_ended >= tactics->proof_gap)))
         walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = !full;
+}
+
+static void begin_proof(Walk *walk) {
+    index_readers(&walk->refuter);
+    walk->proving = walk->steps = walk->brief = 0, walk->proof_began = walk->clock;
 }
 
 void walk_run(Walk *walk, int work) {
@@ -193,9 +202,13 @@ void walk_run(Walk *walk, int work) {
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
-        bool hopeful = walk->unprobed && walk->penalty == 0;
+        bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
         if (walk->proving != NOT_PROVING) {
             continue_proof(walk);
+        } else if (progress->concluding) {
+            go_back(walk);
+            if (!(progress->concluding = walk->depth)) return;
+            begin_proof(walk);
         } else if (hopeful && (!progress->lowest || rank_of(walk) < progress->lowest ||
                                walk->messages < walk->anchors[walk->depth].messages ||
                                walk->clock - walk->anchored > tactics->anchor_gap)) {
@@ -219,7 +232,8 @@ void walk_start(Walk *walk, const Gate *gates) {
     walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING;
     int lanes = walk->net.group.links ? CLOCKS : walk->pinned;
     walk->late_price = fminf(walk->net.tactics->late_price / lanes, walk->net.tactics->weight);
-    walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
+    walk->unprobed = true, walk->depth = walk->doubts = walk->punctual = walk->progress->concluding = 0,
+    walk->anchored = walk->clock;
 }
 
 int walk_delay(const Walk *walk) {
@@ -230,8 +244,7 @@ void walk_prove(Walk *walk) {
     reassess(walk);
     while (is_late_after_all(walk))
         ;
-    index_readers(&walk->refuter);
-    walk->proving = walk->steps = walk->brief = 0, walk->proof_began = walk->clock;
+    begin_proof(walk);
 }
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
@@ -260,7 +273,8 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     for (int inputs = 0; inputs <= MOST_INPUTS; inputs++)
         for (int count = 0; count <= MOST_COUNT; count++)
             net->tails[inputs][count] =
-                !count || !inputs ? !count : (net->tails[inputs - 1][count] + net->tails[inputs - 1][count - 1]) / 2;
+                !count || !inputs ? !count
+                                  : (net->tails[inputs - 1][count] + net->tails[inputs - 1][count - 1]) / 2;
     for (int density = 0; density < DENSITIES; density++)
         for (size_t byte = 0; byte < sizeof *walk->noise; byte++)
             walk->noise[density][byte] =

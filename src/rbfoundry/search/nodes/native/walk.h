@@ -4,7 +4,7 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 26, GATE_TRAITS = 15, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 26, GATE_TRAITS = 13, ODDS_TABLE = 256 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
@@ -72,7 +72,6 @@ typedef struct {
     int brief_states;           /* that such a proof may visit, for each placement */
     int ceiling, full_calm;     /* a full proof is for a net that ranks no higher, after this much calm */
     float proof_rest;           /* and after this multiple of the last one's work */
-    float brief_rest;           /* the same for a brief one */
     int audits, audit_states;   /* placements that are searched a little before each anchor, and how far */
     int doubts;                 /* refutations in a row, before going back to the last proved net */
     int memory;                 /* accepted moves for which `critical` lanes are trusted */
@@ -83,7 +82,7 @@ typedef struct {
     float drift_pull;
     uint64_t shunned[MOST_NODES]; /* the signals for which each node pays a toll */
     float toll;
-    float focus; /* the odds that an edit of a wrong net is near the edits that made it wrong */
+    float focus;       /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
     float gate_value[GATE_TRAITS];
@@ -104,6 +103,7 @@ typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
     Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
     int fewest, lowest; /* the least rank in this descent of a proved net, and of an anchor; or 0 */
+    bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
 
