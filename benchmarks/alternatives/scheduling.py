@@ -28,16 +28,16 @@ DESIGNS = {
     # Gains at other sizes are carried only when a request arrives, and when its search ends.
     "lazy-carry": [
         (
-            "coordinator/cell.py",
+            "coordinator/search.py",
             "needs.carry |= bool(carries)",
             "needs.carry |= bool(carries) and (not (winner and waiter.searched) or left <= 0.5)",
         )
     ],
-    # A winner is run only when its search has ended, or early however many cells there are.
-    "late-live": [("coordinator/cell.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
+    # A winner is run only when its search has ended, or early however many problems there are.
+    "late-live": [("coordinator/search.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
-    # A cell that is far from its bound gets no more time than any other.
-    "short-stretch": [("coordinator/cell.py", "timing.LONG_STRETCH if far", "timing.STRETCH if far")],
+    # A problem that is far from its bound gets no more time than any other.
+    "short-stretch": [("coordinator/search.py", "timing.LONG_STRETCH if far", "timing.STRETCH if far")],
     # Every engineer gets the same share, however long their requests have run.
     "equal-shares": [("coordinator/shares.py", "_price(own) for", "1 for")],
     # Each request is a command of its own.

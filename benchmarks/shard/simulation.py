@@ -17,7 +17,7 @@ from testbed.shard.storm import keyed_storm, storm, totals
 JOBS = [TREE, GRAPH, *RARE.values()]
 
 
-def problem_with(seed):
+def flaw_in(seed):
     job = JOBS[seed % len(JOBS)]
     expected = check(parse(job.source, job.model), job.model, reduce=job.reduce)
     try:
@@ -37,7 +37,7 @@ def problem_with(seed):
 @click.option("--processes", type=int)
 def main(seeds, first, processes):
     with ProcessPoolExecutor(processes) as pool:
-        problems = list(filter(None, pool.map(problem_with, range(first, first + seeds), chunksize=20)))
+        problems = list(filter(None, pool.map(flaw_in, range(first, first + seeds), chunksize=20)))
     click.echo("\n".join([*problems, f"{seeds - len(problems):,} of {seeds:,} seeds passed"]))
     raise SystemExit(bool(problems))
 

@@ -16,6 +16,7 @@ from msgspec.structs import astuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
 
 MAX_MODELS = 4
@@ -93,6 +94,10 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
         return _models(self.n, tuple(self.faults))
+
+    def problem(self) -> Problem:
+        """All questions with one problem share one search and one front, whatever their limits."""
+        return Problem.of_models(self.models())
 
     def admits(self, messages: int, steps: int) -> bool:
         return messages <= self.budget and self.in_time(steps)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.application import Catalog
-from rbfoundry.catalog.records import CellRecord, Leader, decode, encode, pack_body, unpack_body
+from rbfoundry.catalog.records import Leader, SearchRecord, decode, encode, pack_body, unpack_body
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
@@ -80,10 +80,10 @@ class Bench:
     def time_up(self, *ids):
         self.do(c.Report(self.epoch, decided=ids))
 
-    def record(self, scope="byzantine:1/07", **fields):
-        """Save what a coordinator has done for a cell."""
+    def record(self, problem_id="byzantine:1/07", **fields):
+        """Save what a coordinator has done for a problem."""
         generation = self.ask(c.GetChanges(None)).generation
-        self.do(c.Report(self.epoch, cells={scope: CellRecord(generation=generation, **fields)}))
+        self.do(c.Report(self.epoch, searches={problem_id: SearchRecord(generation=generation, **fields)}))
 
     def pages(self, cursor=None):
         """The changes after a cursor, or all open work, to the end."""

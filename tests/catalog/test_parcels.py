@@ -66,7 +66,7 @@ def test_it_agrees_with_a_naive_ledger(bench, seed):
         assert [why[:64] for why in receipt.refusals] == [key for key, fate in fates if fate == "refused"]
         if naive.saved and draw.random() < 0.2:
             at = draw.randrange(len(naive.saved))
-            bench.do(c.SaveAudit(bench.stamp, "background", at, at + 1, (c.Finding(at, problem="wrong"),)))
+            bench.do(c.SaveAudit(bench.stamp, "background", at, at + 1, (c.Finding(at, flaw="wrong"),)))
             naive.disputed.add(naive.saved[at].key)
         if naive.saved and draw.random() < 0.05:
             bench.do(c.Withdraw(build := draw.choice(naive.saved).build, "root"))

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import cells
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog import problems
 from rbfoundry.catalog.records import MOST_STEPS, Aim, CheckJob, LiveJob, ReproveJob
 from rbfoundry.catalog.views import completed
 from rbfoundry.core.errors import InputError
@@ -212,7 +212,7 @@ def test_requests_are_found_by_label_id_size_and_outcome(bench):
 
 
 def test_the_atlas_has_each_cell_that_is_proven_or_asked_for(bench, monkeypatch):
-    monkeypatch.setattr(cells, "ATLAS_PAGE", 2)
+    monkeypatch.setattr(problems, "ATLAS_PAGE", 2)
     bench.offer(BRACHA)
     bench.offer(proved(committee(9), Model(9, liars=1)))
     bench.submit("r", n=8)

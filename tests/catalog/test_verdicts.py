@@ -146,7 +146,7 @@ def test_a_withdrawn_build_can_no_longer_write_and_blocks_no_other(bench):
 def test_an_audit_ends_when_its_ranges_join_up_and_disputes_what_failed(bench):
     bench.save(PASS, FAILURE, evidence("imbs-raynal").verdict)
     bench.do(c.StartAudit("a"))
-    bench.do(c.SaveAudit(bench.stamp, "a", 1, 3, (c.Finding(1, problem="the trace does not replay"),)))
+    bench.do(c.SaveAudit(bench.stamp, "a", 1, 3, (c.Finding(1, flaw="the trace does not replay"),)))
     assert bench.ask(c.GetAudit("a")).audited == 0
     refuted = replace(evidence("bracha").recheck, outcome="failed")
     bench.do(c.SaveAudit(bench.stamp, "a", 0, 1, (c.Finding(0, refuted),)))

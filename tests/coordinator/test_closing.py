@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob, scope_of
+from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Find, Work
 from testbed.known import source
@@ -107,7 +108,7 @@ def test_a_protocol_of_another_size_is_carried_before_any_answer(size, options):
     world.submit("r", **options)
     world.run(0)
     assert world.costs("r") == [(18, 2)]
-    assert world.finished(ProveJob)[0].models == (LIAR,)
+    assert world.finished(ProveJob)[0].problem.models == (LIAR,)
 
 
 def test_a_protocol_that_cannot_be_carried_is_tried_once():
@@ -172,7 +173,7 @@ def test_the_write_that_saves_a_first_protocol_closes_a_first_request_with_its_e
     world.submit("tight", budget=20, first=True)
     world.submit("patient")
     work = Work(api.Effort(0, 0.02, 384, 1, 1), finds=(Find(FAIR, 30, 2, checked=True),))
-    world.scheduler.heard(replace(world.poll("w0"), work={scope_of((LIAR,)): work}), world.now)
+    world.scheduler.heard(replace(world.poll("w0"), work={Problem.of_models((LIAR,)).id: work}), world.now)
     world.run(0)
     assert not world.request("r").closed
     world.offer(proved(FAIR, LIAR))

@@ -83,7 +83,7 @@ def test_a_search_whose_worker_is_late_or_cut_off_from_the_ledger_gets_another(t
     world.scheduler.seats["w0"].answered = world.now
     spent = world.run(2)
     assert world.orders["w0"].search.id == kept.search.id
-    assert spent[int(kept.search.scope[-2:])] > 2
+    assert spent[kept.search.problem.n] > 2
 
 
 @pytest.mark.parametrize("trouble", ["silent", "stalled"])
@@ -105,7 +105,7 @@ def test_a_search_that_kills_its_workers_gets_one_until_one_lasts():
     world.run(0)
     world.submit("other", "bob", n=21, seconds=99)
     for _ in range(4):
-        for name in [name for name, o in world.orders.items() if o.search and o.search.scope[-2:] == "20"]:
+        for name in [name for name, o in world.orders.items() if o.search and o.search.problem.n == 20]:
             world.scheduler.lose(name)
         world.run(TICK)
     assert world.sizes()[20] <= 1

@@ -117,7 +117,7 @@ def test_a_find_is_carried_while_it_is_being_proved():
     world.submit("larger", n=12, first=True)
     world.run(0)
     world.find(committee(9), Model(9, liars=1))
-    proving = {world.job(name, ProveJob).models[0].n for name in world.holders(ProveJob)}
+    proving = {world.job(name, ProveJob).problem.n for name in world.holders(ProveJob)}
     assert proving == {9, 12}
 
 

@@ -67,7 +67,7 @@ def test_a_cancelled_proof_stays_stopped_until_a_request_needs_it(takeover):
     for _ in range(40):
         world.run(timing.FIRST_REST / 10)
         assert not world.sizes()
-        assert all(world.job(worker, ProveJob).models[0].n != 7 for worker in world.holders(ProveJob))
+        assert all(world.job(worker, ProveJob).problem.n != 7 for worker in world.holders(ProveJob))
     assert cancel(world, name).cancelled
     world.quick = EVERYTHING
     world.submit("again")
@@ -116,7 +116,7 @@ def test_a_cancelled_audit_is_not_taken_for_one_that_passed_and_keeps_what_it_fo
         cancel(world, task_for(world, "auditing").id, BOB)
     assert cancel(world, task_for(world, "auditing").id, ADA) == api.Cancellation("a", "audit", True)
     assert not world.holders(AuditJob)
-    world.do(c.SaveAudit(world.stamp, "a", 0, 1, (c.Finding(0, problem="it is wrong"),)))
+    world.do(c.SaveAudit(world.stamp, "a", 0, 1, (c.Finding(0, flaw="it is wrong"),)))
     assert world.ask(c.GetAudit("a")) == api.Audit("a", 1, 0, 1, (piece.verdict.key,), True, True, "ada")
 
 

@@ -11,6 +11,7 @@ from rbfoundry.catalog.records import CheckJob, LiveJob, ProveJob, ReproveJob, S
 from rbfoundry.coordinator import backlog
 from rbfoundry.coordinator.placing import MOST_JOBS, SLOW_JOB_SECONDS, Placing
 from rbfoundry.coordinator.seat import Seat
+from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, Poll
 from tests.catalog.bench import LIAR
@@ -34,7 +35,7 @@ class Queue:
     def add(self, kind, engineer):
         name = f"{kind}/{engineer}/{next(self.numbers)}"
         if kind == "proof":
-            self.derived[name] = ProveJob(name, "", (LIAR,), False, None), engineer
+            self.derived[name] = ProveJob(name, "", Problem.of_models((LIAR,)), False, None), engineer
         elif kind == "audit":
             audit = Audit(engineer, total=10**6)
             self.backlog._audits.setdefault(engineer, backlog._Cutter(audit))

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob, scope_of
+from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob
 from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import Find, JobReport, Lead, Orders, Poll, Work
@@ -23,7 +24,7 @@ class World(Bench):
     """A searching worker finds only what `find` tells it to. Jobs of the kinds in `quick` take one round.
 
     Growing a text and shrinking it again can improve it. That is left out unless there are `round_trips`, so
-    that a cell has only the protocols that its test gave it.
+    that a problem has only the protocols that its test gave it.
     """
 
     round_trips = False
@@ -76,7 +77,9 @@ class World(Bench):
     def poll(self, name, cpu_seconds=0):
         orders, work = self.orders.get(name, Orders()), {}
         if search := orders.search:
-            work[search.scope] = Work(api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.scope, ()))
+            work[search.problem.id] = Work(
+                api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.problem.id, ())
+            )
         for order in orders.jobs:
             stands = name in self.stalled | self.frozen
             self.computed[name, order.handed] += 0 if stands else cpu_seconds
@@ -99,7 +102,7 @@ class World(Bench):
                 order.handed, awaited=order.awaited, computed=self.computed[own], still=self.still[own]
             )
             return replace(report, progress={"shards": 2}) if self.on_shards else report
-        if isinstance(job, ProveJob) and job.local and job.models[0].n in self.too_large:
+        if isinstance(job, ProveJob) and job.local and job.problem.n in self.too_large:
             self.done[order] = JobReport(order.handed, True, undecided=True)
         if isinstance(job, ResizeJob):
             stored = [(self.ask(c.GetText(digest)), n) for digest, n in job.stored]
@@ -110,7 +113,9 @@ class World(Bench):
             if isinstance(job, PolishJob):
                 finds = _polish(replace(job, seconds=min(job.seconds, 0.3)))
             elif isinstance(job, ProveJob):
-                version = self.offer(*(proved(job.source, m) for m in job.models), grown=job.grown).version
+                version = self.offer(
+                    *(proved(job.source, m) for m in job.problem.models), grown=job.grown
+                ).version
             elif isinstance(job, LiveJob):
                 self.live(job.key, "confirmed", job.attempt)
             self.done[order] = JobReport(order.handed, True, None, version, finds)
@@ -118,13 +123,13 @@ class World(Bench):
 
     def find(self, text, model=LIAR, checked=True):
         messages, steps = cost(parse(text, model), model)
-        scope = scope_of((model,))
-        self.finds[scope] = (*self.finds.get(scope, ()), Find(text, messages, steps or 1, checked))
+        problem_id = Problem.of_models((model,)).id
+        self.finds[problem_id] = (*self.finds.get(problem_id, ()), Find(text, messages, steps or 1, checked))
         self.run(0)
 
     def sizes(self):
         """The workers that each group size has."""
-        return Counter(int(orders.search.scope[-2:]) for orders in self.orders.values() if orders.search)
+        return Counter(orders.search.problem.n for orders in self.orders.values() if orders.search)
 
     def finished(self, kind):
         return [order.job for order in self.done if isinstance(order.job, kind)]

@@ -17,12 +17,26 @@ def seen(problem, with_links=True):
 
 def test_a_threshold_request_is_a_problem():
     problem = Problem.of_size(7, ["Byzantine:2", "crash:3", "byzantine:2,crash:0"])
-    assert problem.models == (Model(7, 0, 3), Model(7, 2))
+    assert problem.models == (Model(7, 2), Model(7, 0, 3))
     assert problem.origins() == [problem] and problem.warnings == []
     assert problem.digest == Problem.of_size(7, ["crash:3", "byzantine:2"]).digest
     assert problem.digest != Problem.of_size(8, problem.faults).digest
     assert [problem.is_quorum(members) for members in (0b111, 0b1111)] == [False, True]
     assert [problem.is_honest_set(members) for members in (0b11, 0b111)] == [False, True]
+
+
+def test_an_id_names_a_problem_within_its_family():
+    problem = Problem.of_size(7, ["crash:3,uniform", "byzantine:2"])
+    assert (problem.id, problem.family) == ("byzantine:2+crash:3,uniform/07", "byzantine:2+crash:3,uniform")
+    assert Problem.named(problem.id) == problem
+    assert problem.resized(12) == Problem.named(f"{problem.family}/12")
+
+    cheap = problem_of("ring-15")
+    dear = Problem.on_network(cheap.network_text.replace("price = 1,", "price = 2,"), cheap.faults)
+    assert cheap.family == dear.family and cheap.id != dear.id
+    assert dear.id.startswith(f"{dear.family}/")
+    with pytest.raises(TypeError, match="no other sizes"):
+        cheap.resized(12)
 
 
 @pytest.mark.parametrize("codec", [msgspec.json, msgspec.msgpack])

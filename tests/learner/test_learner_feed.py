@@ -102,7 +102,7 @@ def test_a_withdrawal_or_dispute_is_unlearned():
     caught_up(bench, student)
     bench.do(c.Withdraw("buggy", "root"))
     assert caught_up(bench, student).weights == clean(verdicts()[40:]).weights
-    bench.do(c.SaveAudit(bench.stamp, "background", 40, 41, (c.Finding(40, problem="wrong"),)))
+    bench.do(c.SaveAudit(bench.stamp, "background", 40, 41, (c.Finding(40, flaw="wrong"),)))
     assert caught_up(bench, student).weights == clean(verdicts()[41:]).weights
     assert student.learned == 79
 

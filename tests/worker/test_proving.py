@@ -13,6 +13,7 @@ from rbfoundry.catalog.records import ResizeJob, unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from rbfoundry.net.messages import CountHosts, JobOrder
@@ -321,7 +322,9 @@ def lack_a_thread(job):
 )
 def test_a_resizing_that_failed_is_not_taken_as_tried(monkeypatch, tmp_path, resize, give_up, setback):
     monkeypatch.setattr(jobs, "_resize", resize)
-    order = JobOrder(ResizeJob("resize/x", (), (Model(4, liars=1),)), 1, give_up, awaited=True)
+    order = JobOrder(
+        ResizeJob("resize/x", (), Problem.of_models((Model(4, liars=1),))), 1, give_up, awaited=True
+    )
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback
 

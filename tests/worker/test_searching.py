@@ -12,8 +12,9 @@ from msgspec import structs
 from rbfoundry.catalog.carrying import carries
 from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
-from rbfoundry.catalog.verdicts.admission import problem_in_depth, require_fit_to_offer
+from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
@@ -23,7 +24,7 @@ from rbfoundry.search.referee import Referee
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import CellSearch
+from rbfoundry.worker.searching import WorkerSearch
 from testbed.known import source
 from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence
@@ -58,7 +59,9 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
 
     async def run():
         own, news = session_on(ledger), asyncio.Event()
-        search = CellSearch(SearchOrder(1, "byzantine:1/05", 1, 0, Advice()), own, Offload(), news.set)
+        search = WorkerSearch(
+            SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, Advice()), own, Offload(), news.set
+        )
         search.resume(Advice(targets=((40, None),)), Policy())
         saving, running = asyncio.create_task(own.save_batches()), asyncio.create_task(search.run())
         while await news.wait() and not (first := search.take_work()).finds:
@@ -78,8 +81,13 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
         return first.finds[0]
 
     find = asyncio.run(run())
-    assert [problem_in_depth(record) for record in ledger.saved] == [None] * len(ledger.saved)
-    assert do(ledger, ProveJob("p", find.source, (Model(5, liars=1),), False, None, True)).version == 7
+    assert [flaw_in_depth(record) for record in ledger.saved] == [None] * len(ledger.saved)
+    assert (
+        do(
+            ledger, ProveJob("p", find.source, Problem.of_models((Model(5, liars=1),)), False, None, True)
+        ).version
+        == 7
+    )
     require_fit_to_offer(ledger.offers[0])
     assert (ledger.offers[0][0].recheck.outcome, ledger.offers[0][0].recheck.messages) == (
         "verified",
@@ -89,9 +97,9 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
 
 def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
     ledger, models = Ledger(), (Model(9, liars=1),)
-    best = do(ledger, ResizeJob("r", ((committee(5), 5),), models)).finds[0]
+    best = do(ledger, ResizeJob("r", ((committee(5), 5),), Problem.of_models(models))).finds[0]
     assert (best.messages, best.grown, best.checked) == (24, True, False)
-    do(ledger, ProveJob("p", best.source, models, True, 60))
+    do(ledger, ProveJob("p", best.source, Problem.of_models(models), True, 60))
     assert [(piece.verdict.model, piece.recheck.outcome) for piece in ledger.offers[0]] == [
         (*models, "verified")
     ]
@@ -100,13 +108,20 @@ def test_a_protocol_is_resized_and_then_proved_at_its_new_size():
 @pytest.mark.parametrize("quick", [False, True])
 def test_a_wrong_candidate_is_saved_as_a_failure(quick):
     ledger = Ledger()
-    do(ledger, ProveJob("p", source("wrong-single-value"), (Model(4, liars=1),), False, None, quick))
+    do(
+        ledger,
+        ProveJob(
+            "p", source("wrong-single-value"), Problem.of_models((Model(4, liars=1),)), False, None, quick
+        ),
+    )
     assert [(piece.verdict.outcome, piece.recheck) for piece in ledger.offers[0]] == [("failed", None)]
 
 
 @pytest.mark.parametrize(("give_up", "setback"), [("", "crashed"), ("it crashes", None)])
 def test_a_proof_that_cannot_be_made_is_handed_back_and_in_the_end_given_up(give_up, setback):
-    report = do(ledger := Ledger(), ProveJob("p", "nonsense", (Model(4),), False, None), give_up)
+    report = do(
+        ledger := Ledger(), ProveJob("p", "nonsense", Problem.of_models((Model(4),)), False, None), give_up
+    )
     assert (report.done, report.setback, ledger.offers) == (True, setback, [])
 
 
@@ -133,7 +148,7 @@ def test_resizing_never_does_better_than_the_catalog_foresees(record):
 
 def test_a_text_that_passes_under_one_model_and_then_fails_under_another_is_saved_as_a_failure():
     ledger, models = Ledger(), (Model(4, crashes=1), Model(4, liars=1))
-    do(ledger, ProveJob("p", source("eager"), models, False, None, quick=True))
+    do(ledger, ProveJob("p", source("eager"), Problem.of_models(models), False, None, quick=True))
     require_fit_to_offer(ledger.offers[0])
     assert [piece.verdict.outcome for piece in ledger.offers[0]] == ["failed"]
 
@@ -178,5 +193,7 @@ def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers, sec
 def test_a_search_samples_failures_only_while_its_worker_has_an_allowance(wanted):
     own = session_on(Ledger())
     own.add([evidence("wrong-init-from-anyone").verdict] * (0 if wanted else 2000))
-    search = CellSearch(SearchOrder(1, "byzantine:1/05", 1, 0, Advice()), own, Offload(), lambda: None)
+    search = WorkerSearch(
+        SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, Advice()), own, Offload(), lambda: None
+    )
     assert search._advised()._referee.is_sampling == wanted

@@ -14,13 +14,14 @@ import pytest
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ReproveJob, ResizeJob, encode, text_digest
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, JobOrder, Lead, Orders, Policy, Polled, SearchOrder
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import jobs, pace, process, proving
 from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.searching import CellSearch
+from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import Session
 from testbed.known import source
 from tests.catalog.bench import LIAR, Bench, evidence, proved
@@ -90,7 +91,7 @@ def test_a_check_to_redo_that_is_not_decided_stays_queued(monkeypatch, reason):
 
 def test_a_child_that_fails_before_it_computes_does_not_count_against_its_job(monkeypatch):
     monkeypatch.setattr("rbfoundry.system.processes._become", lambda _: os.close(-1))
-    assert Catalog().work(ResizeJob("resize/x", (), (LIAR,))).setback == "unable"
+    assert Catalog().work(ResizeJob("resize/x", (), Problem.of_models((LIAR,)))).setback == "unable"
 
 
 def test_a_live_run_that_does_not_finish_is_handed_back_with_its_reason(monkeypatch, tmp_path):
@@ -168,7 +169,7 @@ def test_a_job_advances_only_while_its_child_computes(stopped):
 
 
 def test_a_worker_obeys_no_coordinator_older_than_one_it_has_heard_of():
-    order = SearchOrder(1, "crash:1/04", 1, 0, Advice())
+    order = SearchOrder(1, Problem.named("crash:1/04"), 1, 0, Advice())
 
     class Deposed:
         async def call(self, poll, *_):
@@ -195,7 +196,7 @@ def test_a_worker_that_cannot_start_a_thread_says_so(monkeypatch):
     async def run():
         worker = shift(Catalog())
         async with worker._tasks:
-            worker._orders = Orders(SearchOrder(1, "crash:1/04", 1, 0, Advice()))
+            worker._orders = Orders(SearchOrder(1, Problem.named("crash:1/04"), 1, 0, Advice()))
             worker._direct_searches()
         monkeypatch.undo()
         return worker._heartbeat().stalled
@@ -207,7 +208,7 @@ def test_a_search_that_is_dropped_gives_up_its_memory():
     async def run():
         worker = shift(Catalog())
         async with worker._tasks:
-            worker._orders = Orders(SearchOrder(1, "byzantine:2/09", 1, 0, Advice()))
+            worker._orders = Orders(SearchOrder(1, Problem.named("byzantine:2/09"), 1, 0, Advice()))
             worker._direct_searches()
             await worker._news.wait()
             worker._searches.pop("byzantine:2/09").end()
@@ -227,8 +228,11 @@ def test_a_find_that_was_rejected_before_it_was_made_bars_no_other():
 
     async def run():
         news = asyncio.Event()
-        search = CellSearch(
-            SearchOrder(1, "crash:1/05", 1, 0, Advice()), Catalog().session(), Offload(), news.set
+        search = WorkerSearch(
+            SearchOrder(1, Problem.named("crash:1/05"), 1, 0, Advice()),
+            Catalog().session(),
+            Offload(),
+            news.set,
         )
         search.resume(Advice(rejected=every_digest, targets=((99, None),)), Policy())
         running = asyncio.create_task(search.run())

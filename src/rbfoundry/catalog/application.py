@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import (
     audits,
-    cells,
     changes,
     check_lists,
     fronts,
     jobs,
     leases,
+    problems,
     requests,
     runs,
     tasks,
@@ -34,6 +34,7 @@ from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, handed_after
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
 from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
@@ -49,7 +50,7 @@ class Catalog:
     """Holds no state of its own."""
 
     def vet(self, command: bytes) -> bytes:
-        """Runs before the log. Refuses bad evidence, and wraps a batch with the problem of each verdict."""
+        """Runs before the log. Refuses bad evidence, and wraps a batch with the flaw of each verdict."""
         with _rejecting():
             message = decode(command, _COMMANDS)
             if isinstance(message, c.Offer):
@@ -57,8 +58,8 @@ class Catalog:
             elif isinstance(message, c.SaveCheck) and message.evidence is not None:
                 admission.require_sound(message.evidence)
             elif isinstance(message, c.SaveVerdicts):
-                problems = [admission.problem_with(verdict) for verdict in message.verdicts]
-                return encode(Vetted(message.stamp, wrap(message.verdicts, problems, compress=True)))
+                flaws = [admission.flaw_in(verdict) for verdict in message.verdicts]
+                return encode(Vetted(message.stamp, wrap(message.verdicts, flaws, compress=True)))
             return b""
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
@@ -104,7 +105,7 @@ def _rejection(error: InputError) -> str:
 
 
 def _logged(command: bytes, findings: bytes) -> _Logged:
-    """What an entry asks for. Up to format 2, a batch was logged as it came, with a list of its problems."""
+    """What an entry asks for. Up to format 2, a batch was logged as it came, with a list of its flaws."""
     found = decode(findings, _FINDINGS) if findings else []
     message = found if isinstance(found, Vetted) else decode(command, _ANY_FORMAT)
     if isinstance(message, c.SaveVerdicts):
@@ -122,8 +123,8 @@ def _apply_earlier(tables: Tables, message: _Logged) -> object:
         Earlier(tables).reconsider()
     elif isinstance(message, c.SaveLive):
         Earlier(tables).reconsider(only="confirming")
-    for scope in tables.touched("cell"):
-        Earlier(tables).reconsider(scope)
+    for problem_id in tables.touched("cell"):
+        Earlier(tables).reconsider(Problem.named(problem_id))
     return result
 
 
@@ -207,8 +208,8 @@ def _offer(tables: Tables, command: c.Offer) -> bool:
         and builds.isdisjoint(tables.meta.withdrawn)
     ):
         jobs.dequeue(tables, command.job)
-    for scope in tables.touched("cell") if tables.meta.upgraded else ():
-        Requests(tables, Fronts(tables)).answer_first(scope)
+    for problem_id in tables.touched("cell") if tables.meta.upgraded else ():
+        Requests(tables, Fronts(tables)).answer_first(Problem.named(problem_id))
     digest = text_digest(command.evidence[0].verdict.source)
     return fronts.found(tables, digest, tuple(piece.verdict.model for piece in command.evidence)) is not None
 
@@ -230,8 +231,8 @@ def _report(tables: Tables, command: c.Report) -> int:
         leases.expire(tables, stamp)
     if command.staff is not None and command.staff != tables.staff.get(""):
         tables.staff.put("", command.staff)
-    for scope, record in command.cells.items():
-        cells.save(tables, scope, record)
+    for problem_id, record in command.searches.items():
+        problems.save(tables, problem_id, record)
     served = Requests(tables, proven := Fronts.remembered(tables))
     for request_id in command.decided:
         served.decide(request_id)
@@ -254,7 +255,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
                 raise api.NotFound(f"there is no text {query.digest[:64]!r}")
             return text.source
         case c.GetAtlas():
-            return cells.atlas(tables, query.after)
+            return problems.atlas(tables, query.after)
         case c.GetCheck():
             return jobs.view_check(tables, query.id)
         case c.ListChecks():

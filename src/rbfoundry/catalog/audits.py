@@ -55,9 +55,9 @@ def save(tables: Tables, command: SaveAudit) -> None:
     disputed, undecided = dict.fromkeys(audit.disputed), 0
     for finding in command.findings:
         verdict, _ = sequence.saved_at(tables, finding.position)
-        if finding.problem is not None:
+        if finding.flaw is not None:
             evidence = {"position": finding.position, "build": verdict.build}
-            dispute(tables, verdict.key, "audit", finding.problem, evidence)
+            dispute(tables, verdict.key, "audit", finding.flaw, evidence)
         elif finding.recheck is not None:
             # A pass from before a restore does not count again on the re-checker's word alone.
             era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0

@@ -1,4 +1,4 @@
-"""Which proven texts that are not on a cell's front might improve it. Pure arithmetic on costs.
+"""Which proven texts that are not on a problem's front might improve it. Pure arithmetic on costs.
 
 The catalog asks before it closes a request, and the scheduler to know what to try, so both mean the same.
 """
@@ -12,7 +12,7 @@ from rbfoundry.language.theorems import lower_bound
 
 
 class Carry(NamedTuple):
-    """A protocol for `n` nodes, with the least that it could cost in the cell."""
+    """A protocol for `n` nodes, with the least that it could cost once resized."""
 
     messages: int
     steps: int
@@ -40,7 +40,7 @@ def is_beaten(messages: int, steps: int, front: Iterable[Indexed]) -> bool:
 
 
 def carries(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
-    """Those worth trying beside the cell's `own` front, of the texts that are `held` for each group size.
+    """Those worth trying beside the problem's `own` front, of the texts that are `held` for each group size.
 
     A text that is beaten at its own size may still resize best. One of this size that nothing beats is off
     the front because it awaits a new proof. One that was grown is not grown again, since its source will do,
@@ -74,7 +74,7 @@ def earlier_carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> 
 
 
 def _least(models: Models, entry: Indexed, n: int) -> tuple[int, int] | None:
-    """The least that a text for `n` nodes could cost in the cell, or None if it has too few listeners.
+    """The least that a text for `n` nodes could cost once resized, or None if it has too few listeners.
 
     Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1). So a new listener costs at
     least that, and so does each node of a ring that closes sooner.

@@ -9,11 +9,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import audits, cells, runs
-from rbfoundry.catalog.commands import CellState, Changes, Cursor, GetChanges, Proven
-from rbfoundry.catalog.fronts import Fronts, scopes_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, Staff, encode, family_of, models_of
+from rbfoundry.catalog import audits, problems, runs
+from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
+from rbfoundry.catalog.fronts import Fronts, problems_after
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, Staff, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 
 PAGE_BYTES = 1 << 20
 ITEM_BYTES = 4 << 10
@@ -90,19 +91,19 @@ class _Page:
         self._fronts = Fronts(tables)
         self._added: set[tuple[str, str]] = set()
 
-    def add_family(self, family: str) -> None:
+    def add_family(self, family: FamilyId) -> None:
         self._changes.families.append(family)
         self.size += ITEM_BYTES
-        recorded = {scope for scope, _ in self._tables.cells.items(f"{family}/")}
-        for scope in recorded.union(scopes_after(self._tables, f"{family}/")):
-            self.add("cell", scope)
+        recorded = {name for name, _ in self._tables.searches.items(f"{family}/")}
+        for name in recorded.union(problem.id for problem in problems_after(self._tables, f"{family}/")):
+            self.add("cell", name)
 
-    def _add_if_new(self, family: str) -> None:
-        """The coordinator would have to ask for it next, only to hear that it has no cells."""
+    def _add_if_new(self, family: FamilyId) -> None:
+        """The coordinator would have to ask for it next, only to hear that it has no problems."""
         if ("family", family) not in self._added:
             self._added.add(("family", family))
-            cell_tables: list[Table[Any]] = [self._tables.cells, self._tables.fronts]
-            if not any(next(table.items(f"{family}/"), None) for table in cell_tables):
+            by_problem: list[Table[Any]] = [self._tables.searches, self._tables.fronts]
+            if not any(next(table.items(f"{family}/"), None) for table in by_problem):
                 self._changes.families.append(family)
 
     def add(self, subject: str, name: str) -> None:
@@ -117,7 +118,7 @@ class _Page:
             case "request":
                 record = changes.requests[name] = tables.requests[name]
                 if not record.closed:
-                    self._add_if_new(family_of(record.question.models()))
+                    self._add_if_new(record.question.problem().family)
                 return record
             case "audit":
                 return changes.audits.setdefault(name, audits.load(tables, name))
@@ -136,17 +137,17 @@ class _Page:
             case "live":
                 changes.attempts[name] = runs.next_attempt(tables, name)
             case "cell":
-                return changes.cells.setdefault(name, self._cell(name))
+                return changes.problems.setdefault(ProblemId(name), self._state(Problem.named(name)))
         return None
 
-    def _cell(self, scope: str) -> CellState:
+    def _state(self, problem: Problem) -> ProblemState:
         front = []
-        for entry in self._fronts.front(scope):
-            if found := self._fronts.found(entry.digest, models_of(scope)):
+        for entry in self._fronts.front(problem):
+            if found := self._fronts.found(entry.digest, problem.thresholds):
                 front.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
                 for proof in found.proofs:
                     self.add("live", proof.key)
         shown = {proven.entry.digest for proven in front}
-        others = (entry for entry in self._fronts.indexed(scope) if entry.digest not in shown)
-        reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, scope))
-        return CellState(cells.load(self._tables, scope), tuple(front), reserve)
+        others = (entry for entry in self._fronts.indexed(problem) if entry.digest not in shown)
+        reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, problem))
+        return ProblemState(problems.load(self._tables, problem), tuple(front), reserve)

@@ -11,7 +11,6 @@ from msgspec import Struct
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
-    CellRecord,
     CheckJob,
     Evidence,
     Indexed,
@@ -19,11 +18,13 @@ from rbfoundry.catalog.records import (
     RecheckRecord,
     Record,
     RequestRecord,
+    SearchRecord,
     Staff,
     Stamp,
     VerdictRecord,
 )
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import FamilyId, ProblemId
 
 R = TypeVar("R")
 
@@ -118,7 +119,7 @@ class Finding(Record, frozen=True):
 
     position: int
     recheck: RecheckRecord | None = None
-    problem: str | None = None
+    flaw: str | None = None
 
 
 class SaveAudit(Write, frozen=True):
@@ -151,7 +152,7 @@ class Report(Command[int], frozen=True):
 
     epoch: int
     expired: tuple[Stamp, ...] = ()
-    cells: dict[str, CellRecord] = {}
+    searches: dict[ProblemId, SearchRecord] = {}
     decided: tuple[str, ...] = ()
     all_answers: bool = False
     staff: Staff | None = None
@@ -365,17 +366,17 @@ class ReadVerdicts(Query[Page], frozen=True):
 
 
 class Proven(Record, frozen=True):
-    """A protocol on a cell's front, with its key under each of the models, in the order of their names."""
+    """A protocol on a problem's front, with its key under each of the models, in the order of their names."""
 
     entry: Indexed
     source: str
     keys: tuple[str, ...]
 
 
-class CellState(Record, frozen=True):
+class ProblemState(Record, frozen=True):
     """`reserve` are its other undisputed texts, which are beaten or await new proofs."""
 
-    record: CellRecord
+    record: SearchRecord
     front: tuple[Proven, ...]
     reserve: tuple[Indexed, ...] = ()
 
@@ -395,7 +396,7 @@ class Changes(Struct):
     """The present state of some of what changed after a cursor. The next page starts at `cursor`.
 
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
-    `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
+    `families` have had all their problems sent, and `recent` ones are worth asking for. `attempts` gives, by
     key, the number of the next live run, or 0 if none is needed. A check comes without its text.
     `ledger` tells this ledger from any other. `staff` is as it was last reported.
     `cancelled` says, by the id of background work, whether that is cancelled now.
@@ -413,10 +414,10 @@ class Changes(Struct):
     jobs: dict[str, AnyJob | None] = {}
     audits: dict[str, api.Audit] = {}
     leases: list[Stamp] = []
-    cells: dict[str, CellState] = {}
+    problems: dict[ProblemId, ProblemState] = {}
     attempts: dict[str, int] = {}
-    families: list[str] = []
-    recent: list[str] = []
+    families: list[FamilyId] = []
+    recent: list[FamilyId] = []
     ledger: str = ""
     staff: Staff = Staff()
     expired: list[Stamp] = []
@@ -430,7 +431,7 @@ class GetChanges(Query[Changes], frozen=True):
     """
 
     cursor: Cursor | None
-    families: tuple[str, ...] = ()
+    families: tuple[FamilyId, ...] = ()
     leading: bool = True
 
 

@@ -9,7 +9,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import cells, requests
+from rbfoundry.catalog import problems, requests
 from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
@@ -17,8 +17,6 @@ from rbfoundry.catalog.records import (
     Conversion,
     Indexed,
     RequestRecord,
-    family_of,
-    scope_of,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import impossible_together
@@ -79,24 +77,24 @@ def _open(tables: Tables) -> list[RequestRecord]:
 
 
 def go_on(tables: Tables) -> None:
-    """Up to format 3, a cell's requests were not counted, nor was it noted what a cancelled one held."""
+    """Up to format 3, a problem's requests were not counted, nor was it noted what a cancelled one held."""
     conversion = tables.converted[_FORMAT_5]
     if (first := conversion.next_request) is None:
         return
     everyone, fronts, asked = f"{EVERYONE}/", Fronts(tables), Counter[str]()
     page = list(islice(tables.numbered.values(everyone, everyone + place(first)), PAGE))
     for record in (tables.requests[request_id] for request_id in page):
-        models = record.question.models()
-        asked[scope_of(models)] += record.outcome != "impossible"
-        if not record.closed and family_of(models) not in (tables.recent.get("") or ()):
-            cells.note_wanted(tables, family_of(models))
+        problem, models = record.question.problem(), record.question.models()
+        asked[problem.id] += record.outcome != "impossible"
+        if not record.closed and problem.family not in (tables.recent.get("") or ()):
+            problems.note_wanted(tables, problem.family)
         if record.closed and record.outcome is None:
             for text in with_answer(tables, fronts, record).texts:
                 for proof in (one for one in tables.texts[text].proofs if one.model in models):
                     tables.handed.put(f"{proof.key}/{record.id}", record.id)
-    for scope, count in (+asked).items():
-        tables.recounted.put(scope, count := count + (tables.recounted.get(scope) or 0))
-        tables.asked.put(scope, max(count, tables.asked.get(scope) or 0))
+    for name, count in (+asked).items():
+        tables.recounted.put(name, count := count + (tables.recounted.get(name) or 0))
+        tables.asked.put(name, max(count, tables.asked.get(name) or 0))
     following = first + PAGE if len(page) == PAGE else None
     tables.converted.put(_FORMAT_5, replace(conversion, next_request=following))
 
@@ -111,7 +109,7 @@ def with_answer(tables: Tables, fronts: Fronts, record: RequestRecord) -> Reques
         return record
     question, texts = record.question, [*record.texts]
     conversion, standing = tables.converted.get(_FORMAT_5), list[Indexed]()
-    for entry in () if texts else fronts.indexed(scope_of(question.models())):
+    for entry in () if texts else fronts.indexed(question.problem()):
         known = conversion is None or entry.number < conversion.revision
         if (
             known

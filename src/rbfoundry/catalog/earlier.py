@@ -10,9 +10,10 @@ from rbfoundry import api
 from rbfoundry.catalog import jobs, leases, runs, withdrawals
 from rbfoundry.catalog.commands import Cancel, Command, Submit
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import RequestRecord, Stamp, scope_of
+from rbfoundry.catalog.records import RequestRecord, Stamp
 from rbfoundry.catalog.requests import load, needs_live_run
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.core.problem import Problem
 
 
 class Supervise(Command[None], frozen=True):
@@ -39,11 +40,11 @@ class Earlier:
             self._store(record := replace(record, state="cancelled", finished=self._tables.now))
         return record
 
-    def reconsider(self, scope: str = "", only: api.RequestState | None = None) -> None:
-        """Move on the open requests of a cell, or all of them, after a change to what is proven."""
+    def reconsider(self, problem: Problem | None = None, only: api.RequestState | None = None) -> None:
+        """Move on the open requests of a problem, or all of them, after a change to what is proven."""
         while self._tables.meta.reviewing:
             withdrawals.review(self._tables)
-        for request_id in list(self._tables.open.values(scope and f"{scope}/")):
+        for request_id in list(self._tables.open.values(f"{problem.id}/" if problem else "")):
             if only in (None, (record := load(self._tables, request_id)).state):
                 self._store(self._advance(record, time_up=False))
 
@@ -63,7 +64,7 @@ class Earlier:
             record = self._advance(record, time_up=question.seconds == 0 or bool(spent))
         if not record.closed:
             jobs.take_slot(tables, record.engineer)
-            tables.open.put(f"{scope_of(question.models())}/{record.id}", record.id)
+            tables.open.put(f"{question.problem().id}/{record.id}", record.id)
         tables.requests.put(record.id, record)
         for owner in (EVERYONE, record.engineer):
             tables.numbered.put(f"{owner}/{place(number)}", record.id)
@@ -89,7 +90,7 @@ class Earlier:
     def _store(self, record: RequestRecord) -> None:
         self._tables.requests.put(record.id, record)
         if record.closed:
-            self._tables.open.delete(f"{scope_of(record.question.models())}/{record.id}")
+            self._tables.open.delete(f"{record.question.problem().id}/{record.id}")
             jobs.free_slot(self._tables, record.engineer)
 
     def _advance(self, record: RequestRecord, time_up: bool) -> RequestRecord:
@@ -104,7 +105,7 @@ class Earlier:
             return record
         if chosen and self._run(question, chosen[0]) and needs_live_run(question):
             return replace(record, state="confirming", texts=chosen)
-        front = self._fronts.front(scope_of(models))
+        front = self._fronts.front(question.problem())
         nearest = (
             [] if chosen else [entry for entry in front if question.in_time(entry.steps)][:1] or front[-1:]
         )
@@ -132,7 +133,7 @@ class Earlier:
         return replace(record, state="done", finished=self._tables.now, outcome=outcome, reason=reason)
 
     def _admitted(self, question: api.Question) -> tuple[str, ...]:
-        front = self._fronts.front(scope_of(question.models()))
+        front = self._fronts.front(question.problem())
         return tuple(entry.digest for entry in front if question.admits(entry.messages, entry.steps))
 
 
@@ -141,4 +142,4 @@ def _is_default(question: api.Question) -> bool:
 
 
 def _shape(question: api.Question) -> str:
-    return f"{scope_of(question.models())}/{question.budget}/{question.max_steps}"
+    return f"{question.problem().id}/{question.budget}/{question.max_steps}"

@@ -17,15 +17,13 @@ from rbfoundry.catalog.records import (
     Models,
     ProofRecord,
     Text,
-    family_of,
-    models_of,
-    scope_of,
     text_digest,
 )
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.catalog.verdicts.parcels import wrap
+from rbfoundry.core.problem import FamilyId, Problem
 
 MOST_REMEMBERED = 4096
 _MOST_MODELS = 2 * api.MAX_MODELS
@@ -65,14 +63,15 @@ def offer(tables: Tables, command: Offer) -> None:
     ):
         if (protocol := found(tables, digest, subset)) is None:
             continue
-        name = f"{scope_of(subset)}/{place(protocol.messages)}/{place(protocol.steps)}/{digest}"
+        problem_id = Problem.of_models(subset).id
+        name = f"{problem_id}/{place(protocol.messages)}/{place(protocol.steps)}/{digest}"
         if tables.fronts.get(name) is None:
             if not offered.issuperset(subset):
                 continue  # Nothing has shown that the text is the same protocol under each of these.
             costs = protocol.messages, protocol.steps, len(source.splitlines())
             savings = command.savings and command.savings[:size]
             tables.fronts.put(name, Indexed(digest, *costs, command.grown, tables.meta.revision, savings))
-        tables.touch("cell", scope_of(subset))
+        tables.touch("cell", problem_id)
 
 
 def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
@@ -114,11 +113,11 @@ def _shown(tables: Tables, proof: ProofRecord) -> api.Proof:
     )
 
 
-def scopes_after(tables: Tables, prefix: str, after: str = "") -> Iterator[str]:
-    """The cells that have an index, in order. "0" is the character after "/", so it skips a cell's texts."""
+def problems_after(tables: Tables, prefix: str, after: str = "") -> Iterator[Problem]:
+    """Those that have an index, in order. "0" is the character after "/", so it skips a problem's texts."""
     while entry := next(tables.fronts.items(prefix, start=f"{after}0"), None):
         after = "/".join(entry[0].split("/")[:2])
-        yield after
+        yield Problem.named(after)
 
 
 class Fronts:
@@ -129,7 +128,7 @@ class Fronts:
         self.found = cache(self._found)
         self.indexed = cache(self._indexed)
         self.front = cache(self._front)
-        self.family = cache(self._family)
+        self.sizes = cache(self._sizes)
         self.carries = cache(self._carries)
 
     @classmethod
@@ -149,10 +148,10 @@ class Fronts:
     def _found(self, digest: str, models: Models) -> api.Found | None:
         return found(self._tables, digest, models)
 
-    def _indexed(self, scope: str) -> list[Indexed]:
-        """All texts that were proven for a cell, cheapest first, whether or not their proofs stand."""
+    def _indexed(self, problem: Problem) -> list[Indexed]:
+        """All texts that were proven for a problem, cheapest first, whether or not their proofs stand."""
         entries = []
-        for name, entry in self._tables.fronts.items(f"{scope}/"):
+        for name, entry in self._tables.fronts.items(f"{problem.id}/"):
             if isinstance(entry, str):
                 messages, steps = (int(part, 16) for part in name.split("/")[2:4])
                 entry = Indexed(entry, messages, steps, len(self._tables.texts[entry].source.splitlines()))
@@ -160,36 +159,36 @@ class Fronts:
         by_lines = self._tables.meta.upgraded  # An earlier release's entries must come out as they did.
         return sorted(entries, key=lambda one: (one.messages, one.steps, by_lines * one.lines, one.number))
 
-    def _front(self, scope: str) -> list[Indexed]:
+    def _front(self, problem: Problem) -> list[Indexed]:
         """Those that stand, and that no other beats on both messages and steps, cheapest first."""
         best: list[Indexed] = []
-        for entry in self.indexed(scope):
-            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, scope):
+        for entry in self.indexed(problem):
+            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, problem):
                 best.append(entry)
         return best
 
-    def _stands(self, entry: Indexed, scope: str) -> bool:
+    def _stands(self, entry: Indexed, problem: Problem) -> bool:
         """Until something has been doubted, all do. What is handed out goes through `found` in any case."""
-        return not self._tables.meta.generation or self.found(entry.digest, models_of(scope)) is not None
+        return not self._tables.meta.generation or self.found(entry.digest, problem.thresholds) is not None
 
-    def is_disputed(self, digest: str, scope: str) -> bool:
-        tables, models = self._tables, models_of(scope)
+    def is_disputed(self, digest: str, problem: Problem) -> bool:
+        tables, models = self._tables, problem.thresholds
         proofs = tables.texts[digest].proofs if tables.counts.disputes else ()
         return any(is_disputed(tables, proof.key) for proof in proofs if proof.model in models)
 
-    def _family(self, family: str) -> dict[int, str]:
-        return {int(scope[-2:]): scope for scope in scopes_after(self._tables, f"{family}/")}
+    def _sizes(self, family: FamilyId) -> dict[int, Problem]:
+        return {problem.n: problem for problem in problems_after(self._tables, f"{family}/")}
 
-    def _carries(self, models: Models) -> list[Carry]:
-        scopes = self.family(family_of(models))
+    def _carries(self, problem: Problem) -> list[Carry]:
+        sizes, models = self.sizes(problem.family), problem.thresholds
         if self._tables.format < 5:
-            return earlier_carries(models, {n: self.front(scope) for n, scope in scopes.items()})
-        held = {n: self.indexed(scope) for n, scope in scopes.items()}
-        hopeful = carries(models, self.front(scope_of(models)), held)
-        return [carry for carry in hopeful if not self.is_disputed(carry.digest, scopes[carry.n])]
+            return earlier_carries(models, {n: self.front(other) for n, other in sizes.items()})
+        held = {n: self.indexed(other) for n, other in sizes.items()}
+        hopeful = carries(models, self.front(problem), held)
+        return [carry for carry in hopeful if not self.is_disputed(carry.digest, sizes[carry.n])]
 
     def simplest(self, question: api.Question) -> Indexed | None:
-        scope = scope_of(question.models())
-        admitted = [entry for entry in self.indexed(scope) if question.admits(entry.messages, entry.steps)]
+        problem = question.problem()
+        admitted = [entry for entry in self.indexed(problem) if question.admits(entry.messages, entry.steps)]
         admitted.sort(key=lambda entry: entry.lines)
-        return next((entry for entry in admitted if self._stands(entry, scope)), None)
+        return next((entry for entry in admitted if self._stands(entry, problem)), None)

@@ -3,7 +3,6 @@
 import hashlib
 import re
 import zlib
-from collections.abc import Iterable
 from functools import cache, lru_cache
 from typing import Any, Literal
 
@@ -13,6 +12,7 @@ from msgspec import Struct
 from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState, TaskKind
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import FamilyId, Problem
 from rbfoundry.core.verdict import Verdict
 
 FORMAT = 1
@@ -122,7 +122,7 @@ class Text(Record, frozen=True):
 
 
 class Indexed(Record, frozen=True):
-    """A proven text in a cell's index. It was `grown` if it was made from one for a smaller group.
+    """A proven text in a problem's index. It was `grown` if it was made from one for a smaller group.
 
     Of two with the same cost and lines, the one with the lower `number` came first, and stays on the front.
     `savings` are the messages that each of its listeners is sent, most first, if that is how it shrinks.
@@ -138,7 +138,7 @@ class Indexed(Record, frozen=True):
 
 
 class Aim(Record, frozen=True):
-    """How far a cell's search has got under one limit on steps.
+    """How far a problem's search has got under one limit on steps.
 
     `gained_at` is its CPU time at the last gain, and `found_at` its `seconds` when it first had a protocol.
     Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does. Before
@@ -158,8 +158,8 @@ class Aim(Record, frozen=True):
         return self.spent or (self.ripe if has_protocol else budget < self.hopeless_below)
 
 
-class CellRecord(Record, frozen=True):
-    """What the active coordinator has done for one group size and set of models.
+class SearchRecord(Record, frozen=True):
+    """What the active coordinator has done for one problem.
 
     `aims` are by `aim_of`, and `carried` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
@@ -180,7 +180,7 @@ class CellRecord(Record, frozen=True):
 class RequestRecord(Record, frozen=True):
     """`texts`, `nearest` and `simplest` are the digests of the answer's protocols.
 
-    `searched` is its cell's effort: when it was submitted for as long as it is open, and then when it closed.
+    `searched` is its problem's effort: while it is open, as it was submitted, and then as it closed.
     """
 
     id: str
@@ -243,23 +243,23 @@ class AuditJob(Job, frozen=True):
 
 
 class ProveJob(Job, frozen=True):
-    """Prove a candidate for a cell's front, without shards if it is `local`. None is stored."""
+    """Prove a candidate for a problem's front, without shards if it is `local`. None is stored."""
 
     source: str
-    models: Models
+    problem: Problem
     grown: bool
     local: bool
     quick: bool = False
 
 
 class ResizeJob(Job, frozen=True):
-    """Make candidates for a cell out of proven texts for other sizes, each with its n. None is stored.
+    """Make candidates for a problem out of proven texts for other sizes, each with its n. None is stored.
 
     The texts that are `stored` come as digests, and are read from the ledger.
     """
 
     sources: tuple[tuple[str, int], ...]
-    models: Models
+    problem: Problem
     stored: tuple[tuple[str, int], ...] = ()
 
 
@@ -267,12 +267,12 @@ class PolishJob(Job, frozen=True):
     """Spend `seconds` of CPU time on finding a text with fewer lines for a protocol. None is stored."""
 
     source: str
-    models: Models
+    problem: Problem
     seconds: float
 
 
-CellJob = ProveJob | ResizeJob | PolishJob
-AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | CellJob
+ProblemJob = ProveJob | ResizeJob | PolishJob
+AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
 
 
 def is_background(job: AnyJob | None) -> bool:
@@ -281,13 +281,13 @@ def is_background(job: AnyJob | None) -> bool:
 
 @lru_cache(maxsize=4096)
 def task_id(subject: str) -> str:
-    """Names background work. Its subject is a scope, `other_sizes`, a job's id, or `BACKGROUND_AUDIT`."""
+    """Names background work. Its subject is a problem's or job's id, `other_sizes` or `BACKGROUND_AUDIT`."""
     return f"task-{text_digest(subject)[:12]}"
 
 
-def other_sizes(models: Models) -> str:
-    """The subject of resizing for all the sizes that nobody has had searched under these models."""
-    return f"sizes/{family_of(models)}"
+def other_sizes(family: FamilyId) -> str:
+    """The subject of resizing for all the sizes of a family that nobody has had searched."""
+    return f"sizes/{family}"
 
 
 def background_kind(subject: str) -> TaskKind:
@@ -418,22 +418,6 @@ def is_hex(text: str, least: int) -> bool:
 
 def text_digest(source: str) -> str:
     return hashlib.sha256(source.encode()).hexdigest()
-
-
-def family_of(models: Iterable[Model]) -> str:
-    """Names a set of fault models, whatever the group's size."""
-    return "+".join(sorted(model.fault for model in models))
-
-
-@lru_cache(maxsize=4096)
-def scope_of(models: Models) -> str:
-    """Names a cell: a group size with a set of fault models. All requests of one cell share one front."""
-    return f"{family_of(models)}/{models[0].n:02}"
-
-
-def models_of(scope: str) -> Models:
-    family, n = scope.split("/")
-    return tuple(Model.parse(int(n), fault) for fault in family.split("+"))
 
 
 def aim_of(question: Question) -> int:

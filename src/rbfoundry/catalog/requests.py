@@ -10,25 +10,24 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import cells, jobs, runs
+from rbfoundry.catalog import jobs, problems, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
-    CellRecord,
     Indexed,
     RequestRecord,
+    SearchRecord,
     aim_of,
-    family_of,
     other_sizes,
-    scope_of,
     task_id,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.core.problem import Problem
 
 MOST_CLOSED_BY_A_PROOF = 8
-"""How many of a cell's open requests the command that saves a proof looks at."""
+"""How many of a problem's open requests the command that saves a proof looks at."""
 
 
 def load(tables: Tables, request_id: str) -> RequestRecord:
@@ -46,7 +45,7 @@ def places(record: RequestRecord) -> list[str]:
 def save_ended(tables: Tables, record: RequestRecord) -> None:
     """Store the end of a request that was open."""
     tables.requests.put(record.id, record)
-    tables.open.delete(f"{scope_of(record.question.models())}/{record.id}")
+    tables.open.delete(f"{record.question.problem().id}/{record.id}")
     for name in places(record):
         tables.waiting.delete(name)
     jobs.free_slot(tables, record.engineer)
@@ -58,8 +57,8 @@ def needs_live_run(question: api.Question) -> bool:
     return not question.first and question.seconds != 0
 
 
-def _awaits_proof(question: api.Question, cell: CellRecord) -> bool:
-    return any(question.admits(*cost) for cost in cell.unproven)
+def _awaits_proof(question: api.Question, search: SearchRecord) -> bool:
+    return any(question.admits(*cost) for cost in search.unproven)
 
 
 class Requests:
@@ -67,7 +66,7 @@ class Requests:
 
     def __init__(self, tables: Tables, fronts: Fronts) -> None:
         self._tables, self._fronts = tables, fronts
-        self._cells: dict[str, CellRecord] = {}
+        self._searches: dict[Problem, SearchRecord] = {}
 
     def submit(self, command: Submit) -> RequestRecord:
         """If it raises, it has written nothing."""
@@ -78,15 +77,15 @@ class Requests:
             if (earlier.engineer, earlier.question) != (command.engineer, question):
                 raise api.Conflict(f"the id {command.id} already names a different request")
             return earlier
-        scope, number = scope_of(question.models()), tables.counts.requests + 1
+        problem, number = question.problem(), tables.counts.requests + 1
         record = RequestRecord(command.id, number, command.engineer, question, "searching", tables.now)
         if command.impossible is not None:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
         else:
-            record = self._admit(replace(record, searched=self._cell(scope).effort), scope)
-            tables.asked.put(scope, (tables.asked.get(scope) or 0) + 1)
+            record = self._admit(replace(record, searched=self._search(problem).effort), problem)
+            tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
         tables.counts.requests = number
         tables.requests.put(record.id, record)
         for name in places(record):
@@ -95,15 +94,15 @@ class Requests:
                 tables.waiting.put(name, record.id)
         return record
 
-    def _admit(self, record: RequestRecord, scope: str) -> RequestRecord:
+    def _admit(self, record: RequestRecord, problem: Problem) -> RequestRecord:
         question = record.question
-        if self._needs_no_search(question, self._cell(scope)) and self._may_close(question):
+        if self._needs_no_search(question, self._search(problem)) and self._may_close(question):
             return self._answered(record, "done")
         jobs.take_slot(self._tables, record.engineer)
-        self._tables.open.put(f"{scope}/{record.id}", record.id)
+        self._tables.open.put(f"{problem.id}/{record.id}", record.id)
         self._tables.touch("request", record.id)
-        cells.note_wanted(self._tables, family_of(question.models()))
-        for name in map(task_id, (scope, other_sizes(question.models()), BACKGROUND_AUDIT)):
+        problems.note_wanted(self._tables, problem.family)
+        for name in map(task_id, (problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)):
             if self._tables.cancelled.get(name) is not None:
                 self._tables.cancelled.delete(name)
                 self._tables.touch("cancelled", name)
@@ -116,14 +115,14 @@ class Requests:
         if not record.closed and (unchecked or self._may_close(record.question)):
             self._close(record, "done")
 
-    def answer_first(self, scope: str) -> None:
+    def answer_first(self, problem: Problem) -> None:
         """Close what waited only for a first protocol, in the write that saves it, and so one write sooner.
 
         A request whose search is not on record yet is left to the scheduler, or it would show no effort.
         """
-        for request_id in list(islice(self._tables.open.values(f"{scope}/"), MOST_CLOSED_BY_A_PROOF)):
+        for request_id in list(islice(self._tables.open.values(f"{problem.id}/"), MOST_CLOSED_BY_A_PROOF)):
             record = load(self._tables, request_id)
-            question, searched = record.question, self._cell(scope).effort - record.searched
+            question, searched = record.question, self._search(problem).effort - record.searched
             if question.first and searched.verified > 0 and self._admitted(question):
                 self.decide(request_id)
 
@@ -134,34 +133,34 @@ class Requests:
             return record
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
-    def _needs_no_search(self, question: api.Question, cell: CellRecord) -> bool:
+    def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:
         has_protocol = bool(self._admitted(question))
         if question.seconds == 0 or (question.first and has_protocol):
             return True
-        if _awaits_proof(question, cell):
+        if _awaits_proof(question, search):
             return False
-        aim = cell.aims.get(aim_of(question))
+        aim = search.aims.get(aim_of(question))
         return question.seconds is None and aim is not None and aim.is_over(question.budget, has_protocol)
 
     def _may_close(self, question: api.Question) -> bool:
-        models = question.models()
-        hopeful = [c for c in self._fronts.carries(models) if question.admits(c.messages, c.steps)]
-        if hopeful and untried(hopeful, set(self._cell(scope_of(models)).carried)):
+        problem, models = question.problem(), question.models()
+        hopeful = [c for c in self._fronts.carries(problem) if question.admits(c.messages, c.steps)]
+        if hopeful and untried(hopeful, set(self._search(problem).carried)):
             return False
         admitted = self._admitted(question)
         winner = self._fronts.found(admitted[0].digest, models) if admitted else None
         if winner is None:
-            return question.seconds == 0 or not _awaits_proof(question, self._cell(scope_of(models)))
+            return question.seconds == 0 or not _awaits_proof(question, self._search(problem))
         unrun = (runs.next_attempt(self._tables, proof.key) for proof in winner.proofs)
         return not (needs_live_run(question) and any(unrun))
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
-        tables, scope = self._tables, scope_of(record.question.models())
-        cell = self._cell(scope)
-        failures = tuple(key for key in cell.failures if tables.keys.get(key))
-        effort = record.effort + (cell.effort - record.searched)
+        tables, problem = self._tables, record.question.problem()
+        search = self._search(problem)
+        failures = tuple(key for key in search.failures if tables.keys.get(key))
+        effort = record.effort + (search.effort - record.searched)
         record = self._answered(
-            replace(record, effort=effort, searched=cell.effort, failures=failures), state
+            replace(record, effort=effort, searched=search.effort, failures=failures), state
         )
         save_ended(tables, record)
         return record
@@ -173,7 +172,7 @@ class Requests:
             texts, simplest = tuple(entry.digest for entry in admitted), self._fronts.simplest(question)
             record = replace(record, outcome="found", texts=texts, simplest=simplest and simplest.digest)
         else:
-            front = self._fronts.front(scope_of(models))
+            front = self._fronts.front(question.problem())
             nearest = [entry for entry in front if question.in_time(entry.steps)][:1] or front[-1:]
             record = replace(
                 record, outcome="none-found", texts=(), nearest=nearest[0].digest if nearest else None
@@ -187,10 +186,10 @@ class Requests:
         return record
 
     def _admitted(self, question: api.Question) -> list[Indexed]:
-        front = self._fronts.front(scope_of(question.models()))
+        front = self._fronts.front(question.problem())
         return [entry for entry in front if question.admits(entry.messages, entry.steps)]
 
-    def _cell(self, scope: str) -> CellRecord:
-        if scope not in self._cells:
-            self._cells[scope] = cells.load(self._tables, scope)
-        return self._cells[scope]
+    def _search(self, problem: Problem) -> SearchRecord:
+        if problem not in self._searches:
+            self._searches[problem] = problems.load(self._tables, problem)
+        return self._searches[problem]

@@ -9,7 +9,6 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
-    CellRecord,
     CheckNumber,
     CheckRecord,
     Conversion,
@@ -19,11 +18,13 @@ from rbfoundry.catalog.records import (
     Meta,
     RecheckRecord,
     RequestRecord,
+    SearchRecord,
     Staff,
     Text,
     decode,
     encode,
 )
+from rbfoundry.core.problem import FamilyId
 from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
 
 META_KEY = b"meta"
@@ -35,6 +36,7 @@ EVERYONE = "*"
 
 T = TypeVar("T")
 Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled"]
+"""These words are stored. "cell" is the one for a problem."""
 
 
 def place(number: int) -> str:
@@ -108,16 +110,18 @@ class Tables:
     disputes = _Declared[list[int]]("dispute")  # key: its alarms' numbers
     alarms = _Declared[api.Alarm]("alarm")  # by number
     texts = _Declared[Text]("text")  # by digest
-    fronts = _Declared[Indexed | str]("front")  # scope/messages/steps/digest; up to format 3, the digest
+    fronts = _Declared[Indexed | str]("front")  # problem/messages/steps/digest; up to format 3, the digest
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort
 
-    cells = _Declared[CellRecord]("cell")  # by scope
-    asked = _Declared[int]("asked")  # scope: its requests
-    recent = _Declared[list[str]]("recent")  # "": the families that requests have waited for, latest first
+    searches = _Declared[SearchRecord]("cell")  # by problem
+    asked = _Declared[int]("asked")  # problem: its requests
+    recent = _Declared[list[FamilyId]](
+        "recent"
+    )  # "": the families that requests have waited for, latest first
     requests = _Declared[RequestRecord]("request")
-    open = _Declared[str]("open")  # scope/id: an open request
+    open = _Declared[str]("open")  # problem/id: an open request
     waiting = _Declared[str]("waiting")  # as `numbered`, for the open ones
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")
@@ -137,7 +141,7 @@ class Tables:
     staff = _Declared[Staff]("staff")  # "": as last reported
     builds = _Declared[api.Build]("build")
     converted = _Declared[Conversion]("conversion")  # by format
-    recounted = _Declared[int]("recounted")  # scope: its requests, as far as the conversion has got
+    recounted = _Declared[int]("recounted")  # problem: its requests, as far as the conversion has got
     changes = _Declared[list[tuple[Subject, str]]]("change")
 
     def __init__(

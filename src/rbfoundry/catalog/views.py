@@ -7,10 +7,10 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import cells, conversion, requests
+from rbfoundry.catalog import conversion, problems, requests
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import RequestRecord, encode, scope_of
+from rbfoundry.catalog.records import RequestRecord, encode
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import lower_bound
 
@@ -22,7 +22,7 @@ _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a n
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     record = conversion.with_answer(tables, fronts, record)
     question, models = record.question, record.question.models()
-    least, scope = lower_bound(models, question.max_steps), scope_of(models)
+    least, problem = lower_bound(models, question.max_steps), question.problem()
 
     def shown(text: str | None) -> api.Found | None:
         found = fronts.found(text, models) if text else None
@@ -33,12 +33,12 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     def best_so_far() -> tuple[api.Found, ...]:
         return tuple(filter(None, (shown(one.digest) for one in in_time if one.messages <= question.budget)))
 
-    in_time = [entry for entry in fronts.front(scope) if question.in_time(entry.steps)]
+    in_time = [entry for entry in fronts.front(problem) if question.in_time(entry.steps)]
     request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
-    cell = cells.load(tables, scope)
+    search = problems.load(tables, problem)
     if not record.closed:
-        effort = record.effort + (cell.effort - record.searched)
-        failures = tuple(key for key in cell.failures if tables.keys.get(key))
+        effort = record.effort + (search.effort - record.searched)
+        failures = tuple(key for key in search.failures if tables.keys.get(key))
         return replace(request, front=best_so_far(), effort=effort, failures=failures)
 
     named = {text: shown(text) for text in (*record.texts, record.simplest, record.nearest) if text}
@@ -70,7 +70,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         return request
     improved = in_time and (best is None or in_time[0].messages < best.messages)
     to_beat = in_time[0].messages if in_time else math.inf
-    finds = (cost for cost in sorted(cell.unproven) if cost[0] < to_beat and question.in_time(cost[1]))
+    finds = (cost for cost in sorted(search.unproven) if cost[0] < to_beat and question.in_time(cost[1]))
     return replace(
         request,
         cheaper=shown(in_time[0].digest) if improved else None,

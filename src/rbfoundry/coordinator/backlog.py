@@ -62,7 +62,7 @@ class _Cutter:
 
 
 class Backlog:
-    """`jobs` are the ledger's. `derived` follow from the state of the cells, and `owners` wait for them."""
+    """`jobs` are the ledger's. `derived` follow from the searches, and `owners` wait for them."""
 
     def __init__(self) -> None:
         self.jobs: dict[str, AnyJob] = {}

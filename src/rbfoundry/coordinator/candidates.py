@@ -1,4 +1,4 @@
-"""The unproven protocols that may improve one cell's front, and which of them to prove. Pure.
+"""The unproven protocols that may improve one problem's front, and which of them to prove. Pure.
 
 A search improves on its own finds many times a second, so most are beaten before anyone needs them. Only the
 ones that are `owed` to a request, or due for saving, get a proof, and each gets one.
@@ -14,7 +14,7 @@ from rbfoundry.net.messages import Find
 
 MOST_CANDIDATES = 32
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
-"""Of one cell at a time. With workers to spare, a whole front is proved in one round."""
+"""Of one problem at a time. With workers to spare, a whole front is proved in one round."""
 MOST_REJECTED = 64
 MOST_TRIES = 16
 """Of one proof, that are remembered."""

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from itertools import count
 from operator import attrgetter
 
-from rbfoundry.catalog.records import AnyJob, CellJob, CheckJob, is_background
+from rbfoundry.catalog.records import AnyJob, CheckJob, ProblemJob, is_background
 from rbfoundry.coordinator.backlog import Backlog, Turn
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.seat import Seat
@@ -124,7 +124,7 @@ class Placing:
             elif (
                 (awaited and not order.awaited)  # It runs at the lowest priority.
                 or (is_background(order.job) and (searching or backlog.jobs or seat.lent_to))
-                or (is_full and not awaited and isinstance(order.job, CellJob))
+                or (is_full and not awaited and isinstance(order.job, ProblemJob))
             ):
                 yield job_id
 
@@ -173,8 +173,8 @@ class Placing:
         owners = self._backlog.owners.keys()
 
         def has_place(seat: Seat) -> bool:
-            """What requests wait for has places of its own, and a cell's spare jobs give way."""
-            taken = sum(not (job.id in owners or isinstance(job, CellJob)) for job in seat.computing)
+            """What requests wait for has places of its own, and a problem's spare jobs give way."""
+            taken = sum(not (job.id in owners or isinstance(job, ProblemJob)) for job in seat.computing)
             return taken < OTHER_PLACES
 
         busy = sorted((seat for seat in ready if seat.jobs and has_place(seat)), key=attrgetter("directs"))
@@ -202,7 +202,7 @@ class Placing:
 
     def _fault(self, job: AnyJob, usable: list[Seat]) -> str:
         """Live runs, audits and whatever is redone have no result that could say so, and stay queued."""
-        may_end = not job.redone if isinstance(job, CheckJob) else isinstance(job, CellJob)
+        may_end = not job.redone if isinstance(job, CheckJob) else isinstance(job, ProblemJob)
         if not (may_end and self.retries.has_failed(job.id)):
             return ""
         return self.retries.fault(job.id, {s.stamp.worker: s.machine for s in usable if not s.trouble})

@@ -39,6 +39,7 @@ WEIGHTS_A_SECOND = 100
 _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
+    m.OldPoll2: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,
@@ -150,7 +151,7 @@ class Coordinator:
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
             self._leading.set()
-            work = changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families
+            work = changes.requests, changes.jobs, changes.problems, changes.attempts, changes.families
             if changes.fresh or changes.cancelled or any(work):
                 self._plan_soon()
 

@@ -2,19 +2,19 @@
 
 Theory of operation
 
-The unit of search is the cell: one group size under one set of fault models. However many requests a cell
-has, whatever their budgets, it has one search. Workers report what they find and prove nothing unasked.
+However many requests a problem has, whatever their budgets, it has one search. Workers report what they find
+and prove nothing unasked.
 
 Each `plan` starts from what is true now, and not from what was ordered before:
 
-1. Every cell is reviewed (cell.py), which says what each request still needs: more search, a proof, a
+1. Every problem is reviewed (search.py), which says what each request still needs: more search, a proof, a
    protocol carried from another size (family.py), or a live run.
 2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
 3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
    and audits follow, and what nobody waits for comes last, once there has been a moment of calm. A job that
    does not advance goes to another worker (placing.py).
-4. The other workers are divided among the cells that need search (shares.py). If none does, and no live run
-   is queued, they improve the open cells of the atlas.
+4. The other workers are divided among the problems that need search (shares.py). If none does, and no live
+   run is queued, they improve the open problems of the atlas.
 
 `news` then names the requests that need nothing more. The catalog tests that again as it closes them.
 
@@ -35,13 +35,12 @@ from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import (
     AnyJob,
     AuditJob,
-    CellJob,
     CheckJob,
+    ProblemJob,
     ProveJob,
     Staff,
     Stamp,
     is_background,
-    scope_of,
 )
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.loans import Loans
@@ -50,6 +49,7 @@ from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
 from rbfoundry.coordinator.tasks import Tasks
+from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Overview, Poll, SearchOrder
 
@@ -144,11 +144,15 @@ class Scheduler:
         seat.poll, seat.heard, seat.answered = poll, now, math.inf
         seat.stalled_since = min(seat.stalled_since, now) if poll.stalled else math.inf
         news = was_ready != seat.is_ready(now)
-        for scope, work in poll.work.items():
+        for problem_id, work in poll.work.items():
             seat.checked += work.effort.checked
-            news |= self.searches.heard(stamp.worker, scope, work)
-            if scope == seat.search and now - seat.since >= timing.STALL and scope in self.searches.active:
-                self.searches.active[scope].losses = 0
+            news |= self.searches.heard(stamp.worker, problem_id, work)
+            if (
+                problem_id == seat.search
+                and now - seat.since >= timing.STALL
+                and problem_id in self.searches.active
+            ):
+                self.searches.active[problem_id].losses = 0
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(seat, job_id, report)
         return seat, news
@@ -174,7 +178,7 @@ class Scheduler:
             self._placing.hand_back(seat, job_id, report, self._now)
         elif not report.done and isinstance(job, ProveJob):
             self.searches.proving(job, report)
-        elif report.done and isinstance(job, CellJob):
+        elif report.done and isinstance(job, ProblemJob):
             self.searches.finished(job, report)
             del seat.jobs[job_id]
         elif report.done and self.backlog.get(job_id) is None:
@@ -184,8 +188,8 @@ class Scheduler:
     def lose(self, worker: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
         if seat := self.seats.get(worker):
-            if cell := self.searches.active.get(seat.search or ""):
-                cell.losses += 1
+            if seat.search and (search := self.searches.active.get(seat.search)):
+                search.losses += 1
             if seat.poll:
                 hosted, is_large = self._loans.job_on(seat), seat.poll.shard[1] >= LARGE_SHARD_BYTES
                 seat.lost_with = (seat.machine, tuple(seat.jobs)) if hosted is None else None
@@ -210,7 +214,7 @@ class Scheduler:
         return 0 if self._ledger is None else self._loans.most_workers
 
     def _review_loans(self, now: float) -> None:
-        searching = any(cell.needs.searching for cell in self.searches.active.values())
+        searching = any(search.needs.searching for search in self.searches.active.values())
         self._loans.review(searching, len(self._usable()), now)
 
     def saved(self, news: Report) -> None:
@@ -246,7 +250,7 @@ class Scheduler:
         improving = self.searches.improve(now) if calm and not has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)
         self._place_searches(ready, size, wanted)
-        orders: dict[str, SearchOrder] = {}
+        orders: dict[ProblemId, SearchOrder] = {}
         reordered = [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
         self._planned = True
         return reordered
@@ -263,12 +267,14 @@ class Scheduler:
     def news(self, now: float) -> Report:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
-        cells, decided = self.searches.news(now)
+        records, decided = self.searches.news(now)
         staff = None if self._ledger is None else Staff(self.hosts, len(self._fit()))
-        return Report(self.epoch, tuple(self._expired), cells, tuple(decided), all_answers=True, staff=staff)
+        return Report(
+            self.epoch, tuple(self._expired), records, tuple(decided), all_answers=True, staff=staff
+        )
 
     def overview(self, now: float) -> Overview:
-        present, cells = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
+        present, searches = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
         barred, delays = len(present) - len(self._usable()), self._placing.delays(now)
         warnings = [_BARRED[barred > 1].format(barred)] if barred else []
         if not present:
@@ -276,21 +282,21 @@ class Scheduler:
         warnings += self._worker_warnings(now)
         warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
         warnings += [
-            f"{cell.losses} workers in a row died searching {cell.scope}, so it gets only one"
-            for cell in cells
-            if cell.losses >= SUSPECT_LOSSES and cell.workers
+            f"{search.losses} workers in a row died searching {search.id}, so it gets only one"
+            for search in searches
+            if search.losses >= SUSPECT_LOSSES and search.workers
         ]
         listed = [*((s, _doing(s)) for s in present), *((s, "wrong ledger") for s in self._strays.values())]
         listed += [(seat, "old release") for seat in self._outdated.values()]
-        closing = (waiter.record.id for cell in cells for waiter in cell.needs.closing)
+        closing = (waiter.record.id for search in searches for waiter in search.needs.closing)
         tasks = Tasks(present, self.searches.active, self.backlog, self._loans)
         audits = (
             job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job)
         )
         asked = {*self.backlog.jobs, *self.backlog.owners, *audits}
-        searched = [cell for cell in cells if cell.needs.searching or cell.workers]
+        searched = [search for search in searches if search.needs.searching or search.workers]
         return Overview(
-            searching={cell.scope: cell.workers for cell in cells if cell.workers},
+            searching={search.id: search.workers for search in searches if search.workers},
             confirming=frozenset(islice(closing, MOST_SHOWN)),
             running={job_id: seat.report(job_id).shown() for seat in present for job_id in seat.jobs},
             workers=tuple(
@@ -301,9 +307,10 @@ class Scheduler:
             jobs=len(asked | tasks.jobs.keys()),
             barred=0 < barred == len(present),
             warnings=tuple(warnings),
-            delays=dict(islice(self._by_cell(delays).items(), MOST_SHOWN)),
+            delays=dict(islice(self._by_problem(delays).items(), MOST_SHOWN)),
             fit=self._fit(),
-            background=len(tasks.jobs.keys() - asked) + sum(not cell.needs.searching for cell in searched),
+            background=len(tasks.jobs.keys() - asked)
+            + sum(not search.needs.searching for search in searched),
             tasks=tasks.listed(),
             on_shards=tasks.on_shards(),
             subjects=tasks.subjects,
@@ -322,23 +329,23 @@ class Scheduler:
         for trouble, names in troubled.items():
             yield f"{_some(names)} get no work. Each says that {trouble}"
 
-    def _by_cell(self, delays: dict[str, str]) -> dict[str, str]:
-        """Adds the reasons for which the requests of cells are held up."""
+    def _by_problem(self, delays: dict[str, str]) -> dict[str, str]:
+        """Adds the reasons for which the requests of problems are held up."""
         staffed = bool(self._fit())
-        by_cell = {
-            cell.scope: f"a find of {entry.messages:,} messages is being proved, which takes long"
-            for cell in self.searches.active.values()
-            if cell.needs.closing and (entry := cell.long_proof())
+        by_problem: dict[str, str] = {
+            search.id: f"a find of {entry.messages:,} messages is being proved, which takes long"
+            for search in self.searches.active.values()
+            if search.needs.closing and (entry := search.long_proof())
         }
         for job_id, why in delays.items():
-            if isinstance(job := self.backlog.get(job_id), CellJob) and job_id in self.backlog.owners:
-                by_cell[scope_of(job.models)] = f"{_named(job_id)} is held up: {why}"
-        for cell in self.searches.active.values():
-            for job_id in cell.needs.live.keys() & delays.keys():
-                by_cell[cell.scope] = f"{_named(job_id)} is held up: {delays[job_id]}"
+            if isinstance(job := self.backlog.get(job_id), ProblemJob) and job_id in self.backlog.owners:
+                by_problem[job.problem.id] = f"{_named(job_id)} is held up: {why}"
+        for search in self.searches.active.values():
+            for job_id in search.needs.live.keys() & delays.keys():
+                by_problem[search.id] = f"{_named(job_id)} is held up: {delays[job_id]}"
             if not staffed:
-                by_cell[cell.scope] = "no worker can take it: see `rbfoundry status`"
-        return by_cell | delays
+                by_problem[search.id] = "no worker can take it: see `rbfoundry status`"
+        return by_problem | delays
 
     # Time and absence
 
@@ -352,7 +359,7 @@ class Scheduler:
             self._unspent += elapsed
 
     def _settle(self, now: float) -> None:
-        """Charge the time since the last plan to the cells and their engineers."""
+        """Charge the time since the last plan to the problems and their engineers."""
         self._advance(now)
         seconds, self._unspent = self._unspent, 0.0
         # Without plans or workers nothing is found, and without the ledger nothing saved.
@@ -412,41 +419,43 @@ class Scheduler:
 
     # Searches
 
-    def _place_searches(self, ready: list[Seat], size: int, wanted: Counter[str]) -> None:
-        """Of the seats, eldest first, `size` search. Each stays where it is, or returns to a cell it holds.
+    def _place_searches(self, ready: list[Seat], size: int, wanted: Counter[ProblemId]) -> None:
+        """Of the seats, eldest first, `size` search. Each stays where it is, or returns to a search it holds.
 
-        A search that moves starts again from its best protocol, so a cell's eldest goes on even beside a job.
+        A search that moves starts again from its best protocol, so its eldest goes on even beside a job.
         """
-        cells, eldest = self.searches.active, {seat.search: seat for seat in reversed(ready)}
+        searches, eldest = self.searches.active, {seat.search: seat for seat in reversed(ready)}
 
         def rank(seat: Seat) -> tuple[bool, bool, bool]:
             stays = seat.search is not None and wanted[seat.search] > 0
             return not (stays and eldest[seat.search] is seat), bool(seat.jobs or seat.lent_to), not stays
 
         ready = sorted(ready, key=rank)
-        for cell in cells.values():
-            cell.workers = wanted[cell.scope]
-            cell.running |= cell.workers > 0
+        for search in searches.values():
+            search.workers = wanted[search.id]
+            search.running |= search.workers > 0
         for index, seat in enumerate(ready):
             if index < size and seat.search is not None and wanted[seat.search] > 0:
                 wanted[seat.search] -= 1
             else:
                 seat.search = None
 
-        def assign(seat: Seat, scope: str) -> None:
-            wanted[scope] -= 1
-            seat.search, seat.since = scope, self._now
-            seat.stream = (self.epoch << _SERIAL_BITS) + cells[scope].streams
-            cells[scope].streams += 1
+        def assign(seat: Seat, problem_id: ProblemId) -> None:
+            wanted[problem_id] -= 1
+            seat.search, seat.since = problem_id, self._now
+            seat.stream = (self.epoch << _SERIAL_BITS) + searches[problem_id].streams
+            searches[problem_id].streams += 1
 
         free = [seat for seat in ready[:size] if seat.search is None] if wanted.total() else []
         for seat in free:
             if held := next((s for s in (seat.poll.holding if seat.poll else ()) if wanted[s] > 0), None):
                 assign(seat, held)
-        for seat, scope in zip([s for s in free if s.search is None], list(wanted.elements()), strict=False):
-            assign(seat, scope)
+        for seat, problem_id in zip(
+            [s for s in free if s.search is None], list(wanted.elements()), strict=False
+        ):
+            assign(seat, problem_id)
 
-    def _reorder(self, seat: Seat, shared: dict[str, SearchOrder]) -> bool:
+    def _reorder(self, seat: Seat, shared: dict[ProblemId, SearchOrder]) -> bool:
         order = None
         if seat.search not in self.searches.active:
             seat.search = None
@@ -475,7 +484,8 @@ def _named(job_id: str) -> str:
 
 
 def _doing(seat: Seat) -> str:
-    tasks = [f"search {seat.search[:-3]} at n={int(seat.search[-2:])}"] if seat.search else []
+    problem = Problem.named(seat.search) if seat.search else None
+    tasks = [f"search {problem.family} at n={problem.n}"] if problem else []
     tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
     tasks += ["shard"] if seat.lent_to else []
     return ", ".join(tasks) or "idle"

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from rbfoundry.catalog.records import AnyJob, Stamp
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, JobReport, Orders, Poll
 
@@ -21,8 +22,8 @@ class Seat:
     checked: int = 0
     """Its exhaustive checks so far, for `status`."""
 
-    search: str | None = None
-    """The cell that it searches."""
+    search: ProblemId | None = None
+    """The problem that it searches."""
     stream: int = 0
     """Differs for each worker of that search, so that no two draw the same candidates."""
     since: float = 0.0

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import CheckJob, scope_of
+from rbfoundry.catalog.records import CheckJob
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator import status
 from rbfoundry.coordinator.cancels import Cancels
@@ -24,6 +24,7 @@ from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.clients import CatalogClient
@@ -146,7 +147,7 @@ class Service:
     async def atlas(self, after: str | None = None) -> api.Atlas:
         page, searching = await self._call(c.GetAtlas(after)), self._coordinator.overview().searching
         cells = (
-            replace(cell, state="searching") if f"{'+'.join(cell.faults)}/{cell.n:02}" in searching else cell
+            replace(cell, state="searching") if Problem(cell.n, cell.faults).id in searching else cell
             for cell in page.cells
         )
         return replace(page, cells=tuple(cells))
@@ -278,12 +279,12 @@ class Service:
         if request.closed and request.unproven is None:
             return request
         overview = self._coordinator.overview()
-        scope = scope_of(request.question.models())
+        problem_id = request.question.problem().id
         if request.unproven is not None:
-            return replace(request, unproven=replace(request.unproven, task=overview.proving.get(scope)))
+            return replace(request, unproven=replace(request.unproven, task=overview.proving.get(problem_id)))
         request, workers = (
-            replace(request, delay=overview.delays.get(scope)),
-            overview.searching.get(scope, 0),
+            replace(request, delay=overview.delays.get(problem_id)),
+            overview.searching.get(problem_id, 0),
         )
         if request.id in overview.confirming:
             return replace(request, state="confirming")

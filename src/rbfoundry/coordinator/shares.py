@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 
 FIRST_WORKERS, WORKERS_A_SECOND = 4, 40
@@ -26,9 +27,9 @@ STAYING = 0.04
 
 
 class Claim(Struct, frozen=True):
-    """A cell that wants workers, with those it has and the CPU it has `used`. `suspect` while they die."""
+    """A problem that wants workers, with those it has and the CPU it has `used`. `suspect` while they die."""
 
-    scope: str
+    problem_id: ProblemId
     engineers: frozenset[str]
     used: float
     workers: int = 0
@@ -37,10 +38,10 @@ class Claim(Struct, frozen=True):
 
 def divide(
     claims: Sequence[Claim], workers: int, recent: Mapping[str, float]
-) -> tuple[Counter[str], Counter[str]]:
-    """Workers for each cell, and the engineers they are charged to.
+) -> tuple[Counter[ProblemId], Counter[str]]:
+    """Workers for each problem, and the engineers they are charged to.
 
-    Each worker in turn goes to the engineer who has had least for their weight, and there to the cell that
+    Each worker in turn goes to the engineer who has had least for their weight, and there to the problem that
     has had least. `recent` is how many workers each engineer has had lately, on average. It makes engineers
     take turns when they outnumber the workers.
     """
@@ -48,17 +49,17 @@ def divide(
     for claim in claims:
         for engineer in claim.engineers:
             owned.setdefault(engineer, []).append(claim)
-    given: Counter[str] = Counter()
+    given: Counter[ProblemId] = Counter()
     charged: Counter[str] = Counter()
 
     def need(claim: Claim) -> tuple[float, int, str]:
         # Keeping a worker where it is counts for half a slice, since a move leaves its progress behind.
-        staying = given[claim.scope] < claim.workers
+        staying = given[claim.problem_id] < claim.workers
         length = min(max(claim.used, AGES[0]), SLICE_SECONDS)
         return (
-            claim.used + length * (given[claim.scope] + 1 - staying / 2),
+            claim.used + length * (given[claim.problem_id] + 1 - staying / 2),
             -len(claim.engineers),
-            claim.scope,
+            claim.problem_id,
         )
 
     young = sum(claim.used < timing.STRETCH_CPU for claim in claims)
@@ -67,12 +68,12 @@ def divide(
     def has_room(claim: Claim) -> bool:
         most = 1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
         # Each worker starts from the beginning, so a little CPU time is worth more on few of them.
-        return given[claim.scope] < (min(most, even_share) if claim.used < timing.STRETCH_CPU else most)
+        return given[claim.problem_id] < (min(most, even_share) if claim.used < timing.STRETCH_CPU else most)
 
     queues = {name: sorted((need(claim), claim) for claim in own) for name, own in owned.items()}
 
     def neediest(queue: list[tuple[tuple[float, int, str], Claim]]) -> Claim | None:
-        """A need only grows as its cell gets workers, so a heap's entries are brought up to date lazily."""
+        """A need only grows as its claim gets workers, so a heap's entries are brought up to date lazily."""
         while queue:
             key, claim = queue[0]
             if not has_room(claim):
@@ -93,7 +94,7 @@ def divide(
     while free > 0 and turns:
         turn, engineer = heapq.heappop(turns)
         if chosen := neediest(queues[engineer]):
-            given[chosen.scope] += 1
+            given[chosen.problem_id] += 1
             charged[engineer] += 1
             free -= 1
             heapq.heappush(turns, (turn + price[engineer], engineer))

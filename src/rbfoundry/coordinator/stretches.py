@@ -1,4 +1,4 @@
-"""How long a cell is searched under default options. Pure arithmetic on costs and effort.
+"""How long a problem is searched under default options. Pure arithmetic on costs and effort.
 
 A request that has a protocol waits for a better one in proportion to what it could still gain, which is its
 stretch. One that has none waits while the search is young or gaining, and longer if it is nearly met.
@@ -15,7 +15,7 @@ NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
 
 
-def for_cell(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
+def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
     """The seconds after which no request waits for a better protocol, not even a late first one."""
     wanted = timing.STRETCH + timing.STRETCH_GROWTH * (cheapest - bound) / max(1, cheapest)
     longest = timing.LONG_STRETCH if roomy else timing.CROWDED_STRETCH

@@ -11,9 +11,10 @@ from typing import Any, get_args
 from rbfoundry import api
 from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
-from rbfoundry.coordinator.cell import Cell
 from rbfoundry.coordinator.loans import Loans
+from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.seat import Seat
+from rbfoundry.core.problem import Problem, ProblemId
 
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
@@ -41,12 +42,14 @@ class _Entry:
 
 class Tasks:
     def __init__(
-        self, seats: Iterable[Seat], cells: Mapping[str, Cell], backlog: Backlog, loans: Loans
+        self, seats: Iterable[Seat], searches: Mapping[ProblemId, Search], backlog: Backlog, loans: Loans
     ) -> None:
-        self._cells, self._backlog = cells, backlog
-        self._run_for = {job_id: cell.scope for cell in cells.values() for job_id in cell.needs.live}
+        self._searches, self._backlog = searches, backlog
+        self._run_for = {
+            job_id: search.problem for search in searches.values() for job_id in search.needs.live
+        }
         self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
-        self._by_cell: dict[str, _Entry] = {}
+        self._by_problem: dict[ProblemId, _Entry] = {}
         self.subjects: dict[str, str] = {}
         """By the id of background work, what the ledger must be told to cancel it."""
         self.jobs: dict[str, r.AnyJob] = {}
@@ -55,7 +58,7 @@ class Tasks:
         for seat in seats:
             worker = seat.stamp.worker
             if seat.search:
-                self._of_cell(seat.search).workers["searching"].add(worker)
+                self._of_problem(Problem.named(seat.search)).workers["searching"].add(worker)
             for job_id, order in seat.jobs.items():
                 self.jobs[job_id], entry = order.job, self._of_job(order.job)
                 entry.workers[_ACTIVITIES[type(order.job)]].add(worker)
@@ -72,10 +75,10 @@ class Tasks:
     def on_shards(self) -> tuple[dict[str, Any], ...]:
         return tuple(self._progress.values())
 
-    def proving(self) -> dict[str, str]:
-        """For each cell that has a find being proved, the id of its background work."""
-        scopes = (r.scope_of(job.models) for job in self.jobs.values() if isinstance(job, r.ProveJob))
-        return {scope: r.task_id(self._cells[scope].subject) for scope in scopes if scope in self._cells}
+    def proving(self) -> dict[ProblemId, str]:
+        """For each problem that has a find being proved, the id of its background work."""
+        ids = (job.problem.id for job in self.jobs.values() if isinstance(job, r.ProveJob))
+        return {one: r.task_id(self._searches[one].subject) for one in ids if one in self._searches}
 
     def _of_job(self, job: r.AnyJob) -> _Entry:
         match job:
@@ -86,28 +89,28 @@ class Tasks:
             case r.AuditJob():
                 entry = _Entry(job.audit, "audit", "the ledger", self._backlog.auditor(job.audit))
             case r.LiveJob() if job.id in self._run_for:
-                return self._of_cell(self._run_for[job.id])
+                return self._of_problem(self._run_for[job.id])
             case r.LiveJob():
                 entry = self._background(job.id, f"{_in_words((job.model,))}, key {job.key[:12]}")
             case r.ReproveJob():
                 entry = self._background(job.id, _in_words(job.models))
             case _:
-                return self._of_cell(r.scope_of(job.models))
+                return self._of_problem(job.problem)
         return self._entries.setdefault((entry.kind, entry.id), entry)
 
-    def _of_cell(self, scope: str) -> _Entry:
+    def _of_problem(self, problem: Problem) -> _Entry:
         """All its requests share its work, which is listed under the eldest."""
-        if scope not in self._by_cell:
-            cell = self._cells.get(scope) or Cell(scope)
-            about = _in_words(cell.models)
-            resized = f"{_faults(cell.models)}, at the sizes that nobody has had searched"
-            entry = self._background(cell.subject, about if cell.subject == scope else resized)
-            if cell.waiters:
-                eldest = next(iter(cell.waiters.values())).record
-                shared = f", for {len(cell.waiters):,} requests" * (len(cell.waiters) > 1)
+        if (problem_id := problem.id) not in self._by_problem:
+            search = self._searches.get(problem_id) or Search(problem)
+            about = _in_words(problem.thresholds)
+            resized = f"{_faults(problem.thresholds)}, at the sizes that nobody has had searched"
+            entry = self._background(search.subject, about if search.subject == problem_id else resized)
+            if search.waiters:
+                eldest = next(iter(search.waiters.values())).record
+                shared = f", for {len(search.waiters):,} requests" * (len(search.waiters) > 1)
                 entry = _Entry(eldest.id, "request", about + shared, eldest.engineer)
-            self._by_cell[scope] = self._entries.setdefault((entry.kind, entry.id), entry)
-        return self._by_cell[scope]
+            self._by_problem[problem_id] = self._entries.setdefault((entry.kind, entry.id), entry)
+        return self._by_problem[problem_id]
 
     def _background(self, subject: str, about: str) -> _Entry:
         self.subjects[name := r.task_id(subject)] = subject

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from hashlib import sha256
-from typing import NamedTuple
+from typing import NamedTuple, NewType
 
 from rbfoundry.core.adversary import Adversary, Faults, parse_adversary, warnings_of
 from rbfoundry.core.errors import InputError
@@ -12,6 +12,11 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.shapes import canonical_order
+
+FamilyId = NewType("FamilyId", str)
+"""Names problems whose protocols may serve each other: all the sizes of some models, or all the tariffs."""
+ProblemId = NewType("ProblemId", str)
+"""Its family's id, a slash, and its name in that family. The ledger's keys hold it, so it never changes."""
 
 
 class Identity(NamedTuple):
@@ -45,7 +50,20 @@ class Problem:
         """A threshold problem. Raises InputError."""
         if not faults:
             raise InputError("no fault model is given: expected one such as byzantine:1")
-        return cls(n, tuple(model.fault for model in sorted({Model.parse(n, fault) for fault in faults})))
+        return cls.of_models(tuple(Model.parse(n, fault) for fault in faults))
+
+    @staticmethod
+    @lru_cache(maxsize=4096)
+    def of_models(models: tuple[Model, ...]) -> "Problem":
+        """The threshold problem of some models of one size."""
+        return Problem(models[0].n, tuple(sorted({model.fault for model in models})))
+
+    @staticmethod
+    @lru_cache(maxsize=4096)
+    def named(problem_id: str) -> "Problem":
+        """The threshold problem that has this id. A network cannot be recovered from its digest."""
+        family, n = problem_id.split("/")
+        return Problem.of_size(int(n), family.split("+"))
 
     @classmethod
     def on_network(cls, text: str, faults: Sequence[str], ranks: Sequence[str] | None = None) -> "Problem":
@@ -62,9 +80,29 @@ class Problem:
     @property
     def models(self) -> tuple[Faults, ...]:
         """A protocol needs one proof under each. On a network there is one, for all the fault models."""
-        if self.is_threshold:
-            return tuple(Model.parse(self.n, fault) for fault in self.faults)
-        return (self.adversary,)
+        return self.thresholds if self.is_threshold else (self.adversary,)
+
+    @property
+    def thresholds(self) -> tuple[Model, ...]:
+        """Its models in the order of their names, for what exists only with sizes, such as resizing."""
+        if not self.is_threshold:
+            raise TypeError("a problem on a network has no threshold models, and no other sizes")
+        return _thresholds(self.n, self.faults)
+
+    def resized(self, n: int) -> "Problem":
+        """The problem of its family that has `n` nodes. Raises InputError if its faults need more."""
+        return Problem.of_models(tuple(replace(model, n=n) for model in self.thresholds))
+
+    @property
+    def family(self) -> FamilyId:
+        return FamilyId("+".join(self.faults) if self.is_threshold else self.proof_identity.digest)
+
+    @property
+    def id(self) -> ProblemId:
+        """Problems with one id share one search. On a network it takes some milliseconds the first time."""
+        return ProblemId(
+            f"{self.family}/{self.n:02}" if self.is_threshold else f"{self.family}/{self.digest}"
+        )
 
     @property
     def adversary(self) -> Adversary:
@@ -129,6 +167,11 @@ class Problem:
         if self.n != len(self.ranks):
             raise InputError(f"the problem has n = {self.n}, but {len(self.ranks)} ranks")
         return _read(self.network_text, self.faults, self.ranks)
+
+
+@lru_cache(maxsize=4096)
+def _thresholds(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
+    return tuple(Model.parse(n, fault) for fault in faults)
 
 
 @lru_cache(maxsize=1024)

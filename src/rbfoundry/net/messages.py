@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
 from rbfoundry.catalog.records import AnyJob, Stamp
+from rbfoundry.core.problem import Problem, ProblemId
 
 AWAIT_LEAD_SECONDS = 10.0
 
@@ -40,7 +41,7 @@ class Find(Struct, array_like=True, frozen=True):
 
 
 class Advice(Struct, array_like=True, frozen=True):
-    """What a cell's workers are told, all of it only a hint.
+    """What a problem's workers are told, all of it only a hint.
 
     `bars` are the costs to beat, as (messages, steps), and `seeds` texts to start from, each with its n.
     `targets` are the budgets and limits on steps that requests wait for. `rejected` are the starts of the
@@ -54,10 +55,10 @@ class Advice(Struct, array_like=True, frozen=True):
 
 
 class SearchOrder(Struct, array_like=True, frozen=True):
-    """Search the cell `scope`. `stream` differs for each of its workers, so that no two draw alike."""
+    """`stream` differs for each of a problem's workers, so that no two draw alike."""
 
     id: int
-    scope: str
+    problem: Problem
     seed: int | None
     stream: int
     advice: Advice
@@ -118,7 +119,7 @@ class Orders(Struct, array_like=True, frozen=True):
 
 
 class Work(Struct, array_like=True, frozen=True):
-    """What a worker did for one cell since its last poll. It repeats its finds until a poll is answered."""
+    """What a worker did for a problem since its last poll. It repeats its finds until a poll is answered."""
 
     effort: Effort = Effort()
     last_failure: str = ""
@@ -131,10 +132,14 @@ class OldPoll(Message, frozen=True, tag="Poll"):
     stamp: Stamp
 
 
-class Poll(Message, frozen=True, tag="Poll2"):
+class OldPoll2(OldPoll, frozen=True, tag="Poll2"):
+    """The same for 0.5.0, which knows no networks."""
+
+
+class Poll(Message, frozen=True, tag="Poll3"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
-    `holding` are the cells whose searches it has in memory, `work` is by cell and `jobs` by id. `policy` is
+    `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
     that it holds, and its bytes. A worker that is `deaf` has long had no answer, and asks only for one.
@@ -145,8 +150,8 @@ class Poll(Message, frozen=True, tag="Poll2"):
     shard_address: str
     seen: int
     policy: str = ""
-    holding: tuple[str, ...] = ()
-    work: dict[str, Work] = {}
+    holding: tuple[ProblemId, ...] = ()
+    work: dict[ProblemId, Work] = {}
     jobs: dict[str, JobReport] = {}
     shard: tuple[str, int] = ("", 0)
     stalled: str = ""
@@ -205,14 +210,14 @@ class Publish(Message, frozen=True):
 class Overview(Struct, array_like=True, frozen=True):
     """The active coordinator's view. `running` has the progress of each job that a worker holds.
 
-    `searching` has each cell's workers, and `confirming` some of the requests that need no more search.
-    `delays` says why a job, or the requests of a cell, are held up.
+    `searching` has each problem's workers, and `confirming` some of the requests that need no more search.
+    `delays` says why a job, or the requests of a problem, are held up.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
-    `subjects` has the subject of each id of background work, and `proving` that id for each cell whose finds
-    are being proved.
+    `subjects` has the subject of each id of background work, and `proving` that id for each problem whose
+    finds are being proved.
     """
 
-    searching: dict[str, int] = {}
+    searching: dict[ProblemId, int] = {}
     confirming: frozenset[str] = frozenset()
     running: dict[str, dict[str, Any]] = {}
     workers: tuple[WorkerStatus, ...] = ()
@@ -227,7 +232,7 @@ class Overview(Struct, array_like=True, frozen=True):
     tasks: tuple[Task, ...] = ()
     on_shards: tuple[dict[str, Any], ...] = ()
     subjects: dict[str, str] = {}
-    proving: dict[str, str] = {}
+    proving: dict[ProblemId, str] = {}
 
 
 class GetOverview(Message, frozen=True):
@@ -248,4 +253,6 @@ class AwaitLead(Message, frozen=True):
     """From a worker to a standby, which answers True as soon as it leads, and False after a while."""
 
 
-ToCoordinator = Hello | Alive | AwaitLead | Poll | OldPoll | BorrowHosts | CountHosts | Publish | GetOverview
+ToCoordinator = (
+    Hello | Alive | AwaitLead | Poll | OldPoll | OldPoll2 | BorrowHosts | CountHosts | Publish | GetOverview
+)

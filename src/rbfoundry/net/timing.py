@@ -45,7 +45,7 @@ RECALL = 5.0
 
 # Requests
 STRETCH, STRETCH_CPU = 1.0, 1.5
-"""The least time for which a cell is searched before it gives out its protocols, and the least CPU time."""
+"""The least time for which a search runs before it gives out its protocols, and the least CPU time."""
 TIGHT_STRETCH = 0.5
 """The same for a request whose budget the cheapest protocol only just meets."""
 STRETCH_GROWTH = 10.0
@@ -53,7 +53,7 @@ STRETCH_GROWTH = 10.0
 LONG_STRETCH, CROWDED_STRETCH = 3.5, 2.0
 """The longest stretch on a cluster with workers to spare, and on one without."""
 PATIENCE, PATIENCE_CPU, BARREN_CPU = 24.0, 20.0, 5.0
-"""How long a cell is searched for a budget that nothing meets, and the least CPU time for that. The last is
+"""How long a search runs for a budget that nothing meets, and the least CPU time for that. The last is
 enough if it has a protocol, and has gained nothing in the second half."""
 TIMED_CPU = 0.25
 """The least CPU time that a `--time` of a second or more is given."""
@@ -80,7 +80,7 @@ OVERDUE = 10.0
 POLISH = 0.3, 1.0, 8.0
 """The CPU time of each try at shortening a protocol. The first ones end within a request's stretch."""
 FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
-"""Idle workers search a cell until it has gone this long without a gain, and then leave it for a rest. Each
+"""Idle workers run a search until it has gone this long without a gain, and then leave it for a rest. Each
 further round doubles the time without a gain, and is followed by four times the rest."""
 
 _RELATIONS = {

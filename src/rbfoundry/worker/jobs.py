@@ -106,7 +106,8 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
         quick = await prover.quick_evidence(job.source, model) if job.quick else None
         return quick or await prover.evidence(job.source, model, b"", nice=nice, local=job.local)
 
-    proofs = [asyncio.ensure_future(prove(model)) for model in job.models]
+    models = job.problem.thresholds
+    proofs = [asyncio.ensure_future(prove(model)) for model in models]
     evidence = []
     try:
         for proof in asyncio.as_completed(proofs):
@@ -117,9 +118,7 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     finally:
         for proof in proofs:
             proof.cancel()
-    offer = c.Offer(
-        session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, job.models[0]))
-    )
+    offer = c.Offer(session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, models[0])))
     return (await session.write(offer)).version, all(map(is_decided, evidence))
 
 
@@ -136,13 +135,13 @@ def _why_open(evidence: Evidence) -> str | None:
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:
-    size = job.models[0].n
-    ways = ((way, n) for source, n in job.sources for way in resized(source, n, job.models))
+    size, models = job.problem.n, job.problem.thresholds
+    ways = ((way, n) for source, n in job.sources for way in resized(source, n, models))
     return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
 
 
 def _polish(job: PolishJob) -> tuple[Find, ...]:
-    text = shortened(job.source, job.models, job.seconds, secrets.randbits(32))
+    text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
     return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
@@ -230,8 +229,8 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
 
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
     """Replay a failure, or decide a pass again. None for a failure that is as it says."""
-    if problem := admission.problem_in_depth(record):
-        return c.Finding(position, problem=problem)
+    if flaw := admission.flaw_in_depth(record):
+        return c.Finding(position, flaw=flaw)
     return (
         c.Finding(position, recheck_within(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
     )

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from rbfoundry import check, recheck
 from rbfoundry.catalog.commands import GetChanges, Join
+from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
@@ -33,7 +34,7 @@ from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, setback_of
 from rbfoundry.worker.placement import NodeHost
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import CellSearch
+from rbfoundry.worker.searching import WorkerSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
@@ -134,7 +135,7 @@ class _Shift:
         self._replica: int | None = None
         self._lead, self._epoch = lead, 0
         """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
-        self._searches: dict[str, CellSearch] = {}
+        self._searches: dict[ProblemId, WorkerSearch] = {}
         self._jobs: dict[str, _Job] = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
@@ -194,7 +195,11 @@ class _Shift:
             self._number,
             self.policy.digest,
             holding=tuple(self._searches),
-            work={scope: work for scope, search in self._searches.items() if (work := search.take_work())},
+            work={
+                problem_id: work
+                for problem_id, search in self._searches.items()
+                if (work := search.take_work())
+            },
             jobs={job_id: job.report() for job_id, job in self._jobs.items()},
             shard=self._host.shard,
             stalled=self._trouble(),
@@ -210,38 +215,38 @@ class _Shift:
         return "it lacks a thread or memory" if time.monotonic() - self._failed_at < timing.SILENT else ""
 
     def _note_heard(self, poll: Poll, epoch: int) -> None:
-        for scope, search in self._searches.items():
-            if scope in poll.work:
-                search.heard(poll.work[scope])
+        for problem_id, search in self._searches.items():
+            if problem_id in poll.work:
+                search.heard(poll.work[problem_id])
             if epoch != self._epoch:  # A new coordinator knows of none.
                 search.repeat_finds()
         self._epoch = epoch
 
     def _direct_searches(self) -> None:
         order = self._orders.search
-        current = self._searches.pop(order.scope, None) if order else None
+        current = self._searches.pop(order.problem.id, None) if order else None
         for search in self._searches.values():
             search.pause()
-        for scope in list(self._searches)[:-MAX_PAUSED_SEARCHES]:
-            self._searches.pop(scope).end()
+        for problem_id in list(self._searches)[:-MAX_PAUSED_SEARCHES]:
+            self._searches.pop(problem_id).end()
         if order is not None:
             if current is None or current.id != order.id:
                 if current is not None:
                     current.end()
-                current = CellSearch(order, self._session, self._prover.offload, self._news.set)
-                self._tasks.create_task(self._search(order.scope, current))
+                current = WorkerSearch(order, self._session, self._prover.offload, self._news.set)
+                self._tasks.create_task(self._search(order.problem.id, current))
             current.resume(order.advice, self.policy)
-            self._searches[order.scope] = current
+            self._searches[order.problem.id] = current
 
-    async def _search(self, scope: str, search: CellSearch) -> None:
+    async def _search(self, problem_id: ProblemId, search: WorkerSearch) -> None:
         """The search is not trusted: a bug in it costs this attempt, and the next order starts another."""
         try:
             await search.run()
         except Exception as error:
             _log.exception("a search failed")
             self._failed_at = time.monotonic() if setback_of(error) == "unable" else self._failed_at
-            if self._searches.get(scope) is search:
-                del self._searches[scope]
+            if self._searches.get(problem_id) is search:
+                del self._searches[problem_id]
         search.forget()
         gc.collect()  # A searcher is full of cycles, and the collector does not count its native arrays.
 

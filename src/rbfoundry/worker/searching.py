@@ -1,4 +1,4 @@
-"""One cell's search on one worker: runs the searcher in slices, saves its verdicts and reports its finds.
+"""One problem's search on one worker: runs the searcher in slices, saves its verdicts and reports its finds.
 
 Slices run on a thread, so the worker's loop stays free for heartbeats and new orders. It proves nothing: the
 coordinator has each find proved once, if it is still the best when somebody needs it.
@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.records import VerdictRecord, models_of, text_digest
+from rbfoundry.catalog.records import VerdictRecord, text_digest
 from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
@@ -24,14 +24,14 @@ SLICE_SECONDS = 0.025
 MOST_FINDS = 32
 
 
-class CellSearch:
+class WorkerSearch:
     """Lives from its first order until the worker needs its memory, and is paused for other work."""
 
     def __init__(
         self, order: SearchOrder, session: Session, offload: Offload, on_news: Callable[[], None]
     ) -> None:
         self.id = order.id
-        self._models, self._seed = models_of(order.scope), _seed(order)
+        self._models, self._seed = order.problem.thresholds, _seed(order)
         self._session, self._offload, self._on_news = session, offload, on_news
         self._searcher: Searcher | None = None
         self._told, self._heeded = (Advice(), Policy()), (Advice(), Policy())
@@ -131,7 +131,9 @@ class CellSearch:
         self._last_failure = next((r.key for r in saved if r.outcome == "failed"), self._last_failure)
         self._finds = [*self._finds, *finds][-MOST_FINDS:]
         self._unheard = [*self._unheard, *finds][-MOST_FINDS:]
-        if finds or not self._begun:  # Other cells may be waiting to hear that this one is not done at once.
+        if (
+            finds or not self._begun
+        ):  # Other problems may be waiting to hear that this one is not done at once.
             self._begun = True
             self._on_news()
 

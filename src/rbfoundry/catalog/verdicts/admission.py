@@ -21,7 +21,7 @@ MAX_NOTE_BYTES = 4096
 _BUILD = re.compile(r"[A-Za-z0-9_.+-]{1,80}")
 
 
-def problem_with(record: VerdictRecord) -> str | None:
+def flaw_in(record: VerdictRecord) -> str | None:
     """The test of every verdict. Above all, a pass's accounts must balance."""
     if not is_hex(record.key, 64) or not _BUILD.fullmatch(record.build):
         return "expected a key of 64 hexadecimal digits, and a build's name"
@@ -35,7 +35,7 @@ def problem_with(record: VerdictRecord) -> str | None:
     return None
 
 
-def problem_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
+def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
     """Also replay a failure's trace, and work the key out again from the text.
 
     A `saved` key may be older than today's limit on that work, which says nothing against it.
@@ -60,8 +60,8 @@ def _verdict_in(record: VerdictRecord) -> Verdict:
 
 def require_sound(evidence: Evidence) -> None:
     """The test of a verdict that may reach an engineer, even if the ledger has its key already."""
-    if problem := problem_with(evidence.verdict) or problem_in_depth(evidence.verdict, saved=False):
-        raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {problem}")
+    if flaw := flaw_in(evidence.verdict) or flaw_in_depth(evidence.verdict, saved=False):
+        raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {flaw}")
 
 
 def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:

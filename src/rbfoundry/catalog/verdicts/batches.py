@@ -23,9 +23,9 @@ def save(tables: Tables, worker: str, parcels: Sequence[Parcel]) -> Receipt:
             elif any(new.build == e.build and new.outcome in (e.outcome, "inconclusive") for e in entries):
                 counts.repeated += 1
                 repeated.append(key)
-            elif at in parcel.problems:
+            elif at in parcel.flaws:
                 counts.refused += 1
-                refusals.append(parcel.problems[at])
+                refusals.append(parcel.flaws[at])
             else:
                 if entries:
                     later.append(counts.verdicts)

@@ -24,13 +24,13 @@ class Label(Record, frozen=True, gc=False):
 class Parcel(Record, frozen=True, gc=False):
     """For each verdict its key's bytes, or none if it is malformed, and the number of its label.
 
-    A verdict with a problem leaves a gap in `content`.
+    A verdict with a flaw leaves a gap in `content`.
     """
 
     keys: list[bytes]
     numbers: bytes
     labels: list[Label]
-    problems: dict[int, str]
+    flaws: dict[int, str]
     content: bytes
 
 
@@ -41,17 +41,13 @@ class Vetted(msgspec.Struct, frozen=True):
     parcels: list[Parcel]
 
 
-def wrap(
-    verdicts: Sequence[VerdictRecord], problems: Sequence[str | None], *, compress: bool
-) -> list[Parcel]:
-    """`problems` holds what `admission.problem_with` said of each verdict."""
+def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, compress: bool) -> list[Parcel]:
+    """`flaws` holds what `admission.flaw_in` said of each verdict."""
     parcels = []
     for start in range(0, len(verdicts), PARCEL_VERDICTS):
         cut = slice(start, start + PARCEL_VERDICTS)
         own = verdicts[cut]
-        refused = {
-            at: f"{own[at].key[:64]}: {problem}" for at, problem in enumerate(problems[cut]) if problem
-        }
+        refused = {at: f"{own[at].key[:64]}: {flaw}" for at, flaw in enumerate(flaws[cut]) if flaw}
         labels: dict[Label, int] = {}
         numbers = bytes(
             labels.setdefault(Label(one.outcome, one.build, one.note is not None), len(labels)) for one in own

@@ -1,4 +1,4 @@
-"""One cell's search, and what each of its requests still waits for. Pure; knows no worker.
+"""The search of one problem, and what each of its requests still waits for. Pure; knows no worker.
 
 A request waits for four things in turn, and `review` finds out where each stands:
 
@@ -20,27 +20,27 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.carrying import Carry, bounds, is_beaten
-from rbfoundry.catalog.cells import current
 from rbfoundry.catalog.commands import Proven
+from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,
     AnyJob,
-    CellRecord,
     Indexed,
     LiveJob,
     PolishJob,
     ProveJob,
     RequestRecord,
     ResizeJob,
+    SearchRecord,
     aim_of,
-    models_of,
     other_sizes,
 )
 from rbfoundry.catalog.requests import needs_live_run
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator import stretches
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
+from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find
 
@@ -56,7 +56,7 @@ class Waiter:
 
     record: RequestRecord
     began: Effort
-    """The cell's effort when its own search began."""
+    """The problem's effort when its own search began."""
     searched: bool = False
     """It has needed some search, or may have under an earlier coordinator."""
     decided_at: float | None = None
@@ -77,23 +77,23 @@ class Carrying:
 
 @dataclass(slots=True)
 class Kin:
-    """What the searches of a family's smaller sizes do for a cell, by limit on steps."""
+    """What the searches of a family's smaller sizes do for a problem, by limit on steps."""
 
     covered: set[int] = field(default_factory=set)
-    """One of them has had its stretch, and this cell is as near its bound as that one."""
-    leads: dict[int, str] = field(default_factory=dict)
-    """The scope of one that is searched in this cell's place."""
+    """One of them has had its stretch, and this problem is as near its bound as that one."""
+    leads: dict[int, ProblemId] = field(default_factory=dict)
+    """The one that is searched in this problem's place."""
 
 
 @dataclass(slots=True)
 class Needs:
-    """What a cell's requests need now."""
+    """What a problem's requests need now."""
 
     searching: list[Waiter] = field(default_factory=list)
     aims: set[int] = field(default_factory=set)
     """Theirs."""
-    following: list[tuple[Waiter, str]] = field(default_factory=list)
-    """Those that wait for the search of another size, with its scope."""
+    following: list[tuple[Waiter, ProblemId]] = field(default_factory=list)
+    """Those that wait for the search of another size, with its id."""
     closing: list[Waiter] = field(default_factory=list)
     """Those that need no more search, among them the ones that are `ready` to close."""
     ready: list[Waiter] = field(default_factory=list)
@@ -108,16 +108,16 @@ class Needs:
     live: dict[str, LiveJob] = field(default_factory=dict)
 
 
-class Cell:
-    def __init__(self, scope: str) -> None:
-        self.scope, self.models = scope, models_of(scope)
-        self.record, self.unsaved = CellRecord(), False
+class Search:
+    def __init__(self, problem: Problem) -> None:
+        self.problem, self.id, self.family = problem, problem.id, problem.family
+        self.record, self.unsaved = SearchRecord(), False
         self.front: tuple[Proven, ...] = ()
         self.entries: list[Indexed] = []
         self.reserve: tuple[Indexed, ...] = ()
         self.candidates = Candidates()
         self._lost: dict[tuple[int, int], float] = {}
-        """The costs of finds that an earlier coordinator had, each with the cell's seconds of search then."""
+        """The costs of finds that an earlier coordinator had, each with the seconds of search then."""
         self.waiters: dict[str, Waiter] = {}
         self.needs = Needs()
         self.carrying: list[Carrying] = []
@@ -139,8 +139,8 @@ class Cell:
         self.roomy = False
         self._best: list[tuple[int, int]] = []
 
-    def learn(self, front: tuple[Proven, ...], record: CellRecord | None, generation: int) -> None:
-        """`record` is the ledger's, for a cell that this coordinator has not yet worked on."""
+    def learn(self, front: tuple[Proven, ...], record: SearchRecord | None, generation: int) -> None:
+        """`record` is the ledger's, for a problem that this coordinator has not yet worked on."""
         self.front, self.entries = front, [proven.entry for proven in front]
         self.record = current(record or self.record, generation)
         if record is not None:
@@ -180,7 +180,7 @@ class Cell:
 
     @cached_property
     def _bounds(self) -> list[tuple[int, int]]:
-        return bounds(self.models)
+        return bounds(self.problem.thresholds)
 
     @property
     def is_optimal(self) -> bool:
@@ -189,7 +189,7 @@ class Cell:
     @property
     def subject(self) -> str:
         """What its background work is cancelled with."""
-        return self.scope if self.record.aims else other_sizes(self.models)
+        return self.id if self.record.aims else other_sizes(self.family)
 
     @property
     def barren_seconds(self) -> float:
@@ -266,7 +266,7 @@ class Cell:
         again = 0.0 if question.first else question.seconds or timing.LONG_STRETCH
         return max(0.0, lost_at + again - self.record.effort.seconds)
 
-    def _keep_searching(self, waiter: Waiter, left: float, lead: str | None) -> None:
+    def _keep_searching(self, waiter: Waiter, left: float, lead: ProblemId | None) -> None:
         needs, question = self.needs, waiter.record.question
         waiter.searched, waiter.decided_at = True, None
         if lead and question.seconds is None and left < math.inf:
@@ -336,7 +336,7 @@ class Cell:
 
     def _stretch(self, steps: int, aim: Aim) -> float:
         best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
-        return stretches.for_cell(aim, best[0], least[0], self.roomy) if best and least else math.inf
+        return stretches.for_problem(aim, best[0], least[0], self.roomy) if best and least else math.inf
 
     def _is_optimal_for(self, question: Question) -> bool:
         return all(corner in self._best for corner in self._bounds if question.admits(*corner))
@@ -392,7 +392,7 @@ class Cell:
         return min(timing.SLIGHT_GRACE * max(1.0, _gain(entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE)
 
     def proof_id(self, find: Candidate) -> str:
-        return f"prove/{self.scope}/{find.entry.digest}"
+        return f"prove/{self.id}/{find.entry.digest}"
 
     def is_passed_over(self, job: AnyJob) -> bool:
         """Whether it is a proof that has had its allowance. It must not use up its engineer's turns."""
@@ -417,8 +417,8 @@ class Cell:
         for entry, source in texts:
             tries = self.polished[entry.messages, entry.steps]
             if entry.lines > SHORT_LINES and tries < len(timing.POLISH):
-                job_id = f"polish/{self.scope}/{entry.digest}/{tries}"
-                yield PolishJob(job_id, source, self.models, timing.POLISH[tries])
+                job_id = f"polish/{self.id}/{entry.digest}/{tries}"
+                yield PolishJob(job_id, source, self.problem, timing.POLISH[tries])
 
     def finish_polish(self, job: PolishJob, finds: Sequence[Find]) -> None:
         for entry in [entry for entry, source in self.best_texts() if source == job.source]:
@@ -429,7 +429,7 @@ class Cell:
                 self.candidates.add(replace(find, grown=grown), self.entries)
 
     def runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
-        for key, model in zip(winner.keys, self.models, strict=True):
+        for key, model in zip(winner.keys, self.problem.thresholds, strict=True):
             if attempt := attempts.get(key, 1):
                 yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
 
