@@ -1,41 +1,56 @@
-"""One TCP connection between two holders of a key: the handshake, then sealed frames in order.
+"""One TCP connection between two holders of signing keys: the handshake, then sealed frames in order.
 
-Knows nothing of what frames hold, or of what happens after the connection is lost.
+Knows nothing of what frames hold, or of what happens after the connection is lost. Each side sends:
 
-Each side sends a hello with a fresh nonce. Each direction's AES-GCM key is derived from the pair's key and
-both hellos, and a frame's nonce is its number. So no frame can be forged, replayed, reflected or moved.
+1. A greeting in the clear, with a fresh X25519 key. Each direction's AES-GCM key is derived from the shared
+   secret and both greetings, and a frame's nonce is its number. So no later frame can be forged, replayed,
+   reflected or moved, and a key that is stolen later opens no recording.
+2. The certificates that the other side lacks, and its signature of both greetings. The certificates come
+   first because they may be what makes the signer a member. They carry the operator's own signature.
+3. Whether it lets the other side in.
 """
 
 import asyncio
 import hmac
-import secrets
 import time
 from typing import Annotated, cast
 
 import msgspec
-from cryptography.exceptions import InvalidTag
+from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from rbfoundry.controller.machine.wire import Name, encode
+VERSION = 5  # of all that goes over a connection
+MAX_CERTIFICATES, MAX_CERTIFICATE_BYTES = 8, 60 << 10  # in one handshake, together
 
-VERSION = 4  # of all that goes over a connection
+_PURPOSE = b"rbfoundry link"
 _LENGTH_BYTES, _TAG_BYTES = 4, 16
-_MAX_GREETING_BYTES = 512  # until the other side has shown that it holds the key
+_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, MAX_CERTIFICATE_BYTES + 512
+_WELCOME, _UNWELCOME = b"", b"\0"
 _SLICE_SECONDS = 0.001  # how long one connection may keep the others waiting
 
+_Name = Annotated[str, msgspec.Meta(max_length=64)]
 
-Token = Annotated[bytes, msgspec.Meta(max_length=16)]
 
+class _Opening(msgspec.Struct, array_like=True, frozen=True):
+    """How the greeting of every version begins."""
 
-class Hello(msgspec.Struct, array_like=True, frozen=True):
     version: int
-    sender: Name
-    receiver: Name
-    digest: Token
-    nonce: Token
+    sender: _Name
+    receiver: _Name
 
 
-_decode_hello = msgspec.msgpack.Decoder(Hello).decode
+class _Greeting(_Opening, frozen=True):
+    group: bytes
+    certificate: int  # the number of the sender's newest
+    key: bytes
+    exchange: bytes
+
+
+class _Proof(msgspec.Struct, array_like=True, frozen=True):
+    certificates: Annotated[list[bytes], msgspec.Meta(max_length=MAX_CERTIFICATES)]
+    signature: bytes
 
 
 def framed(data: bytes) -> bytes:
@@ -43,21 +58,35 @@ def framed(data: bytes) -> bytes:
 
 
 class Owner:
-    """Whoever makes channels, and is told what comes of them. By default it has one `key` for every peer."""
+    """Whoever makes channels, and is told what comes of them.
 
-    def __init__(self, key: bytes) -> None:
-        self._key = key
+    By default it lets in those who have its own `key`, so two programs can share one secret.
+    """
 
-    def speaks(self, channel: "Channel", digest: bytes) -> bool:
-        return digest == channel.digest
+    def __init__(self, name: str, group: bytes, key: Ed25519PrivateKey) -> None:
+        self.name, self.group, self.key = name, group, key
+        self.public_key = key.public_key().public_bytes_raw()
 
-    def key_of(self, channel: "Channel") -> bytes | None:
-        return self._key
+    def newest_certificate(self) -> int:
+        return 0
 
-    def on_open(self, channel: "Channel", greeting: memoryview) -> None:
+    def certificates_after(self, number: int) -> list[bytes]:
+        """Oldest first. Only as many of the newest are sent as the handshake has room for."""
+        return []
+
+    def on_certificate(self, certificate: bytes) -> None:
+        """It may come from anyone."""
+
+    def admits(self, name: str, key: bytes) -> bool:
+        return key == self.public_key
+
+    def on_open(self, channel: "Channel") -> None:
         pass
 
-    def on_frame(self, channel: "Channel", frame: memoryview) -> None:
+    def on_frame(self, channel: "Channel", frame: bytes) -> None:
+        pass
+
+    def on_congestion(self, channel: "Channel", is_congested: bool) -> None:
         pass
 
     def on_refused(self, channel: "Channel", reason: str) -> None:
@@ -68,22 +97,23 @@ class Owner:
 
 
 class Channel(asyncio.Protocol):
-    """`peer` is given when dialling. When accepting it is only a claim until `is_open`."""
+    """`peer` is given when dialling. It and `peer_key` are only claims until `is_open`."""
 
-    def __init__(
-        self, owner: Owner, name: str, digest: bytes, peer: str = "", max_frame: int = 1 << 20
-    ) -> None:
-        self.peer, self.digest = peer, digest
+    def __init__(self, owner: Owner, peer: str = "", max_frame: int = 1 << 20) -> None:
+        self.peer, self.peer_key, self.was_dialled = peer, b"", bool(peer)
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
         self.greeted = asyncio.Event()  # it has opened, or never will
         self.closed = asyncio.Event()
         self.transport: asyncio.Transport | None = None
-        self._owner, self._name, self._max_frame = owner, name, _LENGTH_BYTES + max_frame + _TAG_BYTES
-        self._hello = b""
-        self._ciphers: tuple[AESGCM, AESGCM] | None = None  # sealing, opening
-        self._sealed = self._opened = 0
+        self.frames_sent = self.frames_received = self.bytes_sent = self.bytes_received = 0
+        self._owner, self._max_frame = owner, _LENGTH_BYTES + max_frame + _TAG_BYTES
+        self._take, self._longest = self._take_greeting, _MAX_GREETING_BYTES
+        self._exchange: X25519PrivateKey | None = None
+        self._greeting = self._to_be_signed = b""
+        self._sealing: AESGCM | None = None
+        self._opening: AESGCM | None = None
         self._buffer = bytearray()
         self._pause: asyncio.TimerHandle | None = None
 
@@ -91,11 +121,17 @@ class Channel(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         if self.closed.is_set():
             self.transport.abort()
-        elif self.peer:
-            self._say_hello()
+        elif self.was_dialled:
+            self._greet()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
+
+    def pause_writing(self) -> None:
+        self._owner.on_congestion(self, True)
+
+    def resume_writing(self) -> None:
+        self._owner.on_congestion(self, False)
 
     def close(self) -> None:
         if not self.closed.is_set():
@@ -107,7 +143,7 @@ class Channel(asyncio.Protocol):
             self._owner.on_close(self)
 
     @property
-    def unread_bytes(self) -> int:
+    def unsent_bytes(self) -> int:
         return self.transport.get_write_buffer_size() if self.transport else 0
 
     def send(self, *frames: bytes) -> None:
@@ -115,16 +151,18 @@ class Channel(asyncio.Protocol):
 
     def seal(self, frame: bytes) -> bytes:
         """The next frame as it goes on the wire."""
-        if self._ciphers is None:
-            raise RuntimeError("nothing can be sealed before the other side's hello")
-        self._sealed += 1
-        return framed(self._ciphers[0].encrypt(self._sealed.to_bytes(12), frame, None))
+        if self._sealing is None:
+            raise RuntimeError("nothing can be sealed before the other side's greeting")
+        self.frames_sent += 1
+        return framed(self._sealing.encrypt(self.frames_sent.to_bytes(12), frame, None))
 
     def _write(self, data: bytes) -> None:
         if self.transport is not None and not self.transport.is_closing():
+            self.bytes_sent += len(data)
             self.transport.write(data)
 
     def data_received(self, data: bytes) -> None:
+        self.bytes_received += len(data)
         self._buffer += data
         if self._pause is None:
             self._read_frames()
@@ -132,25 +170,30 @@ class Channel(asyncio.Protocol):
     def _read_frames(self) -> None:
         buffer = self._buffer
         began = time.monotonic()
+        if self.is_open:
+            self.heard_at = began  # a large frame on a slow line is not silence
         while len(buffer) >= _LENGTH_BYTES and not self.closed.is_set():
             end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES])
-            if end > (self._max_frame if self.is_open else _MAX_GREETING_BYTES):
+            if end > self._longest:
                 self._refuse("it sent a frame that is too large")
                 return
-            if self.is_open:
-                self.heard_at = began  # a large frame on a slow line is not silence
             if len(buffer) < end:
                 return
-            frame = buffer[_LENGTH_BYTES:end]
+            data = buffer[_LENGTH_BYTES:end]
             del buffer[:end]
+            if self._opening is None:
+                self._take(bytes(data))
+                continue
+            self.frames_received += 1
+            try:
+                frame = self._opening.decrypt(self.frames_received.to_bytes(12), data, None)
+            except InvalidTag:
+                self._refuse("a frame was tampered with")
+                return
             self._take(frame)
             if self.pause_seconds or (buffer and time.monotonic() - began > _SLICE_SECONDS):
                 self._take_turns()
                 return
-
-    @property
-    def is_paused(self) -> bool:
-        return self._pause is not None
 
     def _take_turns(self) -> None:
         """Stop reading at least until every other connection has had its turn."""
@@ -162,58 +205,73 @@ class Channel(asyncio.Protocol):
     def _resume(self) -> None:
         self._pause = None
         self._read_frames()
-        if not self.is_paused and self.transport is not None and not self.transport.is_closing():
+        if self._pause is None and self.transport is not None and not self.transport.is_closing():
             self.transport.resume_reading()
 
-    def _take(self, frame: bytearray) -> None:
-        if self._ciphers is None:
-            self._take_hello(bytes(frame))
-            return
-        self._opened += 1
-        try:
-            plain = memoryview(self._ciphers[1].decrypt(self._opened.to_bytes(12), frame, None))
-        except InvalidTag:
-            self._refuse("it does not hold the pair's key, or a frame was tampered with")
-            return
-        if self.is_open:
-            self._owner.on_frame(self, plain)
-        else:
-            self.is_open = True
-            self.greeted.set()
-            self._owner.on_open(self, plain)
+    # The handshake.
 
-    def _say_hello(self) -> None:
-        self._hello = encode(Hello(VERSION, self._name, self.peer, self.digest, secrets.token_bytes(16)))
-        self._write(framed(self._hello))
+    def _greet(self) -> X25519PrivateKey:
+        owner, self._exchange = self._owner, X25519PrivateKey.generate()
+        keys = owner.public_key, self._exchange.public_key().public_bytes_raw()
+        greeting = _Greeting(VERSION, owner.name, self.peer, owner.group, owner.newest_certificate(), *keys)
+        self._greeting = framed(msgspec.msgpack.encode(greeting))
+        self._write(self._greeting)
+        return self._exchange
 
-    def _take_hello(self, data: bytes) -> None:
+    def _take_greeting(self, data: bytes) -> None:
+        owner = self._owner
         try:
-            hello = _decode_hello(data)
-        except (ValueError, msgspec.DecodeError):
-            self._refuse("it does not speak this protocol")
-            return
-        if not self._hello:
-            self.peer = hello.sender
-            if self._owner.speaks(self, hello.digest):
-                self.digest = hello.digest
-            self._say_hello()
-        key = self._owner.key_of(self)
-        if hello.version != VERSION:
-            self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")
-        elif hello.digest != self.digest or not self._owner.speaks(self, self.digest):
-            self._refuse("it runs another protocol, roster or epoch")
-        elif key is None or (hello.sender, hello.receiver) != (self.peer, self._name):
-            self._refuse("it is not the member that was expected")
-        else:
-            sealing, opening = (
-                hmac.digest(key, both, "sha256") for both in (self._hello + data, data + self._hello)
-            )
-            self._ciphers = AESGCM(sealing), AESGCM(opening)
-            self.send(b"")  # shows that this side holds the key
+            opening = msgspec.msgpack.decode(data, type=_Opening)
+            self.peer = self.peer or opening.sender
+            exchange, self._exchange = self._exchange or self._greet(), None
+            if opening.version != VERSION:
+                return self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")
+            greeting = msgspec.msgpack.decode(data, type=_Greeting)
+            secret = exchange.exchange(X25519PublicKey.from_public_bytes(greeting.exchange))
+        except (ValueError, msgspec.DecodeError, RecursionError):
+            return self._refuse("it does not speak this protocol")
+        if greeting.group != owner.group:
+            return self._refuse("it belongs to another group")
+        if (greeting.sender, greeting.receiver) != (self.peer, owner.name) or self.peer == owner.name:
+            return self._refuse("it is not the member that was expected")
+        outgoing = _PURPOSE + self._greeting + framed(data)
+        self._to_be_signed = incoming = _PURPOSE + framed(data) + self._greeting
+        self._sealing = AESGCM(hmac.digest(secret, outgoing, "sha256"))
+        self._opening = AESGCM(hmac.digest(secret, incoming, "sha256"))
+        self.peer_key, self._take, self._longest = greeting.key, self._take_proof, _MAX_PROOF_BYTES
+        newer = owner.certificates_after(greeting.certificate)[-MAX_CERTIFICATES:]
+        while sum(map(len, newer)) > MAX_CERTIFICATE_BYTES:
+            del newer[0]
+        self.send(msgspec.msgpack.encode(_Proof(newer, owner.key.sign(outgoing))))
+
+    def _take_proof(self, data: bytes) -> None:
+        try:
+            proof = msgspec.msgpack.decode(data, type=_Proof)
+            Ed25519PublicKey.from_public_bytes(self.peer_key).verify(proof.signature, self._to_be_signed)
+        except (ValueError, msgspec.DecodeError, RecursionError, InvalidSignature):
+            return self._refuse("it does not hold the key that it shows")
+        for certificate in proof.certificates:
+            self._owner.on_certificate(certificate)
+        if not self._owner.admits(self.peer, self.peer_key):
+            self.send(_UNWELCOME)
+            return self._refuse("its key is not that of a member with its name")
+        self._take = self._take_welcome
+        self.send(_WELCOME)
+
+    def _take_welcome(self, data: bytes) -> None:
+        if data != _WELCOME:
+            return self._refuse("it does not accept this member's key")
+        self._take, self._longest = self._take_frame, self._max_frame
+        self.is_open = True
+        self.greeted.set()
+        self._owner.on_open(self)
+
+    def _take_frame(self, data: bytes) -> None:
+        self._owner.on_frame(self, data)
 
     def _refuse(self, reason: str) -> None:
         self._owner.on_refused(self, reason)
         if self.transport is not None and not self.is_open:
-            self.transport.close()  # our hello still goes out, so that the other side can say why too
+            self.transport.close()  # what this side has said still goes out, so the other can say why too
             self.transport = None
         self.close()

@@ -1,182 +1,243 @@
 """The machine's store in a data folder. Knows nothing of what the rows mean.
 
-A commit is one record in the redo file. When a round of that is full, a thread writes its rows to SQLite
-while the next goes on, so no alarm waits for the database. By then most rows of open instances are gone.
+A commit is one record in the redo file. When half of that is full, a thread writes its rows to SQLite while
+the other half fills, so no alarm waits for the database. By then most rows of open instances are gone.
 
 After a failed sync the member stops, but the page cache may go on showing bytes that the disk lacks. So a
-start writes again all that the last life may have left unsynced, before anything is built on it.
+start writes again all that the last run may have left unsynced, before anything is built on it.
 
-Each row of the database has a checksum of its key and value. A member that reads a damaged row stops.
-A damaged key could hide rows, but a search that it misleads ends beside it, so neighbours are checked too.
-
-The row that holds keys never enters the redo file, and each of its old values is wiped from the database.
+Each row of the database has a checksum of its key and value. A damaged key could hide rows, but a search that
+it misleads ends beside it, so neighbours are checked too. A member that finds damage stops, and leaves an
+empty folder named `damaged`. Its next start moves the files in there, and begins with none.
 """
 
-import fcntl
 import os
-import secrets
 import sqlite3
+import struct
+import time
 import zlib
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
-from rbfoundry.controller.machine.store import NOTE, OPEN, PARCEL, PART, PENDING, VALUE
-from rbfoundry.controller.machine.wire import Malformed, encode
-from rbfoundry.controller.migration import mend, migrate
-from rbfoundry.controller.redo import ADVICE, Redo
+from rbfoundry.controller.redo import MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
-from rbfoundry.system.durable import make_folder, sync_path
+from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
-FORMAT = 4
+FORMAT = 5
+DATABASE = "history.db"
+
+_FILES = DATABASE, f"{DATABASE}-wal", f"{DATABASE}-redo"
+_DAMAGED = "damaged"
+_FILE_HEADER = struct.Struct("!16s44xI")  # SQLite's own, with the user's version
+_SQLITE = b"SQLite format 3\0"
+# SQLite reads a whole row to compare its key, unless the key has an index of its own.
+_SCHEMA = f"""
+PRAGMA page_size = 8192;
+PRAGMA journal_mode = OFF;
+PRAGMA synchronous = OFF;
+PRAGMA user_version = {FORMAT};
+CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER);
+"""
 _PRAGMAS = """
 PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA page_size = 8192;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA wal_autocheckpoint = 512;
-PRAGMA cache_size = -8192;
-PRAGMA secure_delete = FAST;
+PRAGMA cache_size = -4096;
+PRAGMA secure_delete = OFF;
 PRAGMA journal_size_limit = 33554432;
 """
-# SQLite reads a whole row to compare its key, unless the key has an index of its own.
-_SCHEMA = """
-BEGIN;
-CREATE TABLE small (key BLOB PRIMARY KEY, value BLOB, sum INTEGER) WITHOUT ROWID;
-CREATE TABLE large (key BLOB PRIMARY KEY, value BLOB, sum INTEGER);
-"""
-_FROM_FORMAT_3 = """
-BEGIN;
-ALTER TABLE small ADD COLUMN sum INTEGER;
-ALTER TABLE large ADD COLUMN sum INTEGER;
-UPDATE small SET sum = checksum(key, value);
-UPDATE large SET sum = checksum(key, value);
-"""
-_TABLES = [
-    "large" if first in PARCEL + PART + PENDING + VALUE else "small" for first in range(256)
-]  # by a key's byte
-_BRIEF = frozenset(OPEN + PENDING)
-_STATEMENT_SIZES = 1024, 256, 64, 16, 4, 1
-_ROUND = b"\0"  # the key under which the database names the redo file's round
-_SECRET = NOTE + b"epochs"
+_STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
+_LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
 _ABOVE = b"\xff" * 256  # any key's ending
 
-_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
-
-_Arguments = ParamSpec("_Arguments")
-_Result = TypeVar("_Result")
 Rows = dict[bytes, bytes | None]
 
 _decode_record = msgspec.msgpack.Decoder(Rows).decode
+
+
+class Damaged(OSError):
+    """The folder does not hold what was written to it."""
 
 
 def _checksum(key: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key))
 
 
-def _naming_damage(
-    method: Callable[Concatenate["Disk", _Arguments], _Result],
-) -> Callable[Concatenate["Disk", _Arguments], _Result]:
-    """SQLite's errors become OSErrors, as the rest of the disk's are."""
-
-    def named(disk: "Disk", /, *arguments: _Arguments.args, **options: _Arguments.kwargs) -> _Result:
-        try:
-            return method(disk, *arguments, **options)
-        except sqlite3.DatabaseError as error:
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE:
-                raise OSError(f"{disk._folder} is damaged. {ADVICE}") from error
-            raise OSError(f"{disk._folder}: {error}") from error
-
-    return named
-
-
 class Disk:
+    """Raises InputError if the folder cannot be used, and Damaged if opening it again would set it aside."""
+
     def __init__(self, folder: Path) -> None:
-        self._fresh: Rows = {}  # what the redo file lacks
-        self._recent: Rows = {}  # what it has in this round, and the database lacks
-        self._handed: Rows = {}  # the last round, which the thread is writing
-        self._stored_brief: set[bytes] = set()  # the database's keys of open instances and pending broadcasts
-        self._in_redo = True  # the last commit was small enough
-        self._folder, path = folder, folder / "history.db"
+        self.set_aside: Path | None = None  # where this start has moved damaged files
+        self._folder = folder
+        self._fresh: Rows = {}  # not committed
+        self._recent: Rows = {}  # committed, and not handed to the database
+        self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
+        self._commits = 0
+        self._unsynced: bytes | None = None  # the last commit's record
         try:
             make_folder(folder, secret=True)
-            with ExitStack() as files:
+            with ExitStack() as files, self._naming_errors():
                 # SQLite's own lock is lost when anything in this process closes a copy of its descriptor.
-                files.callback(os.close, lock := os.open(folder, os.O_RDONLY))
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                self._open(path, files)
+                files.enter_context(locked(folder))
+                self._open(folder / DATABASE, files)
                 self._files = files.pop_all()
-        except (OSError, msgspec.DecodeError, Malformed) as error:
-            if isinstance(error, BlockingIOError) or "locked" in str(error):
+        except Damaged:
+            raise
+        except OSError as error:
+            if isinstance(error, BlockingIOError) or "database is locked" in str(error):
                 raise InputError(f"{folder}: another controller is running on this folder") from None
-            raise InputError(f"{path}: cannot open a controller's history there: {error}") from None
+            raise InputError(f"{folder}: cannot open a controller's history there: {error}") from None
 
-    @_naming_damage
     def _open(self, path: Path, files: ExitStack) -> None:
-        self._db = db = sqlite3.connect(path, timeout=0, check_same_thread=False)
-        files.callback(db.close)
-        db.executescript(_PRAGMAS)
-        (version,) = db.execute("PRAGMA user_version").fetchone()
-        if not 0 <= version <= FORMAT:
-            raise InputError(f"{path}: the format version is {version}: expected 1 to {FORMAT}")
+        if (self._folder / _DAMAGED).is_dir():
+            self._move_files_aside()
+        if not path.exists():
+            _create(path)
+        self._check_format(path)
+        os.chmod(path, 0o600)  # SQLite gives its log the same mode
+        self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
+        files.callback(self._db.close)
+        self._db.executescript(_PRAGMAS)
         self._redo = Redo(Path(f"{path}-redo"))
         files.callback(self._redo.close)
-        for suffix in "", "-wal", "-redo":  # they hold the keys of epochs that are still open
-            os.chmod(f"{path}{suffix}", 0o600)
-        if version < 3:
-            db.executescript(_SCHEMA)
-            for rows in migrate(db, version, self._redo) if version else ():
-                self._write(rows)
-        elif version == 3:
-            db.create_function("checksum", 2, _checksum)
-            db.executescript(_FROM_FORMAT_3)
         self._writer = files.enter_context(ThreadPoolExecutor(1))
-        for table in _BRIEF:
-            query = f"SELECT key FROM {_TABLES[table]} WHERE key >= ? AND key < ?"
-            self._stored_brief.update(
-                key for (key,) in db.execute(query, (bytes([table]), bytes([table + 1])))
-            )
-        named = self._read(_ROUND)
-        replayed: Rows = {}
-        for later in (0, 1) if named else ():
-            for record in self._redo.records(int.from_bytes(named or b"") + later, strict=version >= 3):
-                replayed |= _decode_record(record)
-        self._write(replayed)
+        self._save(self._replay(), 0, None)
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
+        self._redo.allocate()
+        sync_path(self._folder)
+
+    def _move_files_aside(self) -> None:
+        for name in _FILES:
+            with suppress(FileNotFoundError):
+                move(self._folder / name, self._folder / _DAMAGED / name)
+        self.set_aside = self._folder / f"{_DAMAGED}-{time.time_ns()}"
+        move(self._folder / _DAMAGED, self.set_aside)
+
+    def _check_format(self, path: Path) -> None:
+        """Without SQLite, which would change the files of a folder that is then refused."""
+        with path.open("rb") as file:
+            kind, version = _FILE_HEADER.unpack(file.read(_FILE_HEADER.size).ljust(_FILE_HEADER.size))
+        if kind != _SQLITE:
+            raise self._damaged()
         if version < FORMAT:
-            self._write(mend(db))
-            db.execute(f"PRAGMA user_version = {FORMAT}")
-        self._redo.begin(1 + secrets.randbits(63))
-        self._writing = self._writer.submit(self._end_round, {}, self._redo.round)
-        self._wait()
-        self._empty_wal()
-        self._redo.allocate(wipe=version < FORMAT)
-        path.with_name("scratch.db").unlink(missing_ok=True)  # of formats 1 and 2, and needed by no restart
-        sync_path(path.parent)
+            raise InputError(
+                f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
+                f"Convert it with `rbfoundry enrol --data {self._folder}`: see docs/controller-changes.md"
+            )
+        if version > FORMAT:
+            raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
+
+    def _replay(self) -> Rows:
+        """Each record is synced before the next is written, so only the last can be torn."""
+        rows: Rows = {}
+        if last := self._read(_LAST_RECORD):
+            records = self._redo.records(last[:MARK_BYTES])
+            for number in range(int.from_bytes(last[MARK_BYTES:]), max(records, default=0)):
+                if number + 1 not in records:
+                    raise self._damaged()
+                rows |= _decode_record(records[number + 1])
+        return rows
+
+    def _damaged(self) -> Damaged:
+        with suppress(OSError):
+            make_folder(self._folder / _DAMAGED)
+        return Damaged(
+            f"{self._folder} is damaged. Start the member again: it will move the damaged files aside, "
+            "and fetch the history from its peers"
+        )
+
+    @contextmanager
+    def _naming_errors(self) -> Iterator[None]:
+        """SQLite's errors become OSErrors, as the rest of the disk's are."""
+        try:
+            yield
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            # With no code, the error is Python's: a damaged row has passed for text. With the plain one, a
+            # damaged schema has another table or column.
+            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+            is_damage = code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+            if is_damage and not isinstance(error, sqlite3.ProgrammingError):
+                raise self._damaged() from error
+            raise OSError(f"{self._folder / DATABASE}: {error}") from error
+
+    # The store's interface.
 
     @property
     def changed(self) -> bool:
         return bool(self._fresh)
 
     def get(self, key: bytes) -> bytes | None:
-        for rows in self._fresh, self._recent, self._handed:
+        for rows in self._fresh, self._recent, *(rows for rows, _ in reversed(self._handed)):
             if key in rows:
                 return rows[key]
-        self._wait()
-        return self._read(key)
+        self._wait_for_database()
+        with self._naming_errors():
+            return self._read(key)
 
-    @_naming_damage
+    def put(self, key: bytes, value: bytes | None) -> None:
+        self._fresh[key] = value
+
+    def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
+        self._wait_for_database()
+        with self._naming_errors():
+            self._write(self._recent | self._fresh)  # SQLite's next commit is after the store's next one
+            self._recent = {}
+            rows = self._rows(prefix + start, prefix + _ABOVE, limit)
+        return [(key[len(prefix) :], value) for key, value in rows]
+
+    def commit(self) -> None:
+        if self._unsynced is not None:
+            self.sync()
+        self._unsynced = msgspec.msgpack.encode(self._fresh)
+        self._commits += 1
+        self._recent |= self._fresh
+        self._fresh = {}
+        while self._handed and self._handed[0][1].done():
+            self._handed[0][1].result()
+            self._handed.popleft()
+        self._needed: Future[None] | None = None  # what the sync must wait for
+        if not self._redo.has_room(self._unsynced):
+            before = self._handed[-1][1] if self._handed else None
+            saving = self._writer.submit(self._save, self._recent, self._commits, before)
+            self._handed.append((self._recent, saving))
+            self._recent = {}
+            self._redo.turn()
+            self._needed = before if self._redo.has_room(self._unsynced) else saving
+
+    def sync(self) -> None:
+        if (record := self._unsynced) is not None:
+            if self._needed is not None:
+                self._needed.result()
+            if self._redo.has_room(record):
+                self._redo.save(self._commits, record)
+            self._unsynced = None
+
+    def close(self) -> None:
+        self._files.close()
+
+    # The database.
+
+    def _wait_for_database(self) -> None:
+        """Raises whatever has kept it from being written."""
+        while self._handed:
+            self._handed[0][1].result()
+            self._handed.popleft()
+
     def _read(self, key: bytes) -> bytes | None:
-        row = self._db.execute(f"SELECT * FROM {_TABLES[key[0]]} WHERE key = ?", (key,)).fetchone()
+        row = self._db.execute("SELECT key, value, sum FROM rows WHERE key = ?", (key,)).fetchone()
         if row is None:
             self._rows(key, b"", 1)
         return self._checked(*row) if row else None
 
     def _rows(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        query, found = f"SELECT * FROM {_TABLES[start[0]]} WHERE key", []
+        query, found = "SELECT key, value, sum FROM rows WHERE key", []
         for row in self._db.execute(f"{query} < ? ORDER BY key DESC LIMIT 1", (start,)).fetchall():
             self._checked(*row)
         with closing(self._db.execute(f"{query} >= ? ORDER BY key LIMIT ?", (start, limit))) as rows:
@@ -190,83 +251,41 @@ class Disk:
     def _checked(self, key: object, value: object, checksum: object) -> bytes:
         if isinstance(key, bytes) and isinstance(value, bytes) and _checksum(key, value) == checksum:
             return value
-        raise OSError(f"{self._folder} is damaged. {ADVICE}")
+        raise self._damaged()
 
-    def put(self, key: bytes, value: bytes | None) -> None:
-        if key != _SECRET or value != self.get(key):
-            self._fresh[key] = value
-
-    @_naming_damage
-    def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
-        self._wait()
-        self._write(self._recent | self._fresh)
-        self._recent = {}
-        return [
-            (key[len(prefix) :], value) for key, value in self._rows(prefix + start, prefix + _ABOVE, limit)
-        ]
-
-    def commit(self) -> None:
-        if not self._in_redo:
-            self._wait()  # no record may follow a gap
-        record, has_secret = encode(self._fresh), _SECRET in self._fresh
-        self._recent |= self._fresh
-        self._fresh, self._in_redo = {}, not has_secret and self._redo.append(record)
-        if not self._in_redo:
-            self._wait()  # the next round overwrites the last but one
-            self._redo.begin(self._redo.round + 1)
-            self._handed, self._recent = self._recent, {}
-            self._writing = self._writer.submit(self._end_round, self._handed, self._redo.round)
-            self._in_redo = not has_secret and self._redo.append(record)
-
-    def sync(self) -> None:
-        if self._in_redo:
-            os.fdatasync(self._redo.descriptor)
-        else:
-            self._writing.result()
-
-    def close(self) -> None:
-        self._files.close()
-
-    def _wait(self) -> None:
-        """Until the database is free. Raises whatever has kept it from being written."""
-        self._writing.result()
-        self._handed = {}
-
-    @_naming_damage
-    def _end_round(self, rows: Rows, next_round: int) -> None:
-        self._write(rows | {_ROUND: next_round.to_bytes(8)})
-        self._db.commit()
-        if _SECRET in rows:
-            self._empty_wal()
-
-    def _empty_wal(self) -> None:
-        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        sync_path(self._folder / "history.db-wal")  # an old log that came back would undo later rounds
+    def _save(self, rows: Rows, last_record: int, before: Future[None] | None) -> None:
+        if before is not None:
+            before.result()  # no commit may follow one that failed
+        with self._naming_errors():
+            self._write(rows | {_LAST_RECORD: self._redo.mark + last_record.to_bytes(8)})
+            self._db.commit()
 
     def _write(self, rows: Rows) -> None:
-        kept: dict[str, list[bytes | int]] = {"small": [], "large": []}  # keys, values and checksums in turn
-        gone: dict[str, list[bytes | int]] = {"small": [], "large": []}
+        kept: list[bytes | int] = []  # keys, values and checksums in turn
+        gone: list[bytes | int] = []
         for key, value in rows.items():
-            table = _TABLES[key[0]]
-            if value is not None:
-                kept[table] += key, value, _checksum(key, value)
-                if key[0] in _BRIEF:
-                    self._stored_brief.add(key)
-            elif key[0] not in _BRIEF or key in self._stored_brief:
-                gone[table].append(key)
-                self._stored_brief.discard(key)
-        if _SECRET in rows:  # FAST spares the pages that a long row has to itself
-            self._db.execute("PRAGMA secure_delete = ON")
-            self._db.execute("DELETE FROM small WHERE key = ?", (_SECRET,))
-            self._db.execute("PRAGMA secure_delete = FAST")
-        for table in kept:
-            self._execute(f"DELETE FROM {table} WHERE key IN ({{}})", "?", gone[table])
-            self._execute(f"INSERT OR REPLACE INTO {table} VALUES {{}}", "(?, ?, ?)", kept[table])
+            if value is None:
+                gone.append(key)
+            else:
+                kept += key, value, _checksum(key, value)
+        self._execute("DELETE FROM rows WHERE key IN ({})", "?", gone)
+        self._execute("INSERT OR REPLACE INTO rows VALUES {}", "(?, ?, ?)", kept)
 
     def _execute(self, statement: str, item: str, fields: list[bytes | int]) -> None:
         """Many items to a statement, since each one waits for the interpreter's lock. Few sizes recur."""
         start, width = 0, item.count("?")
-        for count in _STATEMENT_SIZES:
+        for count in _STATEMENT_ROWS:
             while (stop := start + count * width) <= len(fields):
                 self._db.execute(statement.format(",".join([item] * count)), fields[start:stop])
                 start = stop
+
+
+def _create(path: Path) -> None:
+    """As a whole, so that every database has its format in its first bytes."""
+    draft = Path(f"{path}-draft")
+    for stale in draft, Path(f"{path}-wal"):
+        stale.unlink(missing_ok=True)
+    with closing(sqlite3.connect(draft)) as database:
+        database.executescript(_SCHEMA)
+    sync_path(draft)
+    move(draft, path)

@@ -1,70 +1,68 @@
-"""A small file of the records that the database does not have yet. Knows nothing of what they hold.
+"""A small file of the commits that the database does not have yet. Knows nothing of what they hold.
 
-Its two halves are written in turns, one *round* each. Blocks that are overwritten need no change to the file
-system's own journal, so their sync is quick. A record counts only if its checksum is right and it is of the
-round that the database names or the next, so neither a torn record nor one of an earlier round is read.
-Each record is synced before the next is written, so a bad one that a good one follows is damaged, not torn.
+Its two halves are filled in turns. Blocks that are overwritten need no change to the file system's own
+journal, so their sync is quick. Each record carries its number, and a random mark that is new at each start
+and that no payload can have guessed. So neither a torn record nor a stale one is ever read.
 """
 
 import os
 import struct
 import zlib
-from collections.abc import Iterator
 from pathlib import Path
 
-CAPACITY = 1 << 20  # of a round
-ADVICE = "Move the folder aside, and start on an empty one without --first-start: the peers will refill it"
+CAPACITY = 1 << 20  # of a half
+MARK_BYTES = 8
 
-_HEADER = struct.Struct("!QII")  # the round, the record's length and its checksum
+_HEADER = struct.Struct(f"!{MARK_BYTES}sQI")  # the mark, the record's number and its length
+_CHECKSUM_BYTES = 4
 
 
-def _record_at(data: bytes, offset: int, round_: int) -> bytes:
-    """Empty if there is no sound record of that round."""
-    if offset + _HEADER.size > len(data):
-        return b""
-    written_in, length, checksum = _HEADER.unpack_from(data, offset)
-    record = data[offset + _HEADER.size : offset + _HEADER.size + length]
-    return record if written_in == round_ and zlib.crc32(record) == checksum else b""
+def _checksum(header: bytes, record: bytes) -> bytes:
+    return zlib.crc32(record, zlib.crc32(header)).to_bytes(_CHECKSUM_BYTES)
 
 
 class Redo:
     def __init__(self, path: Path) -> None:
-        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-        self.round = self._offset = self._end = 0
+        self.mark = os.urandom(MARK_BYTES)
+        self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._offset, self._end = 0, CAPACITY
 
     def close(self) -> None:
-        os.close(self.descriptor)
+        os.close(self._descriptor)
 
-    def records(self, round_: int, *, strict: bool = False) -> Iterator[bytes]:
-        """It looks in both halves, since earlier versions began every round at the start of the file.
+    def records(self, mark: bytes) -> dict[int, bytes]:
+        """The sound records with this mark, by number."""
+        data, found, start = os.pread(self._descriptor, 2 * CAPACITY, 0), {}, -1
+        while 0 <= (start := data.find(mark, start + 1)) <= len(data) - _HEADER.size:
+            header = data[start : start + _HEADER.size]
+            _, number, length = _HEADER.unpack(header)
+            end = start + _HEADER.size + length
+            record = data[start + _HEADER.size : end]
+            if data[end : end + _CHECKSUM_BYTES] == _checksum(header, record):
+                found[number] = record
+        return found
 
-        `strict` refuses damage. It needs a round that no payload can have guessed.
-        """
-        data, name = os.pread(self.descriptor, 2 * CAPACITY, 0), round_.to_bytes(8)
-        offset = 0 if data.startswith(name) else CAPACITY
-        while record := _record_at(data, offset, round_):
-            offset += _HEADER.size + len(record)
-            yield record
-        offset = offset if offset != CAPACITY or data.startswith(name) else 0
-        while strict and (offset := data.find(name, offset + 1)) > 0:
-            if _record_at(data, offset, round_):
-                raise OSError(f"its redo file is damaged. {ADVICE}")
+    def allocate(self) -> None:
+        if (size := os.fstat(self._descriptor).st_size) < 2 * CAPACITY:
+            self._write(bytes(2 * CAPACITY - size), size)
+            os.fsync(self._descriptor)
 
-    def allocate(self, *, wipe: bool) -> None:
-        if (size := 0 if wipe else os.fstat(self.descriptor).st_size) < 2 * CAPACITY:
-            os.pwrite(self.descriptor, bytes(2 * CAPACITY - size), size)
-            os.fsync(self.descriptor)
+    def has_room(self, record: bytes) -> bool:
+        return self._offset + _HEADER.size + len(record) + _CHECKSUM_BYTES <= self._end
 
-    def begin(self, round_: int) -> None:
-        self.round, self._offset = round_, round_ % 2 * CAPACITY
+    def turn(self) -> None:
+        """Go on in the other half."""
+        self._offset = self._end % (2 * CAPACITY)
         self._end = self._offset + CAPACITY
 
-    def append(self, record: bytes) -> bool:
-        """Returns whether there was room."""
-        if self._offset + _HEADER.size + len(record) > self._end:
-            return False
-        data = _HEADER.pack(self.round, len(record), zlib.crc32(record)) + record
-        if os.pwrite(self.descriptor, data, self._offset) < len(data):
-            return False
-        self._offset += len(data)
-        return True
+    def save(self, number: int, record: bytes) -> None:
+        """Returns once it is on the disk."""
+        header = _HEADER.pack(self.mark, number, len(record))
+        self._offset = self._write(b"".join((header, record, _checksum(header, record))), self._offset)
+        os.fdatasync(self._descriptor)
+
+    def _write(self, data: bytes, offset: int) -> int:
+        while data:  # A write that is cut short does not say why. The next one does.
+            written = os.pwrite(self._descriptor, data, offset)
+            data, offset = data[written:], offset + written
+        return offset
