@@ -1,21 +1,25 @@
 """A protocol with the proofs that it passed, and the foundry's signature on both. Proves nothing itself."""
 
+import hashlib
+from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
+from typing import Protocol as Interface
 
 import msgspec
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
-from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.files import FORMAT, check_format, read_bytes, read_json, write_json, write_new
-from rbfoundry.controller.group import Group
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.files import FORMAT, check_format, read_json, write_json
+from rbfoundry.controller.keys import sign, verify
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
 
-_CONTEXT = b"rbfoundry bundle\0"
+_PURPOSE = b"bundle"
 
 
 class Proof(msgspec.Struct, frozen=True):
@@ -27,23 +31,86 @@ class Proof(msgspec.Struct, frozen=True):
     steps: int | None
 
 
-class Bundle(msgspec.Struct, frozen=True):
-    """Get one from `load_bundle`, which checks its signature."""
+class OriginPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A protocol for the broadcasts of one origin."""
+
+    ranks: tuple[str, ...]  # every member's name, the origin's first
+    source: str
+
+
+class Plan(NamedTuple):
+    """What members run for one origin."""
+
+    protocol: Protocol
+    ranks: tuple[int, ...]  # for each rank, that member's place in the roster; the origin has rank 0
+
+
+class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
+    """Get one from `load_bundle`, which checks its signature.
+
+    An origin that has no entry in `origins` runs `source`, with ranks that follow the roster from itself on.
+    """
 
     source: str
     n: int
     proofs: tuple[Proof, ...]
+    origins: tuple[OriginPlan, ...] = ()
 
-    def protocol_for(self, models: list[Model]) -> Protocol:
-        """The protocol, if it is proven for every one of `models` and safe to run under them."""
-        proven = [Model.parse(self.n, proof.fault) for proof in self.proofs]
+    @cached_property
+    def digest(self) -> bytes:
+        """Covers what runs, but not the proofs, which each member may have made for itself."""
+        return hashlib.sha256(self.to_bytes()).digest()
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode((self.source, self.n, self.origins))
+
+    @classmethod
+    def from_bytes(cls, data: bytes, digest: bytes) -> "Bundle":
+        """A peer's copy, without proofs. `digest` is a certificate's, or one that a quorum has signed."""
+        if hashlib.sha256(data).digest() != digest:
+            raise InputError("the bundle is not the one that the epoch names")
+        try:
+            source, n, origins = msgspec.msgpack.decode(data, type=tuple[str, int, tuple[OriginPlan, ...]])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"expected a bundle: {error}") from None
+        return cls(source, n, (), origins)
+
+    def check(self, certificate: Certificate) -> None:
+        """Refuse a bundle that the operator or a program has given, unless it may run under `certificate`."""
+        self._check_proofs(certificate.models)
+        if certificate.bundle != self.digest and (certificate.bundle or certificate.placements):
+            raise InputError(
+                f"epoch {certificate.number} of group {certificate.name} was made for another protocol: "
+                "expected the bundle that belongs with the group file"
+            )
+        self.plans(certificate)
+
+    def plans(self, certificate: Certificate) -> tuple[Plan, ...]:
+        """One for each origin, in the roster's order. Origins with one text share one `Protocol`."""
+        names, n = certificate.names, certificate.n
+        own = {plan.ranks[0]: plan for plan in self.origins if sorted(plan.ranks) == sorted(names)}
+        if self.n != n or len(own) != len(self.origins):
+            raise InputError(f"the bundle is for other members than {', '.join(names)}")
+        chosen = [
+            own.get(name) or OriginPlan(names[at:] + names[:at], self.source) for at, name in enumerate(names)
+        ]
+        models = list(certificate.models) or [Model(n)]
+        protocols = {source: runnable(source, models) for source in {plan.source for plan in chosen}}
+        return tuple(Plan(protocols[plan.source], tuple(map(names.index, plan.ranks))) for plan in chosen)
+
+    def protocol_for(self, models: Sequence[Model]) -> Protocol:
+        """The protocol in `source`, if it is proven for every one of `models` and safe to run under them."""
+        self._check_proofs(models)
+        return runnable(self.source, list(models))
+
+    def _check_proofs(self, models: Sequence[Model]) -> None:
         for model in models:
+            proven = [Model.parse(self.n, proof.fault) for proof in self.proofs]
             if model not in proven:
                 raise InputError(
                     f"the protocol is verified for n={self.n} with {' and '.join(m.fault for m in proven)}: "
                     f"the group needs n={model.n} with {model.fault}"
                 )
-        return runnable(self.source, models)
 
 
 def runnable(source: str, models: list[Model]) -> Protocol:
@@ -73,47 +140,28 @@ class _Signed(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def save_bundle(path: Path, bundle: Bundle, key: Ed25519PrivateKey) -> None:
-    write_json(path, _Signed(bundle=bundle, signature=key.sign(_CONTEXT + msgspec.json.encode(bundle))))
+    write_json(path, _Signed(bundle=bundle, signature=sign(key, _PURPOSE, msgspec.json.encode(bundle))))
 
 
-def load_bundle(path: Path, group: Group) -> Bundle:
+class Trusting(Interface):
+    """A group, as far as its bundles go."""
+
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def foundry(self) -> str | None:
+        """The public key, in hex."""
+
+
+def load_bundle(path: Path, group: Trusting) -> Bundle:
     """Read a bundle that was signed by the foundry that `group` names. Needs no network."""
     signed = read_json(path, _Signed, "a signed bundle")
     if group.foundry is None:
         raise InputError(
             f"group {group.name} trusts no foundry: make it with `rbfoundry keys --foundry FILE`"
         )
-    try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(group.foundry)).verify(
-            signed.signature, _CONTEXT + msgspec.json.encode(signed.bundle)
-        )
-    except InvalidSignature:
-        raise InputError(
-            f"{path}: it was changed, or not signed by the foundry of group {group.name}"
-        ) from None
+    encoded = msgspec.json.encode(signed.bundle)
+    if not verify(bytes.fromhex(group.foundry), _PURPOSE, encoded, signed.signature):
+        raise InputError(f"{path}: it was changed, or not signed by the foundry of group {group.name}")
     return signed.bundle
-
-
-def public_path(key_path: Path) -> Path:
-    return key_path.with_name(key_path.name + ".pub")
-
-
-def signing_key(path: Path) -> Ed25519PrivateKey:
-    """The foundry's key. If there is none at `path`, one is made, with its public half beside it."""
-    if path.suffix == ".pub":
-        raise InputError(f"{path}: that is the name of a public key: expected the signing key beside it")
-    if not path.exists():
-        made = Ed25519PrivateKey.generate()
-        write_new(public_path(path), made.public_key().public_bytes_raw().hex().encode() + b"\n")
-        encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-        write_new(path, made.private_bytes(encoding, layout, serialization.NoEncryption()), secret=True)
-        return made
-    try:
-        key = serialization.load_pem_private_key(read_bytes(path, "a signing key"), password=None)
-    except InputError:
-        raise
-    except (ValueError, TypeError, UnsupportedAlgorithm):
-        key = None
-    if not isinstance(key, Ed25519PrivateKey):
-        raise InputError(f"{path}: expected an Ed25519 private key in PEM form, without a password")
-    return key

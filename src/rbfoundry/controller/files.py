@@ -32,6 +32,27 @@ def read_json(path: Path, kind: type[Content], what: str) -> Content:
         raise InputError(f"{path}: expected {what}: {error}") from None
 
 
+class _Versioned(msgspec.Struct):
+    format: int
+
+
+def format_of(path: Path, what: str) -> int:
+    return read_json(path, _Versioned, what).format
+
+
+def read_current(path: Path, kind: type[Content], what: str, current: int) -> Content:
+    """Read a group file or a key file, whose format 1 no node can run any more."""
+    version = format_of(path, what)
+    if version == 1:
+        raise InputError(
+            f"{path} is from rbfoundry 0.5.0 or earlier: expected {what} of this release. "
+            "Make new files for every member with `rbfoundry keys FOLDER --after OLD/group.json`"
+        )
+    if version != current:
+        raise InputError(f"{path}: the format version is {version}: expected {current}")
+    return read_json(path, kind, what)
+
+
 def write_json(path: Path, content: object, *, secret: bool = False) -> None:
     write_new(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", secret=secret)
 

@@ -8,7 +8,8 @@ import click
 from rbfoundry.cli.options import faults_option, file_option, n_option
 from rbfoundry.cli.proofs import Unproven, prove_bundle
 from rbfoundry.cli.terminal import printable
-from rbfoundry.controller.bundle import public_path, save_bundle, signing_key
+from rbfoundry.controller.bundle import save_bundle
+from rbfoundry.controller.signing_keys import public_path, signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 

@@ -1,0 +1,263 @@
+"""The operator's signed statements of what a group is, and the chain that they form. Does no I/O.
+
+Each certificate names the key that must sign the next one, and the digest of the one before. So whoever
+trusts one certificate can check all later ones, whoever passes them on and however often the operator's key
+has changed. The first is signed by its own operator, and is trusted because it came in the group file.
+
+A field that a later release adds must have a default. Defaults are not encoded, so existing signatures stay
+valid, and a release that does not know the field refuses the certificates that use it.
+"""
+
+import hashlib
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.keys import KEY_BYTES, check_name, sign, verify
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import MAX_NODES, Model
+
+GROUP_ID_BYTES = 16
+DIGEST_BYTES = 32
+DEFAULT_SHARE = 32 << 20
+MAX_NUMBER = (1 << 32) - 1
+MAX_PREFIXES = 64  # of one member
+MAX_PREFIX_BYTES = 128
+MAX_CERTIFICATE_BYTES = 1 << 20
+
+_PURPOSE = b"certificate"
+
+
+class Conflict(InputError):
+    """The operator's key has signed two certificates with one number."""
+
+
+class Entry(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """One member of a roster."""
+
+    name: str
+    key: bytes
+    address: str
+    prefixes: tuple[bytes, ...] | None = None  # what its broadcasts may start with; None allows anything
+
+    def __post_init__(self) -> None:
+        check_name(self.name)
+        split_address(self.address)
+        _check_length(self.key, KEY_BYTES, f"the key of {self.name}")
+        prefixes = self.prefixes or ()
+        if len(prefixes) > MAX_PREFIXES or not all(0 < len(one) <= MAX_PREFIX_BYTES for one in prefixes):
+            raise InputError(
+                f"expected {self.name} to have at most {MAX_PREFIXES} prefixes, "
+                f"each of 1 to {MAX_PREFIX_BYTES} bytes"
+            )
+
+    def may_send(self, payload: bytes) -> bool:
+        return self.prefixes is None or payload.startswith(self.prefixes)
+
+
+class Placement(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Members that may fail together. Each set is a bit mask over the roster."""
+
+    liars: int
+    crashers: int
+    uniform: bool = False
+
+
+class Certificate(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, dict=True
+):
+    """Holding one proves nothing: trust only those in a `Chain`.
+
+    It states its faults either as thresholds, in `faults`, or as a list of `placements`.
+    """
+
+    group: bytes  # random, and the same in all of a group's certificates
+    name: str
+    number: int
+    previous: bytes = b""  # the digest of the certificate before; empty in the first
+    operator: bytes  # the public key that signs the next certificate
+    members: tuple[Entry, ...]
+    faults: tuple[str, ...] = ()
+    placements: tuple[Placement, ...] = ()
+    foundry: bytes | None = None  # the public key that signs the group's bundle files
+    bundle: bytes | None = None  # `Bundle.digest`; with None, members run what a quorum of them was given
+    share: int  # in bytes; the first certificate fixes it
+    closed_before: int = 0  # every epoch of a certificate with a lower number is closed
+    signature: bytes = b""
+
+    def __post_init__(self) -> None:
+        check_name(self.name)
+        _check_length(self.group, GROUP_ID_BYTES, "the group's id")
+        _check_length(self.operator, KEY_BYTES, "the operator's key")
+        for value, length, what in (
+            (self.previous or None, DIGEST_BYTES, "the previous certificate's digest"),
+            (self.foundry, KEY_BYTES, "the foundry's key"),
+            (self.bundle, DIGEST_BYTES, "the bundle's digest"),
+        ):
+            if value is not None:
+                _check_length(value, length, what)
+        if not 1 <= self.number <= MAX_NUMBER:
+            raise InputError(f"the epoch is {self.number}: expected a number from 1 to {MAX_NUMBER}")
+        if not 0 <= self.closed_before < self.number:
+            raise InputError(f"epoch {self.number} cannot close the epochs before {self.closed_before}")
+        if not 0 < self.share < 1 << 40:
+            raise InputError(f"the share is {self.share:,} bytes: expected more than 0, and under 1 TiB")
+        self._check_roster()
+        self._check_faults()
+
+    def _check_roster(self) -> None:
+        if not 1 <= self.n <= MAX_NODES:
+            raise InputError(f"n is {self.n}: expected a group of 1 to {MAX_NODES} nodes")
+        for at, one in enumerate(self.members):
+            for other in self.members[:at]:
+                if one.name == other.name or split_address(one.address) == split_address(other.address):
+                    repeated = one.name if one.name == other.name else one.address
+                    raise InputError(f"{repeated!r} is listed twice: expected each member to have its own")
+                if one.key == other.key:
+                    raise InputError(f"{other.name} and {one.name} have one key: expected each its own")
+
+    def _check_faults(self) -> None:
+        if not self.models and not self.placements:
+            raise InputError("the group has no fault model: expected at least one")
+        if self.faults and self.placements:
+            raise InputError("the group has both fault models and placements: expected one or the other")
+        for one in self.placements:
+            if one.liars & one.crashers or not 0 <= one.liars | one.crashers < (1 << self.n) - 1:
+                raise InputError("expected each placement to name members once, and to leave one correct")
+
+    @property
+    def n(self) -> int:
+        return len(self.members)
+
+    @cached_property
+    def names(self) -> tuple[str, ...]:
+        return tuple(member.name for member in self.members)
+
+    @cached_property
+    def keys(self) -> tuple[bytes, ...]:
+        return tuple(member.key for member in self.members)
+
+    @cached_property
+    def index(self) -> dict[bytes, int]:
+        """Each member's place in the roster, by key."""
+        return {key: at for at, key in enumerate(self.keys)}
+
+    @cached_property
+    def models(self) -> tuple[Model, ...]:
+        """Empty if the certificate lists placements."""
+        return tuple(Model.parse(self.n, fault) for fault in self.faults)
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Covers everything but the signature."""
+        return hashlib.sha256(msgspec.structs.replace(self, signature=b"").to_bytes()).digest()
+
+    def entry(self, key: bytes) -> Entry | None:
+        return self.members[self.index[key]] if key in self.index else None
+
+    def signed(self, key: Ed25519PrivateKey) -> "Certificate":
+        return msgspec.structs.replace(self, signature=sign(key, _PURPOSE, self.digest))
+
+    def is_signed_by(self, operator: bytes) -> bool:
+        return verify(operator, _PURPOSE, self.digest, self.signature)
+
+    def to_bytes(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> "Certificate":
+        """Takes any bytes, and raises only `InputError`."""
+        if len(data) > MAX_CERTIFICATE_BYTES:
+            raise InputError(f"expected a certificate of at most {MAX_CERTIFICATE_BYTES >> 20} MiB")
+        try:
+            return msgspec.msgpack.decode(data, type=cls)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"expected a certificate: {error}") from None
+
+
+class Chain:
+    """A group's certificates from the first on, each checked against the one before. Never changes.
+
+    Whoever makes one trusts its first certificate.
+    """
+
+    def __init__(self, certificates: Iterable[Certificate]) -> None:
+        rest = iter(certificates)
+        first = next(rest, None)
+        if first is None or first.previous or not first.is_signed_by(first.operator):
+            raise InputError("expected a group's first certificate, signed by its operator")
+        self._certificates: tuple[Certificate, ...] = (first,)
+        self._names = dict(zip(first.keys, first.names, strict=True))
+        for certificate in rest:
+            self._append(certificate)
+
+    @property
+    def first(self) -> Certificate:
+        return self._certificates[0]
+
+    @property
+    def latest(self) -> Certificate:
+        return self._certificates[-1]
+
+    def __iter__(self) -> Iterator[Certificate]:
+        return iter(self._certificates)
+
+    def get(self, number: int) -> Certificate | None:
+        at = number - self.first.number
+        return self._certificates[at] if 0 <= at < len(self._certificates) else None
+
+    def after(self, number: int) -> tuple[Certificate, ...]:
+        """What a member lacks whose latest certificate has this number."""
+        return self._certificates[max(0, number + 1 - self.first.number) :]
+
+    def name_of(self, key: bytes) -> str | None:
+        """Of a present or a removed member. A key keeps its name, but a name may pass to a new key."""
+        return self._names.get(key)
+
+    def extended(self, certificates: Iterable[Certificate]) -> "Chain":
+        """This chain with those of `certificates` that it lacks, or itself if it lacks none.
+
+        They come in order, and may be from anyone. Raises `InputError` for one that does not follow, and
+        `Conflict` if the operator has really signed it.
+        """
+        chain = self
+        for certificate in certificates:
+            known = chain.get(certificate.number)
+            if known is not None and known.digest == certificate.digest:
+                continue
+            if chain is self:
+                chain = object.__new__(Chain)
+                chain._certificates, chain._names = self._certificates, dict(self._names)
+            chain._append(certificate)
+        return chain
+
+    def _append(self, new: Certificate) -> None:
+        last, what = self.latest, f"epoch {new.number} of group {new.name}"
+        if new.group != last.group:
+            raise InputError(f"{what} belongs to another group, which was not made with --after this one")
+        before = self.get(new.number - 1)
+        if before is None:
+            raise InputError(f"{what} does not follow epoch {last.number}")
+        if not new.is_signed_by(before.operator):
+            raise InputError(f"{what} was changed, or not signed by the group's operator")
+        if before is not last or new.previous != last.digest:
+            number = last.number if before is last else new.number
+            raise Conflict(f"the operator of group {last.name} has signed two different epochs {number}")
+        if (new.name, new.share) != (last.name, last.share):
+            raise InputError(f"{what} has another name or share than the group's first epoch")
+        if new.closed_before < last.closed_before:
+            raise InputError(f"{what} would open a closed epoch again")
+        for member in new.members:
+            name = self._names.get(member.key)
+            if name is not None and (name != member.name or member.key not in last.index):
+                raise InputError(f"{what} gives {member.name} the key that {name} had: expected a new key")
+        self._certificates += (new,)
+        self._names |= zip(new.keys, new.names, strict=True)
+
+
+def _check_length(value: bytes, length: int, what: str) -> None:
+    if len(value) != length:
+        raise InputError(f"{what} has {len(value)} bytes: expected {length}")

@@ -1,0 +1,103 @@
+"""Ed25519 signatures, and the key that a member keeps for as long as it belongs to its group."""
+
+import hmac
+import re
+import secrets
+from functools import cached_property, lru_cache
+from pathlib import Path
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from rbfoundry.controller.files import read_current
+from rbfoundry.core.errors import InputError
+
+KEY_BYTES = 32
+SIGNATURE_BYTES = 64
+MAX_NAME = 64
+KEYS_FORMAT = 2
+
+NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9_.-]{{0,{MAX_NAME - 1}}}")
+
+
+def check_name(name: str) -> None:
+    if not NAME.fullmatch(name):
+        raise InputError(
+            f"the name is {name[:80]!r}: expected up to {MAX_NAME} letters, digits, '_', '.' or '-'"
+        )
+
+
+def key_from_hex(text: str, whose: str) -> bytes:
+    if not re.fullmatch("[0-9a-fA-F]{64}", text):
+        raise InputError(f"{whose} key is {text[:80]!r}: expected 64 hex digits")
+    return bytes.fromhex(text)
+
+
+def public_key(key: Ed25519PrivateKey) -> bytes:
+    return key.public_key().public_bytes_raw()
+
+
+def sign(key: Ed25519PrivateKey, purpose: bytes, data: bytes) -> bytes:
+    """A signature for one `purpose`, such as b"batch", is worth nothing for another."""
+    return key.sign(_message(purpose, data))
+
+
+def verify(public: bytes, purpose: bytes, data: bytes, signature: bytes) -> bool:
+    """Takes any bytes, and never raises."""
+    try:
+        _verifier(public).verify(signature, _message(purpose, data))
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+def _message(purpose: bytes, data: bytes) -> bytes:
+    return b"rbfoundry " + purpose + b"\0" + data
+
+
+@lru_cache(maxsize=1024)
+def _verifier(public: bytes) -> Ed25519PublicKey:
+    return Ed25519PublicKey.from_public_bytes(public)
+
+
+class Keys(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
+    """Secret. A member is whoever holds this; certificates know it by `public`."""
+
+    format: int = KEYS_FORMAT
+    member: str
+    secret: bytes
+
+    def __post_init__(self) -> None:
+        check_name(self.member)
+        if len(self.secret) != KEY_BYTES:
+            raise InputError(f"the key has {len(self.secret)} bytes: expected {KEY_BYTES}")
+
+    def __repr__(self) -> str:
+        return f"Keys(member={self.member!r})"
+
+    def __rich_repr__(self) -> list[tuple[str, str]]:
+        return [("member", self.member)]
+
+    @cached_property
+    def signing_key(self) -> Ed25519PrivateKey:
+        return Ed25519PrivateKey.from_private_bytes(self.derive(b"sign"))
+
+    @cached_property
+    def public(self) -> bytes:
+        return public_key(self.signing_key)
+
+    def sign(self, purpose: bytes, data: bytes) -> bytes:
+        return sign(self.signing_key, purpose, data)
+
+    def derive(self, purpose: bytes) -> bytes:
+        """32 secret bytes that depend on this key and `purpose` alone."""
+        return hmac.digest(self.secret, purpose, "sha256")
+
+    @classmethod
+    def generate(cls, member: str) -> "Keys":
+        return cls(member=member, secret=secrets.token_bytes(KEY_BYTES))
+
+    @classmethod
+    def load(cls, path: Path) -> "Keys":
+        return read_current(path, cls, "a member's key file", KEYS_FORMAT)

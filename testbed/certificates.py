@@ -1,0 +1,78 @@
+"""Certificates, keys and bundles for tests. Equal calls give equal bytes, and no change is refused as unsafe.
+
+operator = Operator()
+bundle = unproven(source("bracha"), 4, ["byzantine:1"])
+first = operator.certify("abcd", ["byzantine:1"], bundle)
+second = operator.certify("abce", ["byzantine:1"], bundle)
+chain, group, keys = operator.chain, operator.group, operator.keys("a")
+"""
+
+import hashlib
+from collections import Counter
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
+from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
+from rbfoundry.controller.group import Group
+from rbfoundry.controller.keys import Keys, public_key
+
+
+def unproven(source, n, faults=(), origins=()):
+    """A bundle that claims its proofs. `origins` has a pair of ranks and text for each plan of its own."""
+    proofs = tuple(Proof(fault, "0" * 64, 0, None) for fault in faults)
+    return Bundle(source, n, proofs, tuple(OriginPlan(tuple(ranks), text) for ranks, text in origins))
+
+
+class Operator:
+    """Signs one group's certificates, each after the last. `chain` is None until the first."""
+
+    def __init__(self, seed=0, name="group", share=DEFAULT_SHARE):
+        self._seed, self._name, self._share = seed, name, share
+        self._replaced = Counter()
+        self.key = Ed25519PrivateKey.from_private_bytes(self._bytes("operator"))
+        self.chain = None
+
+    def _bytes(self, *what):
+        return hashlib.sha256(repr((self._seed, self._name, what)).encode()).digest()
+
+    def keys(self, member):
+        """The key that the member has now, or will have when it joins."""
+        return Keys(member=member, secret=self._bytes("member", member, self._replaced[member]))
+
+    def replace_key(self, member):
+        """Takes effect in the next certificate. A name that has left needs it before it can come back."""
+        self._replaced[member] += 1
+        return self.keys(member)
+
+    def certify(self, names, faults=(), bundle=None, *, addresses=None, prefixes=None, close=False, **fields):
+        """`close` closes the epochs before the last certificate. `fields` are `Certificate`'s own."""
+        last = self.chain and self.chain.latest
+        members = tuple(
+            Entry(
+                name,
+                self.keys(name).public,
+                (addresses or {}).get(name, f"{name}.invalid:7600"),
+                (prefixes or {}).get(name),
+            )
+            for name in names
+        )
+        usual = {
+            "group": self._bytes("group")[:GROUP_ID_BYTES],
+            "name": self._name,
+            "number": last.number + 1 if last else 1,
+            "previous": last.digest if last else b"",
+            "operator": public_key(self.key),
+            "members": members,
+            "faults": tuple(faults),
+            "bundle": bundle and bundle.digest,
+            "share": self._share,
+            "closed_before": 0 if not last else last.number if close else last.closed_before,
+        }
+        certificate = Certificate(**usual | fields).signed(self.key)
+        self.chain = self.chain.extended([certificate]) if last else Chain([certificate])
+        return certificate
+
+    @property
+    def group(self):
+        return Group.of(self.chain)
