@@ -11,5 +11,5 @@ Rank 3. Found by the testing of changes of epoch, on release 0.4.0.
 **Fix.** `group.json` lists the earlier epochs' key sets. A member drops an epoch that is not among them, or refuses the files if it has broadcasts of
 it.
 
-**Test.** `test_an_epoch_that_the_group_never_had_is_dropped` in [test_sealing.py](../../tests/controller/test_sealing.py),
-`test_a_folder_with_broadcasts_of_another_line_of_epochs_is_refused` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Test.** `test_an_epoch_that_the_group_never_had_is_dropped` in `tests/controller/test_sealing.py` at b61f0fd,
+`test_a_folder_with_broadcasts_of_another_line_of_epochs_is_refused` in `tests/controller/test_sealing.py` at b61f0fd.

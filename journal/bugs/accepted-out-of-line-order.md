@@ -20,4 +20,4 @@ The test of that showed that a stop also dropped answers along with the unwritte
 **Cost.** The answer to an urgent line comes later by the time that it takes to save those lines. They then count as unconfirmed in `health`, which
 raises its alarm if they take over ten seconds. Behind 220,000 lines on a busy host, an alarm arrived after 1.4 s (0.8 s before) and was answered after 10 s.
 
-**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` and the two after it, in [test_output.py](../../tests/controller/test_output.py).
+**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` and the two after it, in `tests/controller/test_output.py` at b61f0fd.

@@ -12,5 +12,5 @@ own start.
 
 **Fix.** An origin keeps each peer's last life on disk, and greets that.
 
-**Test.** In [test_needless_replays.py](../../tests/controller/test_needless_replays.py):
+**Test.** In `tests/controller/test_needless_replays.py` at b61f0fd:
 `test_an_origin_greets_a_member_that_is_down_when_it_starts`.

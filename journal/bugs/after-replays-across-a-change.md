@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 3. Found by the testing of the controller's fixes, on real processes ([script](scripts/core5/after_replays_across_a_change.py)). Release 0.4.0 has it too.
+Rank 3. Found by the testing of the controller's fixes, on real processes (script (`journal/bugs/scripts/core5/after_replays_across_a_change.py` at b61f0fd)). Release 0.4.0 has it too.
 
 **How it showed.** A member has once started without a position. Much later it stops, an origin writes before and after a change of keys, and the member returns with `--after`. The first line is `replayed`.
 
@@ -15,4 +15,4 @@ happened if the group had no liars until that change.
 
 **Cost.** A member that has never had an answer from every peer since that start still applies it.
 
-**Test.** `test_a_start_without_a_position_long_ago_replays_nothing_after_a_change` and the next, in [test_greetings.py](../../tests/controller/test_greetings.py).
+**Test.** `test_a_start_without_a_position_long_ago_replays_nothing_after_a_change` and the next, in `tests/controller/test_greetings.py` at b61f0fd.

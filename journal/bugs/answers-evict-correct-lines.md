@@ -15,4 +15,4 @@ origin's share with copies of its real lines.
 **Cost.** So that a member that lags still finds them, parcels are sure of an eighth of `history_bytes` beyond that limit. The answers still cost uplink: each
 member broadcasts each disputed value once, at the pace of any origin.
 
-**Test.** `test_the_answers_to_it_take_nothing_of_a_correct_origins_history` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_the_answers_to_it_take_nothing_of_a_correct_origins_history` in `tests/controller/test_parcels.py` at b61f0fd.

@@ -10,4 +10,4 @@ Rank 3. Found by the testing of liars, on release 0.4.0.
 
 **Fix.** Where liars alone can make a member vote, it names nobody.
 
-**Test.** `test_junk_is_blamed_on_its_sender_only_where_no_correct_member_repeats_it` in [test_blame.py](../../tests/controller/test_blame.py).
+**Test.** `test_junk_is_blamed_on_its_sender_only_where_no_correct_member_repeats_it` in `tests/controller/test_blame.py` at b61f0fd.

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of controllers, on release 0.4.0.
 
 **Fix.** The quorum must be connected now, and a member that peers can still reach holds the overlap.
 
-**Test.** `test_a_blip_at_one_member_does_not_end_the_overlap` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Test.** `test_a_blip_at_one_member_does_not_end_the_overlap` in `tests/controller/test_sealing.py` at b61f0fd.

@@ -14,6 +14,6 @@ only while this member hears its group ([never-skips](never-skips.md)).
 
 A peer that has not pruned the slot also gets 0.2 s to report it. The simulator found that case.
 
-**Tests.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Tests.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_silent_links_make_a_member_skip_nothing_that_a_peer_holds`, `test_the_only_holder_may_restart_while_a_member_fetches_from_it`,
 `test_a_peer_whose_report_is_a_moment_late_is_not_passed_over`.

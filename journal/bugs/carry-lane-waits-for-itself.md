@@ -11,4 +11,4 @@ lane of parcels, which is the one that shares them.
 
 **Fix.** `Stranded` leaves that lane alone.
 
-**Test.** `test_a_member_whose_own_parcels_have_too_few_holders_carries_them_on` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_a_member_whose_own_parcels_have_too_few_holders_carries_them_on` in `tests/controller/test_parcels.py` at b61f0fd.

@@ -18,4 +18,4 @@ report equals this member's. It does not ask whether the peer had sealed when it
 **Fix.** A peer counts only once it has said that it has sealed, which follows its reports of all that it took before. What it gains later, another member has
 reported. A value also never waits for slots that can no longer be taken.
 
-**Test.** `test_an_epoch_without_signers_is_not_closed_on_the_word_of_a_member_that_still_runs_it` in [test_handover.py](../../tests/controller/test_handover.py).
+**Test.** `test_an_epoch_without_signers_is_not_closed_on_the_word_of_a_member_that_still_runs_it` in `tests/controller/test_handover.py` at b61f0fd.

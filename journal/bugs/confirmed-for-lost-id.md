@@ -13,5 +13,5 @@ refused.
 
 **Cost.** An id that was accepted before the upgrade, or on a lost disk, is refused once it has been pruned.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_only_what_this_disk_accepted_counts_as_confirmed_once_it_is_pruned`.

@@ -12,4 +12,4 @@ none delivered ([controller_name_on_loopback.py](scripts/clients/controller_name
 **Fix.** It shares the cluster's rule, in `system/listening.py`: an own name that is loopback here stands for all of the machine's
 addresses. `localhost`, numeric addresses and `--listen` are bound as given.
 
-**Test.** In [test_listening.py](../../tests/controller/test_listening.py): `test_a_name_that_is_loopback_or_ipv6_here_is_reached`.
+**Test.** In `tests/controller/test_listening.py` at b61f0fd: `test_a_name_that_is_loopback_or_ipv6_here_is_reached`.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of liars, on release 0.4.0.
 
 **Fix.** A job is charged its own processor time.
 
-**Test.** `test_a_request_that_yields_nothing_is_charged_for_its_time` in [test_blame.py](../../tests/controller/test_blame.py).
+**Test.** `test_a_request_that_yields_nothing_is_charged_for_its_time` in `tests/controller/test_blame.py` at b61f0fd.

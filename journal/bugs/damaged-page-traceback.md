@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the fix for [flipped bits](rot-forges-delivery.m
 
 **Fix.** Every use of the database turns SQLite's errors into the `OSError` that the rest of the disk raises. Those that mean damage carry the advice.
 
-**Test.** `test_a_damaged_page_is_named_with_the_remedy` in [test_damage.py](../../tests/controller/test_damage.py).
+**Test.** `test_a_damaged_page_is_named_with_the_remedy` in `tests/controller/test_damage.py` at b61f0fd.

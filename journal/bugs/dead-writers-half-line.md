@@ -18,4 +18,4 @@ A node that [is killed in the instant](half-a-line-after-a-stop.md) after it fir
 The reverse is of rank 3. After a kill in the middle of a line, or a stop before its end has come, a FIFO that is opened anew, or made anew under the same inode number, looks like the old one. Its first line is
 answered `refused`, though it is whole (`scripts/clients6/new_fifo_taken_for_the_old.py`). A FIFO's times change with each write, and nothing says that its buffer was dropped.
 
-**Test.** `test_half_a_line_from_a_dead_writer_is_not_joined_to_the_next` and `test_a_fifo_that_is_opened_anew_begins_with_a_whole_line` in [test_input.py](../../tests/controller/test_input.py)
+**Test.** `test_half_a_line_from_a_dead_writer_is_not_joined_to_the_next` and `test_a_fifo_that_is_opened_anew_begins_with_a_whole_line` in `tests/controller/test_input.py` at b61f0fd

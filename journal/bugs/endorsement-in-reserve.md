@@ -24,4 +24,4 @@ a and c hear the same in both. If they do not skip, the second run splits the se
 **Not built.** a could take its endorsement back once every member has promised not to use it, and show one that does not as `behind`. That needs new messages. Taking it back after a while splits the set when a member
 that has skipped on it is away. Showing the teller as `behind`, as for [a parcel in reserve](parcel-in-reserve.md), would blame for good a correct holder that loses its disk after it has told one member.
 
-**Test.** `test_a_liar_that_has_handed_over_cannot_complete_a_gap_that_it_had_told_one_member_of` in [test_endorsements.py](../../tests/controller/test_endorsements.py), expected to fail.
+**Test.** `test_a_liar_that_has_handed_over_cannot_complete_a_gap_that_it_had_told_one_member_of` in `tests/controller/test_endorsements.py` at b61f0fd, expected to fail.

@@ -11,5 +11,5 @@ Rank 1. Found by the testing of controllers, on release 0.4.0.
 **Fix.** Each open epoch has its own quorum, clock and word of peers.
 
 **Test.** `test_a_member_that_is_an_epoch_ahead_cuts_a_removed_one_off_with_the_rest` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py), `test_a_member_that_is_an_epoch_ahead_goes_on_broadcasting` in
-[test_sealing.py](../../tests/controller/test_sealing.py).
+`tests/controller/test_sealed_epochs.py` at b61f0fd, `test_a_member_that_is_an_epoch_ahead_goes_on_broadcasting` in
+`tests/controller/test_sealing.py` at b61f0fd.

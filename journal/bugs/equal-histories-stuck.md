@@ -15,5 +15,5 @@ smaller one far ahead of its peers, and past the reach of its digests.
 
 **Cost.** An old value could now be pruned as soon as it was fetched, so an unread entry is safe for a quarter of a second.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_members_prune_two_lanes_alike_in_whatever_order_they_got_them`.

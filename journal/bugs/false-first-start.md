@@ -24,4 +24,4 @@ down would then lose its earliest pulses at the members that start later, which 
 **Cost.** With a peer down, a first start gets what was sent before it up to two seconds later.
 
 **Test.** `test_a_first_start_after_a_lost_disk_is_refused_before_anything_is_delivered_again` and the three after it in
-[test_blame.py](../../tests/controller/test_blame.py). The last is those two runs' first, and is expected to fail.
+`tests/controller/test_blame.py` at b61f0fd. The last is those two runs' first, and is expected to fail.

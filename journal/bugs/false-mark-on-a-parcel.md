@@ -11,4 +11,4 @@ The member delivers it as `replayed`, after the later ones.
 
 **Fix.** A mark brings no line, only a `missed` with no origin. Believing it once more members had made it than can lie was tried first, and [left counts short](second-value-uncounted.md).
 
-**Test.** `test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones` in `tests/controller/test_parcels.py` at b61f0fd.

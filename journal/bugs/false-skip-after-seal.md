@@ -34,5 +34,5 @@ A new member that follows d's report has the same choice: the report is the same
 
 Neither was kept.
 
-**Tests.** `test_a_removed_liar_cannot_make_a_member_with_old_files_skip` in [test_sleepers.py](../../tests/controller/test_sleepers.py). In [test_void_slots.py](../../tests/controller/test_void_slots.py),
+**Tests.** `test_a_removed_liar_cannot_make_a_member_with_old_files_skip` in `tests/controller/test_sleepers.py` at b61f0fd. In `tests/controller/test_void_slots.py` at b61f0fd,
 `test_void_keys_make_no_sleeper_skip_a_line_that_the_group_still_has` is expected to fail, and the last is the two runs.

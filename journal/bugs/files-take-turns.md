@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 2. Found by testing the neighbours of [only-holder-runs-out-of-time](only-holder-runs-out-of-time.md), and repeated on real processes.
 
-**How it showed.** [files_take_turns.py](scripts/core7/files_take_turns.py). One peer alone still holds files of 1 MB, and serves them at twice the 64 KiB a second that it must.
+**How it showed.** `journal/bugs/scripts/core7/files_take_turns.py` at b61f0fd. One peer alone still holds files of 1 MB, and serves them at twice the 64 KiB a second that it must.
 The member reports them as `missed`. In simulated time it also did with two holders, and when a liar that held them too trickled one.
 
 **Cause.** A holder's time went by single transfers, although they share its link.
@@ -25,4 +25,4 @@ The member reports them as `missed`. In simulated time it also did with two hold
 
 **Tried.** Sparing the holders only in a payload's first round, or starting the next round at once, still lost files of 1 MB with two holders.
 
-**Test.** `test_it_is_not_given_up_because_the_files_that_it_serves_take_turns` and the six after it, in [test_only_holder.py](../../tests/controller/test_only_holder.py).
+**Test.** `test_it_is_not_given_up_because_the_files_that_it_serves_take_turns` and the six after it, in `tests/controller/test_only_holder.py` at b61f0fd.

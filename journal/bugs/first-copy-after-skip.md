@@ -4,7 +4,7 @@ Status: fixed, if the origin hands over within ten seconds; the rest is [older-s
 
 Rank 3. Found by the testing of controllers with random faults on real processes, in 3 of 455 runs.
 
-**How it showed.** [first_copy_after_skip.py](scripts/core6/first_copy_after_skip.py). An origin returns after a seal and sends its unconfirmed lines again. Short histories prune the first
+**How it showed.** `journal/bugs/scripts/core6/first_copy_after_skip.py` at b61f0fd. An origin returns after a seal and sends its unconfirmed lines again. Short histories prune the first
 of those, so a member that comes a moment later reports them as `missed` and delivers the rest. Seconds later the skipped lines come after all, as `replayed`.
 
 **Cause.** The origin also hands over the slots that the lines had in the old epoch. Until those parcels land, too few peers report that stream for the member to wait for it. Under a uniform model none does,
@@ -18,4 +18,4 @@ The member then gets all those lines, in order.
 **Tried.** Waiting for the origin's word alone made the later parcels and the stream wait for each other. Going by an earlier stream's last known value ended the wait too soon
 after a skip there, which keeps a value that is further on.
 
-**Test.** [test_second_slots.py](../../tests/controller/test_second_slots.py).
+**Test.** `tests/controller/test_second_slots.py` at b61f0fd.

@@ -12,4 +12,4 @@ of the redo file.
 
 **Fix.** A controller holds `flock` on the folder before it touches any file.
 
-**Test.** In [test_damage.py](../../tests/controller/test_damage.py): `test_a_copy_of_an_open_folder_does_not_unlock_it`.
+**Test.** In `tests/controller/test_damage.py` at b61f0fd: `test_a_copy_of_an_open_folder_does_not_unlock_it`.

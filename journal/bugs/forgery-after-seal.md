@@ -11,7 +11,7 @@ for five minutes.
 
 **Fix.** An epoch ends at its seal, and a removed member is cut off then. What the epoch has left is handed over through the new one.
 
-**Test.** `test_a_vote_in_a_sealed_epoch_counts_for_nothing` in [test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py),
-`test_a_removed_member_is_cut_off_at_the_seal_whatever_a_liar_reports` in [test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py).
+**Test.** `test_a_vote_in_a_sealed_epoch_counts_for_nothing` in `tests/controller/test_sealed_epochs.py` at b61f0fd,
+`test_a_removed_member_is_cut_off_at_the_seal_whatever_a_liar_reports` in `tests/controller/test_sealed_epochs.py` at b61f0fd.
 
 **Cost.** Signatures and a new wire version: see [the design](../controller/controller-epochs.md).

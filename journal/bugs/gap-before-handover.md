@@ -12,7 +12,7 @@ Rank 2. Found by the [widened simulator](../testing/controller-simulator.md), in
 **Fix.** A member that has not handed over is believed about what it has pruned, as far as the origin's signature goes. The others report that as
 `missed`, [all or none](gap-told-to-one.md), and it carries the rest. That holds for its own broadcasts, and for those of a removed member if none of n - f members offers the next slot.
 So removing a dead origin closes the gap. Until then the holder warns. An origin that is back without its disk closes it too: it skips what that disk never
-accepted on the holder's word, and the others then follow its report (changing seed 219614; [test_void_slots.py](../../tests/controller/test_void_slots.py)).
+accepted on the holder's word, and the others then follow its report (changing seed 219614; `tests/controller/test_void_slots.py` at b61f0fd).
 
 **Why not while the origin is a member.** Take a and b, cut off together under `crash:3`, and a change to liars while both are away.
 
@@ -36,6 +36,6 @@ could be carried on, would close that way. It was not built, since the liar can 
 
 A liar that claims to hold the next slot also keeps the gap open, until it is replaced: it looks like a correct holder that is slow.
 
-**Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in [test_sleepers.py](../../tests/controller/test_sleepers.py). In
-[test_lone_pruner.py](../../tests/controller/test_lone_pruner.py), the three that follow `outlive_the_origin` are the removal, the first run, which is expected to fail, and the second.
-The liar's own gap is expected to fail in [test_endorsements.py](../../tests/controller/test_endorsements.py).
+**Tests.** `test_what_the_only_holder_has_not_pruned_reaches_a_group_with_liars` in `tests/controller/test_sleepers.py` at b61f0fd. In
+`tests/controller/test_lone_pruner.py` at b61f0fd, the three that follow `outlive_the_origin` are the removal, the first run, which is expected to fail, and the second.
+The liar's own gap is expected to fail in `tests/controller/test_endorsements.py` at b61f0fd.

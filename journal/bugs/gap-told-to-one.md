@@ -17,5 +17,5 @@ It skips once n - f members have endorsed the gap or pruned it, so that all will
 **Cost.** Such a skip comes about half a second later, and needs n - f members. `Last` has a trailing field, and the folder a new kind of row.
 A liar that was believed by one member can add its own word later, even after it has handed over. All then report the gap as `missed`.
 
-**Tests.** `test_a_liar_that_tells_only_some_of_a_gap_splits_nothing` and the next, in [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py), and
-[gaps.pml](../../testbed/controller/gaps.pml).
+**Tests.** `test_a_liar_that_tells_only_some_of_a_gap_splits_nothing` and the next, in `tests/controller/test_lone_pruner.py` at b61f0fd, and
+`testbed/controller/gaps.pml` at b61f0fd.

@@ -6,13 +6,13 @@ Rank 2. Found by reading `machine/deferred.py`, and on real processes by the tes
 
 **How it showed.** A member has once started without a position, or lost its disk. Every line of some origin is then `replayed` there, even with `--after`, in five cases.
 
-- It is overtaken by the history, and skips the first value of the origin's stream ([script](scripts/core4/skipped_greeting_replays_for_ever.py)).
-- That value loses its slot to one from the origin's lost disk ([script](scripts/core4/lost_greeting_replays_for_ever.py)).
+- It is overtaken by the history, and skips the first value of the origin's stream (script (`journal/bugs/scripts/core4/skipped_greeting_replays_for_ever.py` at b61f0fd)).
+- That value loses its slot to one from the origin's lost disk (script (`journal/bugs/scripts/core4/lost_greeting_replays_for_ever.py` at b61f0fd)).
 - The member is the origin, and defers that value.
-- The origin joins, or loses its disk, while the member is down ([script](scripts/core4/after_replays_new_member.py)). This lasted until the two met.
-- The member restarts while its link to the origin is down ([script](scripts/core5/one_link_down_replays.py)).
+- The origin joins, or loses its disk, while the member is down (script (`journal/bugs/scripts/core4/after_replays_new_member.py` at b61f0fd)). This lasted until the two met.
+- The member restarts while its link to the origin is down (script (`journal/bugs/scripts/core5/one_link_down_replays.py` at b61f0fd)).
 
-An origin also got its own new line as `replayed` if a seal made it send that again ([script](scripts/core5/own_alarm_replayed_after_seal.py)).
+An origin also got its own new line as `replayed` if a seal made it send that again (script (`journal/bugs/scripts/core5/own_alarm_replayed_after_seal.py` at b61f0fd)).
 
 **Cause.** A value that names the member's life shows that the rest of its stream is new. An origin named each life once, and only those that it had met.
 
@@ -29,4 +29,4 @@ Where n <= 2f, that can be three more lives of each member that is down.
 **Tried.** Greeting again once the member's history begins after its greeting left all that it fetched meanwhile `replayed`. Believing the origin's count of what it had accepted at the
 member's start would let a [liar repeat its lines](liars-repeat-delivered-twice.md).
 
-**Test.** [test_greetings.py](../../tests/controller/test_greetings.py).
+**Test.** `tests/controller/test_greetings.py` at b61f0fd.

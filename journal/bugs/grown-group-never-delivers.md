@@ -11,7 +11,7 @@ Rank 1. Found by the testing of fleets, on release 0.4.0.
 **Fix.** `group.json` names the earlier epochs. While a quorum says that one is open, new members fetch by its threshold, and the seal waits for them,
 with a warning. `check_change` refuses what cannot be made safe, in `keys` and in the rollout.
 
-**Test.** `test_a_group_that_grows_into_more_liars_hands_its_pruned_history_over_first` in [test_sealing.py](../../tests/controller/test_sealing.py),
-`test_an_unsafe_change_is_refused_with_the_safe_steps` in [test_changes.py](../../tests/controller/test_changes.py).
+**Test.** `test_a_group_that_grows_into_more_liars_hands_its_pruned_history_over_first` in `tests/controller/test_sealing.py` at b61f0fd,
+`test_an_unsafe_change_is_refused_with_the_safe_steps` in `tests/controller/test_changes.py` at b61f0fd.
 
 **Cost.** The larger number of liars holds only from the seal on.

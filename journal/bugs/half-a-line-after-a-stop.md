@@ -19,4 +19,4 @@ and a stop in the middle of `cat` left a mark on a FIFO that was then empty. So 
 **What was tried.** Only reading on to the end of the line covers no kill, and waits for a writer that may never flush. Marking before every read of every pipe would
 refuse whole lines of programs that do nothing wrong. So one gap is left, and is listed with [the dead writer](dead-writers-half-line.md): a kill between the first split read of a life and its mark.
 
-**Test.** [test_input.py](../../tests/controller/test_input.py)
+**Test.** `tests/controller/test_input.py` at b61f0fd

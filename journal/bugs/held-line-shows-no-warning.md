@@ -13,4 +13,4 @@ health did not say that its program lacked them.
 
 **Cost.** A lying origin that keeps its own lines waiting can raise that warning.
 
-**Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` in [test_catching_up.py](../../tests/controller/test_catching_up.py).
+**Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` in `tests/controller/test_catching_up.py` at b61f0fd.

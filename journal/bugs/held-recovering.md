@@ -11,5 +11,5 @@ Rank 3. Found by the testing of controllers against liars.
 
 **Fix.** It ends when the member has taken what its peers had. Only its own streams must also be delivered.
 
-**Test.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+**Test.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_stream_that_waits_for_ever_and_grows_keeps_nobody_recovering`.

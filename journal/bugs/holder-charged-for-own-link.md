@@ -15,4 +15,4 @@ A first version counted pings that overlap as rounds of their own, and steady se
 
 **Cost.** Where a round trip takes more than a second, a liar can hold a skip up for ten of them.
 
-**Test.** `test_a_holder_is_not_charged_for_the_time_that_the_members_own_link_takes` in [test_catching_up.py](../../tests/controller/test_catching_up.py).
+**Test.** `test_a_holder_is_not_charged_for_the_time_that_the_members_own_link_takes` in `tests/controller/test_catching_up.py` at b61f0fd.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 3. Found by the testing of the core, from a lead.
 
 **How it showed.** One member's `fdatasync` never returned. After 25 s it lacked an alarm, and its last health showed it `up` with no
-warning ([hung_disk_says_up.py](scripts/core/hung_disk_says_up.py)).
+warning (`journal/bugs/scripts/core/hung_disk_says_up.py` at b61f0fd).
 
 **Cause.** A disk that had been quick was synced in the event loop, so the member stood still. And health never looked at how long a sync
 had taken.
@@ -17,4 +17,4 @@ it as `unreachable`.
 **Cost.** About 0.1 ms for each sync: a lone member accepted in 0.85 to 1.03 ms, against 0.85 to 0.91, on a loaded machine. The highest rate
 was not measured.
 
-**Test.** In [test_damage.py](../../tests/controller/test_damage.py): `test_a_member_whose_disk_hangs_keeps_running_and_says_so`.
+**Test.** In `tests/controller/test_damage.py` at b61f0fd: `test_a_member_whose_disk_hangs_keeps_running_and_says_so`.

@@ -27,5 +27,5 @@ new member closed it with less. Each now says so only once that is on its disk.
 e has the same disk and hears the same in both. Saving the counts at which its peers closed the epoch would stop a made-up slot, but c can fill the slot that e lacks just as well. A hash of the
 history, sent with the word that the epoch is closed, would shorten the window. It needs a new message, and does nothing for a member that sleeps before it has met a peer.
 
-**Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` and the next, in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py), and
-`test_nor_does_it_once_the_stranded_lines_are_pruned` in [test_stranded.py](../../tests/controller/test_stranded.py). The last two in the first file are the two runs, and the second is expected to fail.
+**Tests.** `test_nor_if_it_goes_to_sleep_as_soon_as_it_has_the_history` and the next, in `tests/controller/test_joining_after_upgrade.py` at b61f0fd, and
+`test_nor_does_it_once_the_stranded_lines_are_pruned` in `tests/controller/test_stranded.py` at b61f0fd. The last two in the first file are the two runs, and the second is expected to fail.

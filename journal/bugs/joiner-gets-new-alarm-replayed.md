@@ -13,4 +13,4 @@ change or a restart. The others get a `delivery`, and that member gets `replayed
 number in that life is new. A line that the origin accepted before that life of it had answered the member is still `replayed` if it comes as a repeat.
 
 **Test.** `test_a_lanes_first_line_is_a_delivery_though_it_is_sent_again_unless_it_may_be_old` in
-[test_needless_replays.py](../../tests/controller/test_needless_replays.py).
+`tests/controller/test_needless_replays.py` at b61f0fd.

@@ -16,5 +16,5 @@ turns. Catching up is not paced. The alarms now take 6 to 19 ms.
 **Cost.** A correct origin in such a group is held to the same rate. The limit ignores how far the reader is, since a slow reader must hold
 up nobody.
 
-**Test.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+**Test.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_liars_files_come_no_faster_for_being_in_many_streams_and_each_stream_has_its_turn`.

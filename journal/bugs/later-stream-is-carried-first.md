@@ -10,4 +10,4 @@ Rank 1: confirmed lines reach one member only, with no liar. Found by the [simul
 
 **Fix.** A value is not carried while it names slots that too few hold and that have not been carried.
 
-**Test.** The first in [test_carried_tails.py](../../tests/controller/test_carried_tails.py).
+**Test.** The first in `tests/controller/test_carried_tails.py` at b61f0fd.

@@ -11,4 +11,4 @@ Rank 2. Found by the testing of the fix of [restored-member-is-mute](restored-me
 
 **Fix.** It saves that in a note. A disk that is put back to before then lacks the note, and only such a disk needs the repeat. The new line takes 0.1 seconds.
 
-**Test.** `test_a_liar_that_reports_nothing_makes_a_restarted_origin_repeat_nothing` in [test_stranded.py](../../tests/controller/test_stranded.py).
+**Test.** `test_a_liar_that_reports_nothing_makes_a_restarted_origin_repeat_nothing` in `tests/controller/test_stranded.py` at b61f0fd.

@@ -16,4 +16,4 @@ the lane.
 
 **Fix.** It names only what more peers report than can lie, and sends the rest again: see [restored-member-is-mute](restored-member-is-mute.md).
 
-**Test.** [test_put_back_beside_a_liar.py](../../tests/controller/test_put_back_beside_a_liar.py).
+**Test.** `tests/controller/test_put_back_beside_a_liar.py` at b61f0fd.

@@ -18,4 +18,4 @@ the number of unknown streams that the liar may report.
 **Fix.** Its word opens no more streams than the old epoch allowed. An epoch without liars allowed any number, so there it has
 the same share as [its parcels](parcels-open-streams.md).
 
-**Test.** [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).
+**Test.** `tests/controller/test_lone_pruner.py` at b61f0fd.

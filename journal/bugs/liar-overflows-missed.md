@@ -17,4 +17,4 @@ each start prunes them again.
 
 **Fix.** An origin is believed alone only below 2^44 slots, and the sum of old counts is capped.
 
-**Test.** [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).
+**Test.** `tests/controller/test_lone_pruner.py` at b61f0fd.

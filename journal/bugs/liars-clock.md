@@ -22,4 +22,4 @@ say which origins may set what. Kept by origin and name, as the manual's sample 
 
 **What was tried.** Delaying far-off times holds up the alarms of a correct origin whose clock is fast, and for good, since its versions must rise.
 
-**Test.** `test_a_liars_version_does_not_outrank_every_later_one` in [test_open_limits.py](../../tests/controller/test_open_limits.py).
+**Test.** `test_a_liars_version_does_not_outrank_every_later_one` in `tests/controller/test_open_limits.py` at b61f0fd.

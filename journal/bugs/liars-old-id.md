@@ -24,4 +24,4 @@ correct origin, or this case. The first two protect correct origins in ordinary 
 **Considered.** An id can cover the random names of the lives that its origin has met, which shows that it was made after them. But a member must still decide on an id that covers none, and the
 liar's first copy would be such a one.
 
-**Tests.** The last three of [test_open_limits.py](../../tests/controller/test_open_limits.py). The very last is the first run, and is expected to fail.
+**Tests.** The last three of `tests/controller/test_open_limits.py` at b61f0fd. The very last is the first run, and is expected to fail.

@@ -11,4 +11,4 @@ fetches the same slots as new deliveries.
 
 **Fix.** In a group with liars, the stream must also have greeted the member's life by then, which no old slot can.
 
-**Test.** `test_a_liar_cannot_have_its_lines_delivered_again_by_denying_that_it_had_accepted_them` in [test_greetings.py](../../tests/controller/test_greetings.py).
+**Test.** `test_a_liar_cannot_have_its_lines_delivered_again_by_denying_that_it_had_accepted_them` in `tests/controller/test_greetings.py` at b61f0fd.

@@ -14,4 +14,4 @@ milliseconds after the others have sealed. That line and the later ones of its l
 **What was tried.** The same for every origin's values. A member then carried a parcel that had just landed, before its peers had reported it, and that let a
 liar carry again.
 
-**Test.** [test_line_at_the_seal.py](../../tests/controller/test_line_at_the_seal.py).
+**Test.** `tests/controller/test_line_at_the_seal.py` at b61f0fd.

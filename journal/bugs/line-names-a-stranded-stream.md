@@ -6,7 +6,7 @@ Rank 1, after a rare sequence. Found by the testing of controllers on real proce
 
 **How it showed.** A member is put back to an epoch without signers, confirms a line alone, and gets the newest files. Its links are reset just after its seal, while it sends on. The others get
 the [stranded line](stranded-line-at-a-joiner.md) after the later ones. A member that joins afterwards can wait for ever for all of that lane.
-Links that keep dropping do the same (`--flap`), and so does a [lone restart in a pair](scripts/core6/lone_restart_names_stranded_line.py).
+Links that keep dropping do the same (`--flap`), and so does a lone restart in a pair (`journal/bugs/scripts/core6/lone_restart_names_stranded_line.py` at b61f0fd).
 
 **Cause.** The origin learned that a line is stranded from the list of a peer that has closed the epoch, and forgot it with the connection. Without such a list its next value
 named the stranded stream. A new member fetches that stream, but too few hold it for it to become stable.
@@ -21,7 +21,7 @@ named the stranded stream. A new member fetches that stream, but too few hold it
 A [pause](unsigned-epoch-stays-open.md) counts as closing here once the peer has heard of every arrival that this member knows of. Until then it is about to end, and the slots will spread.
 
 **What it broke.** At first only a peer that had closed the epoch counted as a holder. An origin that refilled a lost disk while an arrival ended a pause then found none, and sent its whole unsigned history again.
-The testing of the fix found that on real processes ([script](scripts/core8/refilled_origin_repeats_its_history.py)). Any peer now counts, and an origin saves what they have while it is still refilling.
+The testing of the fix found that on real processes (script (`journal/bugs/scripts/core8/refilled_origin_repeats_its_history.py` at b61f0fd)). Any peer now counts, and an origin saves what they have while it is still refilling.
 
 **Cost.** The folder has one more note, which reads as zero when it is absent. An origin that is a quorum alone, hears of the closing, and then gets no list for three seconds, also repeats lines that the peers have. They drop those, but the copies take room in the history.
 
@@ -32,5 +32,5 @@ The same happens if a new member has fetched the line, and is the only peer that
 **What was tried.** Sending every unsigned line again whenever no peer is there keeps the order. But it does so in that plain upgrade too, where the copies push the first lines out of the history.
 A pair whose history held 30 lines lost 14 of them that way, and reported 29 as missed. Without the repeat it lost none.
 
-**Tests.** Those after `strand_at_the_seal` in [test_stranded.py](../../tests/controller/test_stranded.py), where `test_no_line_overtakes_a_stranded_one_if_its_origin_seals_alone` is expected to fail, and
-[joiner_waits_for_stranded_line.py](scripts/core6/joiner_waits_for_stranded_line.py).
+**Tests.** Those after `strand_at_the_seal` in `tests/controller/test_stranded.py` at b61f0fd, where `test_no_line_overtakes_a_stranded_one_if_its_origin_seals_alone` is expected to fail, and
+`journal/bugs/scripts/core6/joiner_waits_for_stranded_line.py` at b61f0fd.

@@ -16,4 +16,4 @@ rest anew. A holder that returns is heard as before. Health waits for an absent 
 
 **Cost.** The origin's later lines wait those ten seconds.
 
-**Test.** [test_lost_claims.py](../../tests/controller/test_lost_claims.py).
+**Test.** `tests/controller/test_lost_claims.py` at b61f0fd.

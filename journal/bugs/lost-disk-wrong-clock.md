@@ -31,4 +31,4 @@ let the older setting win with 3 of 7 down. A member cannot tell its own clock b
 **Cost.** If most clocks in reach are ahead, a member's versions are too, from its next start until its own clock gets there. With 2 of 5 down, that takes two wrong clocks.
 
 **Test.** `test_a_setting_from_an_old_disk_does_not_win_because_the_clock_went_back` in
-[test_open_limits.py](../../tests/controller/test_open_limits.py). With a first clock that was ahead, it is expected to fail.
+`tests/controller/test_open_limits.py` at b61f0fd. With a first clock that was ahead, it is expected to fail.

@@ -10,5 +10,5 @@ Rank 2. Found by the testing of epochs and output.
 
 **Fix.** A list that was cut is asked for again once more streams are known. All members list in the same order, so that cut lists overlap.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_a_peer_whose_list_of_streams_was_cut_is_asked_for_it_again`.

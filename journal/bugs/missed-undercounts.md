@@ -11,4 +11,4 @@ lacked 11,743.
 
 **Fix.** Such entries outlast the history. Past 64 in one lane, the oldest count is added to the next, so the sum is never too small.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py): `test_a_count_of_missed_broadcasts_outlasts_the_history`.
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd: `test_a_count_of_missed_broadcasts_outlasts_the_history`.

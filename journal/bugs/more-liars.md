@@ -12,7 +12,7 @@ the seal delivered alone.
 **Fix.** The seal waits until n - f members of the new epoch hold the history. Whatever is left, its holders carry through the new protocol.
 
 **Test.** `test_a_confirmed_broadcast_with_two_holders_reaches_a_group_that_needs_three` in
-[test_handover.py](../../tests/controller/test_handover.py), `test_what_a_liar_makes_a_paused_member_deliver_after_the_seal_reaches_all` in
-[test_handover.py](../../tests/controller/test_handover.py).
+`tests/controller/test_handover.py` at b61f0fd, `test_what_a_liar_makes_a_paused_member_deliver_after_the_seal_reaches_all` in
+`tests/controller/test_handover.py` at b61f0fd.
 
 **Cost.** Signatures and a new wire version: see [the design](../controller/controller-epochs.md).

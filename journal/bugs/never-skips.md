@@ -17,5 +17,5 @@ rate.
 **Cost.** A liar or a dead peer that claims the values delays a skip by ten seconds, where it was two. In a group with liars, the only
 holder is passed over if it supplies less than 64 KiB a second, because nothing tells it from a liar.
 
-**Tests.** In [test_catching_up.py](../../tests/controller/test_catching_up.py): `test_a_liars_rising_reports_do_not_put_off_a_skip`,
+**Tests.** In `tests/controller/test_catching_up.py` at b61f0fd: `test_a_liars_rising_reports_do_not_put_off_a_skip`,
 `test_a_liar_that_alone_holds_old_values_cannot_trickle_them`.

@@ -13,4 +13,4 @@ Rank 3, and in no release. Found by the testing of the fix for [liars-old-id](li
 is down or has restarted.
 
 **Test.** `test_what_was_sent_while_a_member_was_down_is_new_although_it_has_missed_the_first_of_it` in
-[test_needless_replays.py](../../tests/controller/test_needless_replays.py).
+`tests/controller/test_needless_replays.py` at b61f0fd.

@@ -10,5 +10,5 @@ Rank 1. Found by the testing of controllers, on release 0.4.0.
 
 **Fix.** A member states what it knows to be sealed, and one that has joined knows nothing until it is told.
 
-**Test.** `test_a_new_member_that_starts_first_seals_nothing` in [test_sealing.py](../../tests/controller/test_sealing.py),
-`test_a_new_member_and_a_liar_cannot_end_the_overlap` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Test.** `test_a_new_member_that_starts_first_seals_nothing` in `tests/controller/test_sealing.py` at b61f0fd,
+`test_a_new_member_and_a_liar_cannot_end_the_overlap` in `tests/controller/test_sealing.py` at b61f0fd.

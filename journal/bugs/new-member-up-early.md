@@ -11,4 +11,4 @@ Rank 1. Found by the testing of epochs and output.
 **Fix.** A peer is compared on each new connection. A first start after epoch 1 is `recovering` until it has what its peers listed, and a
 member that stops recovering without it is `behind` at once.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py): `test_a_new_member_is_up_nowhere_until_it_has_the_history`.
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd: `test_a_new_member_is_up_nowhere_until_it_has_the_history`.

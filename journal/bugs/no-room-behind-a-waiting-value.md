@@ -14,4 +14,4 @@ is one that the member lacks, it is `behind` for that. Once the value is deliver
 
 **Not built.** Going on to the next source that has room: all their quotas together can be smaller than the origin's.
 
-**Test.** `test_nor_is_a_member_behind_that_has_no_room_for_the_payloads_there` in [test_payload_shares.py](../../tests/controller/test_payload_shares.py).
+**Test.** `test_nor_is_a_member_behind_that_has_no_room_for_the_payloads_there` in `tests/controller/test_payload_shares.py` at b61f0fd.

@@ -12,8 +12,8 @@ became the second witness for all.
 **Fix.** No value is taken without its origin's signature, and none before the peers have said which epochs are sealed. A sealed epoch judges nothing.
 
 **Test.** `test_a_member_that_slept_through_a_change_of_model_believes_no_lone_witness` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py), `test_a_member_that_was_cut_off_during_a_change_of_model_takes_no_forged_vote`
-in [test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py),
-`test_nothing_is_added_to_an_epoch_without_signers_once_all_have_had_the_same` in [test_handover.py](../../tests/controller/test_handover.py).
+`tests/controller/test_sealed_epochs.py` at b61f0fd, `test_a_member_that_was_cut_off_during_a_change_of_model_takes_no_forged_vote`
+in `tests/controller/test_sealed_epochs.py` at b61f0fd,
+`test_nothing_is_added_to_an_epoch_without_signers_once_all_have_had_the_same` in `tests/controller/test_handover.py` at b61f0fd.
 
 **Cost.** Signatures and a new wire version: see [the design](../controller/controller-epochs.md).

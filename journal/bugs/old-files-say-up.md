@@ -11,4 +11,4 @@ waits, and shows itself `up` with no warning.
 
 **Fix.** It warns once more peers than there can be liars report a stream of a later epoch.
 
-**Test.** `test_a_member_with_old_files_says_that_it_lacks_what_new_members_have_sent` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+**Test.** `test_a_member_with_old_files_says_that_it_lacks_what_new_members_have_sent` in `tests/controller/test_sleepers.py` at b61f0fd.

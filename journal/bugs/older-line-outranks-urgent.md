@@ -10,4 +10,4 @@ Rank 1, and in no release. Found by the testing of the fix for [accepted-out-of-
 
 **Fix.** A line takes its time when it is read. It is still raised above the versions of earlier lives that the member has learnt of since.
 
-**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in [test_output.py](../../tests/controller/test_output.py).
+**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in `tests/controller/test_output.py` at b61f0fd.

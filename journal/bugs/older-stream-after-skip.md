@@ -41,5 +41,5 @@ Not waiting for streams of later epochs broke the order again: they repeat lines
 Waiting for every known stream up to its stable slots was not enough: while a peer is away, a value seems stable only once it has been fetched.
 
 **Test.** `test_after_a_skip_it_waits_for_what_no_peer_has_pruned_of_an_earlier_stream` and the two after it in
-[test_catching_up.py](../../tests/controller/test_catching_up.py). One case of the second is what stays, and is expected to fail. So is the last test in
-[test_second_slots.py](../../tests/controller/test_second_slots.py), for a line that is sent again.
+`tests/controller/test_catching_up.py` at b61f0fd. One case of the second is what stays, and is expected to fail. So is the last test in
+`tests/controller/test_second_slots.py` at b61f0fd, for a line that is sent again.

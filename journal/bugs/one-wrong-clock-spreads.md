@@ -11,4 +11,4 @@ outrank every other origin's for ten years. The same happened in a pair.
 
 **Fix.** It takes most of the members in reach, of which the member itself counts as not ahead, and two more than can lie.
 
-**Test.** `test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer` in [test_open_limits.py](../../tests/controller/test_open_limits.py).
+**Test.** `test_one_peers_clock_does_not_raise_a_version_and_nor_does_a_late_answer` in `tests/controller/test_open_limits.py` at b61f0fd.

@@ -31,4 +31,4 @@ The rate is what arrives. On a path of 0.14 s with an uplink of 125 KB a second,
 `test_a_liar_that_alone_holds_old_values_cannot_trickle_them`. In changing groups, a correct holder whose floor rises more than three times during one gap is also taken for a liar that
 makes a skip crawl (scheming seed 10500104, where peers lend no room).
 
-**Test.** [test_only_holder.py](../../tests/controller/test_only_holder.py). `test_one_that_serves_less_...` is the liar's side. The last is the slow correct holder, and is expected to fail.
+**Test.** `tests/controller/test_only_holder.py` at b61f0fd. `test_one_that_serves_less_...` is the liar's side. The last is the slow correct holder, and is expected to fail.

@@ -16,5 +16,5 @@ open. Where its peers have another value, all deliver both.
 though all have both values once the handover ends. In that run the member warns for as long as too few are there. It is `up` with no warning from their return until the parcel lands, which is the three
 seconds that a member waits before it carries. Until then it has heard nothing of a second value, so it could only show every change as unfinished until each peer has handed over, which a liar never does.
 
-**Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in [test_sleepers.py](../../tests/controller/test_sleepers.py).
-The last test in [test_true_health.py](../../tests/controller/test_true_health.py) is that seed, and is expected to fail.
+**Test.** `test_a_removed_origin_cannot_give_a_member_with_old_files_another_value_for_a_slot` in `tests/controller/test_sleepers.py` at b61f0fd.
+The last test in `tests/controller/test_true_health.py` at b61f0fd is that seed, and is expected to fail.

@@ -19,6 +19,6 @@ It then gives its later lines no entry in their first slots, and sends them agai
 
 **Tried.** The origin cannot take its own value on fewer witnesses, since a lost disk may have put another in the slot.
 
-**Test.** `test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order` in [test_sleepers.py](../../tests/controller/test_sleepers.py), and
+**Test.** `test_an_origin_that_slept_through_a_change_gets_its_own_lines_in_order` in `tests/controller/test_sleepers.py` at b61f0fd, and
 `test_an_origin_that_is_paused_while_it_asks_for_digests_skips_none_of_its_own` and the one after it in
-[test_needless_replays.py](../../tests/controller/test_needless_replays.py).
+`tests/controller/test_needless_replays.py` at b61f0fd.

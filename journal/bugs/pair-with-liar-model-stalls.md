@@ -11,4 +11,4 @@ Rank 2. Found by the testing of controllers, on release 0.4.0.
 **Fix.** In a pair one witness is enough: the signature stops a forgery, and a lying peer leaves nobody to disagree with. A pair from 0.4.0 needs one
 epoch with new keys.
 
-**Test.** `test_a_pair_under_a_liar_model_catches_up` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Test.** `test_a_pair_under_a_liar_model_catches_up` in `tests/controller/test_sealing.py` at b61f0fd.

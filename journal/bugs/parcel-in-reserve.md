@@ -12,4 +12,4 @@ so the change counts as finished. Later it vouches for that parcel, which lands 
 **Fix.** A member has not handed over while a parcel of its own is taken and has not landed. The member that holds it shows the liar as `behind`, so the
 change never counts as finished, and the manual says to replace it. The script ends there.
 
-**Test.** `test_a_member_that_keeps_a_parcel_in_reserve_has_not_handed_over` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_a_member_that_keeps_a_parcel_in_reserve_has_not_handed_over` in `tests/controller/test_parcels.py` at b61f0fd.

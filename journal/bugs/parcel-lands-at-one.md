@@ -11,4 +11,4 @@ carries a second such value for the slot. That member delivers both, and the oth
 
 **Fix.** Only the parcel's own proof of a dispute, a second signed value, lets it pass. That is the same at every member.
 
-**Test.** `test_a_second_value_for_a_slot_that_one_member_has_taken_lands_at_all_or_none` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_a_second_value_for_a_slot_that_one_member_has_taken_lands_at_all_or_none` in `tests/controller/test_parcels.py` at b61f0fd.

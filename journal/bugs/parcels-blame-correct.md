@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the fixes to controllers, on real processes.
 
 **Fix.** While parcels land, the ten seconds do not run for a member that has handed over once and only answers. They do for one that brings parcels.
 
-**Test.** `test_a_trickle_of_parcels_shows_only_its_carrier_as_behind` in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Test.** `test_a_trickle_of_parcels_shows_only_its_carrier_as_behind` in `tests/controller/test_parcels.py` at b61f0fd.

@@ -34,4 +34,4 @@ would then keep such an origin's order.
 
 **Cost.** A correct member that alone holds more than 256 streams takes over four minutes for each further one.
 
-**Tests.** `test_its_parcels_open_a_bounded_number_of_streams` and the three after it, in [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).
+**Tests.** `test_its_parcels_open_a_bounded_number_of_streams` and the three after it, in `tests/controller/test_lone_pruner.py` at b61f0fd.

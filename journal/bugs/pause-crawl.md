@@ -17,5 +17,5 @@ and each further one four times as high, up to half of what the peers hold.
 
 **Tried.** Aiming higher from the second skip lost three values that an idle peer held.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_a_distant_member_does_not_chase_the_oldest_values_of_a_busy_origin`.

@@ -12,5 +12,5 @@ After 200 slots each member with `--history 4` used 217 MiB.
 **Fix.** A loser keeps only the very rows that the winner has. Converting a folder deletes payloads that no value names, which
 `test_old_formats.py` checks. A value with a large header and no payload now counts for its header.
 
-**Test.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+**Test.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_payload_that_loses_to_its_own_digest_is_deleted`.

@@ -10,4 +10,4 @@ Rank 2: the member stops, and calls its folder damaged. Found by the [simulator]
 
 **Fix.** A payload that has arrived counts only if its candidate is still in the slot.
 
-**Test.** [test_fetch_at_a_change.py](../../tests/controller/test_fetch_at_a_change.py).
+**Test.** `tests/controller/test_fetch_at_a_change.py` at b61f0fd.

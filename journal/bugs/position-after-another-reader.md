@@ -21,4 +21,4 @@ So positions also jump, by up to 2^33, after every start but one that all peers 
 **Tried.** The clock was rejected as the source of the jump, since a controller without a battery starts at the same time after each boot.
 
 **Test.** `test_a_position_stays_refused_after_another_reader_has_read_the_new_disk` and the three after it in
-[test_positions.py](../../tests/controller/test_positions.py).
+`tests/controller/test_positions.py` at b61f0fd.

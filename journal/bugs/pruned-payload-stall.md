@@ -10,5 +10,5 @@ Rank 2. Found by the testing of controllers under crashes and restarts.
 
 **Fix.** The dead peer is waited for once, and the skip is one jump ([never-skips](never-skips.md)).
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_payloads_that_were_pruned_after_they_were_witnessed_are_skipped_in_one_jump`.

@@ -15,4 +15,4 @@ again, marked as doubled, and one that skipped the slot [reports it as `missed`]
 
 **Cost.** A liar that has not handed over can have a real broadcast `replayed` at a member that has pruned more than 1,024 later ones.
 
-**Tests.** `test_it_reaches_members_that_have_pruned_even_the_digest_of_the_first` and the next, in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Tests.** `test_it_reaches_members_that_have_pruned_even_the_digest_of_the_first` and the next, in `tests/controller/test_parcels.py` at b61f0fd.

@@ -14,5 +14,5 @@ and none was made for a parcel that came with a rival.
 
 **Cost.** One more note in the data folder. A liar that has not handed over can cause such a `missed` at such a member, as at a member that has skipped.
 
-**Test.** `test_a_sleeper_with_another_value_is_told_of_the_one_that_its_peers_have_pruned` in [test_sleepers.py](../../tests/controller/test_sleepers.py), and the last in
-[test_carried_tails.py](../../tests/controller/test_carried_tails.py).
+**Test.** `test_a_sleeper_with_another_value_is_told_of_the_one_that_its_peers_have_pruned` in `tests/controller/test_sleepers.py` at b61f0fd, and the last in
+`tests/controller/test_carried_tails.py` at b61f0fd.

@@ -10,4 +10,4 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md) (changing s
 
 **Fix.** It goes by what is taken, and not by what is saved.
 
-**Test.** `test_pruning_just_after_a_skip_keeps_the_signature_that_shows_how_far_it_went` in [test_lone_pruner.py](../../tests/controller/test_lone_pruner.py).
+**Test.** `test_pruning_just_after_a_skip_keeps_the_signature_that_shows_how_far_it_went` in `tests/controller/test_lone_pruner.py` at b61f0fd.

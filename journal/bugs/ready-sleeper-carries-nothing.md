@@ -25,6 +25,6 @@ in the background. In a group with liars a member hands over 0.2 seconds later, 
 So does one in a slot that the member has pruned by then, or of which its peers have no digest left. Waiting for all would let a silent liar keep every member from handing over. Believing one peer's digest
 would let one liar make every member carry its last lines at each change. Neither was built.
 
-**Tests.** `test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_heard_of_it` and the last in [test_sleepers.py](../../tests/controller/test_sleepers.py), the last in
-[test_open_limits.py](../../tests/controller/test_open_limits.py), and [test_comparisons.py](../../tests/controller/test_comparisons.py).
+**Tests.** `test_nor_another_value_to_a_member_that_was_ready_for_the_seal_and_never_heard_of_it` and the last in `tests/controller/test_sleepers.py` at b61f0fd, the last in
+`tests/controller/test_open_limits.py` at b61f0fd, and `tests/controller/test_comparisons.py` at b61f0fd.
 What is left is `test_and_if_only_one_does_while_the_liar_stays` there, and is expected to fail.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 1, and in no release. Found by the testing of the fix for [removed-members-set-a-clock](removed-members-set-a-clock.md), on real processes ([script](scripts/core6/removal_forgets_the_clocks.py)).
+Rank 1, and in no release. Found by the testing of the fix for [removed-members-set-a-clock](removed-members-set-a-clock.md), on real processes (script (`journal/bugs/scripts/core6/removal_forgets_the_clocks.py` at b61f0fd)).
 
 **How it showed.** A member loses its disk, starts with a slow clock, and follows two peers. One of those is removed. Its next setting gets a lower version than one from the lost disk.
 
@@ -12,4 +12,4 @@ Rank 1, and in no release. Found by the testing of the fix for [removed-members-
 
 **Cost.** If no remaining member has answered, the time is still dropped, or removed members could set it. That is the case of too few in reach in [lost-disk-wrong-clock](lost-disk-wrong-clock.md).
 
-**Test.** `test_a_removal_leaves_the_time_that_the_others_have_shown` in [test_open_limits.py](../../tests/controller/test_open_limits.py).
+**Test.** `test_a_removal_leaves_the_time_that_the_others_have_shown` in `tests/controller/test_open_limits.py` at b61f0fd.

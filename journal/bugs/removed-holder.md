@@ -12,4 +12,4 @@ more minutes narrowed that, and kept void keys alive.
 **Fix.** One holder can carry it. A removed member is cut off at the seal. The overlap before the seal stays, since it is what lets members move one
 at a time.
 
-**Test.** `test_a_broadcast_outlives_the_removal_of_a_holder_beside_a_liar` in [test_handover.py](../../tests/controller/test_handover.py).
+**Test.** `test_a_broadcast_outlives_the_removal_of_a_holder_beside_a_liar` in `tests/controller/test_handover.py` at b61f0fd.

@@ -11,6 +11,6 @@ member.
 
 **Fix.** An epoch ends at its seal, and its open votes are dropped.
 
-**Test.** `test_a_removed_liars_votes_do_not_add_to_the_next_liars` in [test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py).
+**Test.** `test_a_removed_liars_votes_do_not_add_to_the_next_liars` in `tests/controller/test_sealed_epochs.py` at b61f0fd.
 
 **Cost.** Signatures and a new wire version: see [the design](../controller/controller-epochs.md).

@@ -12,6 +12,6 @@ Rank 1. Found by the testing of controllers, on release 0.4.0.
 They get it as `replayed` from a minute after the seal.
 
 **Test.** `test_what_a_removed_member_tells_one_that_boots_with_old_files_does_not_spread` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py),
+`tests/controller/test_sealed_epochs.py` at b61f0fd,
 `test_what_a_removed_member_made_one_cut_off_member_deliver_is_no_fresh_command_long_after` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py).
+`tests/controller/test_sealed_epochs.py` at b61f0fd.

@@ -15,9 +15,9 @@ then stay there, in the new epoch too, and soon cannot rise.
 A time that has raised one version is now kept. `test_a_line_that_waits_across_a_removal_is_not_older_than_the_one_before` shows it.
 
 **Another way in.** A sleeper also went by values that witnesses showed it in its own name, with no check of the signature. Removed members could so raise its versions even when it had
-the newest files (changing seed 4024067). It now checks, which the last test in [test_last_version.py](../../tests/controller/test_last_version.py) shows.
+the newest files (changing seed 4024067). It now checks, which the last test in `tests/controller/test_last_version.py` at b61f0fd shows.
 
 **What stays, and why.** A line that it accepts while deceived has its version, and later ones must be higher. The member cannot tell that run from one in which its peers
 are still members and its own clock is wrong, where it must follow them to keep its order. Each origin's own order holds. Only comparison across origins suffers.
 
-**Test.** `test_removed_members_do_not_set_a_sleepers_clock`, of which one case is expected to fail, and the one after it, in [test_open_limits.py](../../tests/controller/test_open_limits.py).
+**Test.** `test_removed_members_do_not_set_a_sleepers_clock`, of which one case is expected to fail, and the one after it, in `tests/controller/test_open_limits.py` at b61f0fd.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by the testing of the core, from a lead.
 
 **How it showed.** An origin was killed with 500 lines in flight, and its peers delivered and pruned some. After its restart they got those
-again as `replayed`, and its own came out of order ([restart_repeats_pruned.py](scripts/core/restart_repeats_pruned.py)).
+again as `replayed`, and its own came out of order (`journal/bugs/scripts/core/restart_repeats_pruned.py` at b61f0fd).
 
 **Cause.** The origin skipped its own pruned slots, so their broadcasts stayed pending and were sent again. The peers had pruned the ids
 too.
@@ -18,6 +18,6 @@ pruned ids, which takes about 150 KB. Only the origin's own program can then get
 
 **Cost.** Without liars, an origin now saves each slot that it has not decided at once.
 
-**Test.** In [test_needless_replays.py](../../tests/controller/test_needless_replays.py):
+**Test.** In `tests/controller/test_needless_replays.py` at b61f0fd:
 `test_an_origin_does_not_send_again_what_its_peers_have_delivered_and_pruned`,
 `test_pruned_broadcasts_that_an_origin_sends_again_after_a_seal_are_not_handed_over`.

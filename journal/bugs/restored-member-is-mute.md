@@ -32,5 +32,5 @@ ten if too few peers say that it has handed over. Its lines are `confirmed` twic
 choose](liar-mutes-restored-member.md). Letting a member always carry its own lines was rejected: each parcel that lands lets every member carry again, so a later
 liar could open the way for a stolen key.
 
-**Test.** [test_stranded.py](../../tests/controller/test_stranded.py), and `test_what_it_has_confirmed_alone_meanwhile_arrives_too` in
-[test_handover.py](../../tests/controller/test_handover.py).
+**Test.** `tests/controller/test_stranded.py` at b61f0fd, and `test_what_it_has_confirmed_alone_meanwhile_arrives_too` in
+`tests/controller/test_handover.py` at b61f0fd.

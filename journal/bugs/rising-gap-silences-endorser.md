@@ -10,4 +10,4 @@ Rank 1. Found by a second reading of the fix of [gap-told-to-one](gap-told-to-on
 
 **Fix.** A member always tells the latest endorsement that is on its disk.
 
-**Test.** [test_rising_gap.py](../../tests/controller/test_rising_gap.py)
+**Test.** `tests/controller/test_rising_gap.py` at b61f0fd

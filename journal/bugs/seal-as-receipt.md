@@ -10,4 +10,4 @@ Rank 1. Found by the testing of liars, on release 0.4.0.
 
 **Fix.** A receipt must have the state's length. Signed epochs have no such seals. Receipts that wait for a payload are dropped with their epoch.
 
-**Test.** `test_a_values_seal_is_no_receipt` in [test_receipts.py](../../tests/controller/test_receipts.py).
+**Test.** `test_a_values_seal_is_no_receipt` in `tests/controller/test_receipts.py` at b61f0fd.

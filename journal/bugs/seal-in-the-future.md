@@ -11,4 +11,4 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), in changin
 
 **Fix.** Such a seal counts as old. A clock that goes back by less than the member was down still makes the seal look younger by that much.
 
-**Test.** [test_age_of_a_seal.py](../../tests/controller/test_age_of_a_seal.py).
+**Test.** `tests/controller/test_age_of_a_seal.py` at b61f0fd.

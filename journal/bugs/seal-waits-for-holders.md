@@ -30,6 +30,6 @@ answer inside the old model, and health says what it waits for.
 [uncarried-history.md](uncarried-history.md). Voiding the old keys for votes and keeping them for witnesses would shorten what a removed member can do. It
 needs a second seal, and was not built.
 
-**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` and the next two, in [test_sealing.py](../../tests/controller/test_sealing.py).
-`test_the_old_keys_are_void_in_five_minutes_though_a_holder_of_the_history_is_down` in [test_handover.py](../../tests/controller/test_handover.py) is
+**Tests.** `test_a_history_that_is_still_spreading_holds_up_no_seal_that_keeps_its_holders` and the next two, in `tests/controller/test_sealing.py` at b61f0fd.
+`test_the_old_keys_are_void_in_five_minutes_though_a_holder_of_the_history_is_down` in `tests/controller/test_handover.py` at b61f0fd is
 expected to fail.

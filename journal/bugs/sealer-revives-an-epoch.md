@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by a test in [test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py), which passed only by the order in which its links came up: it failed in 5 of 20 other orders.
+Rank 2. Found by a test in `tests/controller/test_sealed_epochs.py` at b61f0fd, which passed only by the order in which its links came up: it failed in 5 of 20 other orders.
 
 **How it showed.** A sleeper starts with the newest files. It reaches two removed members and one correct one. It takes a new broadcast of the removed ones, and later hands that over to all.
 

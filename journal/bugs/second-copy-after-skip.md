@@ -14,4 +14,4 @@ carrier's other parcels at the members that hold its lines.
 
 **Tried.** Dropping the late line would keep the order, but the member cannot tell that it is one of those that it has skipped.
 
-**Test.** [test_parcels_after_a_skip.py](../../tests/controller/test_parcels_after_a_skip.py).
+**Test.** `tests/controller/test_parcels_after_a_skip.py` at b61f0fd.

@@ -17,4 +17,4 @@ It alone has that value, never gets the confirmed one, and all show all as `up`.
 would make every member carry its history at an ordinary seal, whenever one is dead in a small group. So it [compares digests](ready-sleeper-carries-nothing.md) over the same span, and carries only where they differ.
 That file has the limits of the comparison.
 
-**Tests.** `test_a_second_sleepers_word_that_the_epoch_is_open_hides_no_other_value` and the next two, in [test_sleepers.py](../../tests/controller/test_sleepers.py).
+**Tests.** `test_a_second_sleepers_word_that_the_epoch_is_open_hides_no_other_value` and the next two, in `tests/controller/test_sleepers.py` at b61f0fd.

@@ -17,4 +17,4 @@ A member that has the first value also carries each value after the second, with
 No count is short if nobody has the first value's digest. A member that has folded it into a summary still marks the second value. If all have skipped the slot, none
 delivers the second, so none has missed it.
 
-**Tests.** `test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_first` and the three after it, in [test_parcels.py](../../tests/controller/test_parcels.py).
+**Tests.** `test_it_is_accounted_for_though_only_two_members_have_the_digest_of_the_first` and the three after it, in `tests/controller/test_parcels.py` at b61f0fd.

@@ -16,5 +16,5 @@ until the member is level or gone. If its history outgrows the limit by `payload
 **Cost.** A history can be 16 MiB over its limit, and a liar can keep it so. A member whose link is slower than the load stays a whole history behind, where it used
 to skip to newer values. A lone holder that may lie can still shorten only three skips of one gap ([skip-crawls](skip-crawls.md)).
 
-**Test.** `test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep` in [test_sleepers.py](../../tests/controller/test_sleepers.py), and
-`test_a_liar_that_asks_for_pruned_values_enlarges_the_history_only_by_what_is_lent` in [test_catching_up.py](../../tests/controller/test_catching_up.py).
+**Test.** `test_a_member_on_a_slow_link_misses_nothing_that_its_peers_keep` in `tests/controller/test_sleepers.py` at b61f0fd, and
+`test_a_liar_that_asks_for_pruned_values_enlarges_the_history_only_by_what_is_lent` in `tests/controller/test_catching_up.py` at b61f0fd.

@@ -16,4 +16,4 @@ delivered.
 
 **Tried.** The rule first covered only what was pruned, which left [older-stream-after-skip](older-stream-after-skip.md).
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py): `test_a_skip_keeps_an_origins_streams_in_order`.
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd: `test_a_skip_keeps_an_origins_streams_in_order`.

@@ -14,5 +14,5 @@ shorten three skips of one gap at most. The same case now takes one skip and 11 
 
 **Cost.** Stray values inside the gap count as missed, even if they had already arrived.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_a_liar_that_witnesses_every_second_slot_does_not_make_a_skip_crawl`.

@@ -12,4 +12,4 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), in changin
 
 **Cost.** A holder that lies can then make such a member wait ten seconds more, and skip once more, each time.
 
-**Test.** `test_a_skip_ends_where_its_values_have_witnesses_again` in [test_only_holder.py](../../tests/controller/test_only_holder.py).
+**Test.** `test_a_skip_ends_where_its_values_have_witnesses_again` in `tests/controller/test_only_holder.py` at b61f0fd.

@@ -18,4 +18,4 @@ and until then it warns. An endorsement stays on disk for that.
 
 **What held.** A lost disk of an endorser or of the holder, a second change at any moment of a true gap, and liars that endorse more, less, or another gap to each member.
 
-**Tests.** [test_endorsements.py](../../tests/controller/test_endorsements.py)
+**Tests.** `tests/controller/test_endorsements.py` at b61f0fd

@@ -10,4 +10,4 @@ Rank 1. Found by the testing of changes of epoch, on release 0.4.0.
 
 **Fix.** It needs none. The holder carries the value, and the newest group file has the signers of every earlier epoch.
 
-**Test.** `test_a_member_may_sleep_through_any_number_of_epochs` in [test_handover.py](../../tests/controller/test_handover.py).
+**Test.** `test_a_member_may_sleep_through_any_number_of_epochs` in `tests/controller/test_handover.py` at b61f0fd.

@@ -10,4 +10,4 @@ Rank 2: no line is delivered, with one member down. Found by the [simulator](../
 
 **Fix.** Only a peer whose oldest epoch is this one counts. The absent origin's own [gap](gap-before-handover.md) still waits for it.
 
-**Test.** `test_a_member_that_has_slept_through_the_old_epoch_is_no_sign_that_it_still_delivers` in [test_sealing.py](../../tests/controller/test_sealing.py).
+**Test.** `test_a_member_that_has_slept_through_the_old_epoch_is_no_sign_that_it_still_delivers` in `tests/controller/test_sealing.py` at b61f0fd.

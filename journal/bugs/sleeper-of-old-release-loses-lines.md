@@ -11,4 +11,4 @@ to `byzantine:1`. When d returns, that line reaches nobody, and all show as `up`
 
 **Fix.** In a converted stream, all that was not still unconfirmed counts.
 
-**Test.** `test_what_it_confirmed_alone_in_any_life_of_release_3_reaches_a_group_with_liars` in [test_stranded.py](../../tests/controller/test_stranded.py).
+**Test.** `test_what_it_confirmed_alone_in_any_life_of_release_3_reaches_a_group_with_liars` in `tests/controller/test_stranded.py` at b61f0fd.

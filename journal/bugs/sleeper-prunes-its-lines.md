@@ -4,7 +4,7 @@ Status: fixed
 
 Rank 1: a silent loss, after a rare sequence. Found by a random run of real controllers, once in fifteen tries, and then repeated every time.
 
-**How it showed.** [The script](scripts/epochs/sleeper_prunes_its_lines.py). Under `crash:3` on release 0.4.0, with `--history 1`, d confirms 25 lines alone and is
+**How it showed.** The script (`journal/bugs/scripts/epochs/sleeper_prunes_its_lines.py` at b61f0fd). Under `crash:3` on release 0.4.0, with `--history 1`, d confirms 25 lines alone and is
 switched off. The others upgrade, move to `byzantine:1` and fill their history. When d returns they get 9 of its lines, report nothing, and show all as `up`.
 
 **Causes.**
@@ -21,4 +21,4 @@ without signers can cause a `missed` in its own name at any time. The notice is 
 
 **Not covered.** A member that was put back to an epoch with signers, and prunes there what it confirms alone, loses that with no `missed`, as a faulty member may.
 
-**Tests.** [test_scarce_history.py](../../tests/controller/test_scarce_history.py)
+**Tests.** `tests/controller/test_scarce_history.py` at b61f0fd

@@ -18,4 +18,4 @@ The attempt was not kept.
 
 To tell the peers, a parcel would have to mark a slot without holding a value, which changes the wire. That was not built. It would also end with the digests, which a longer flood pushes out.
 
-**Test.** `test_a_member_has_both_or_is_told_though_all_have_pruned_the_slot` in [test_comparisons.py](../../tests/controller/test_comparisons.py), expected to fail.
+**Test.** `test_a_member_has_both_or_is_told_though_all_have_pruned_the_slot` in `tests/controller/test_comparisons.py` at b61f0fd, expected to fail.

@@ -23,4 +23,4 @@ No member could deliver such a value, so the skip takes nothing from anyone. The
 Replacing the absent member ends the wait. A liar that claims to hold that slot also keeps it up until it is replaced, as in [gap-before-handover](gap-before-handover.md).
 The rule leaves out a wait for a stream without signatures, which can end when that epoch is closed.
 
-**Tests.** Those that use `tell_a_sleeper_that_it_is_pruned` or `skip_asleep`, in [test_void_slots.py](../../tests/controller/test_void_slots.py).
+**Tests.** Those that use `tell_a_sleeper_that_it_is_pruned` or `skip_asleep`, in `tests/controller/test_void_slots.py` at b61f0fd.

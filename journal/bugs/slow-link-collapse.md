@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the core, on real processes ([script](scripts/core4/slow_link_never_catches_up.py)).
+Rank 2. Found by the testing of the core, on real processes (script (`journal/bugs/scripts/core4/slow_link_never_catches_up.py` at b61f0fd)).
 
 **How it showed.** At 64 kbit/s the links carried 2.1 MB in 100 s, and 120 of 600 kB were delivered. At 1 Mbit/s, after 16 restarts of the peers, they carried 31 MB for 20 kB.
 
@@ -20,4 +20,4 @@ and delivered none of its confirmed lines (rank 1; `scripts/core5/half_a_payload
 
 **Cost.** Up to 1 MiB more memory for each peer, while transfers from it have timed out. Links still carry more than is owed: 1.3 to 1.7 times in simulated time.
 
-**Test.** [test_slow_links.py](../../tests/controller/test_slow_links.py)
+**Test.** `tests/controller/test_slow_links.py` at b61f0fd

@@ -9,4 +9,4 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), in changin
 **Fix.** Without liars, one holder counts for the next value to be delivered. Counting it for any slot was tried first, and showed members as `behind` for good after a removed
 liar's value that waits for ever (cunning seed 7800170).
 
-**Tests.** The last two in [test_true_health.py](../../tests/controller/test_true_health.py).
+**Tests.** The last two in `tests/controller/test_true_health.py` at b61f0fd.

@@ -15,5 +15,5 @@ last resort. The same case now takes 4 s.
 **Tried.** Ranking such peers with the witnesses gave a silent liar the first try, and the simulator then found an origin that gave up
 waiting for its own highest version. An origin now also waits until every source has been tried.
 
-**Test.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+**Test.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_source_that_answers_just_before_it_would_stall_is_not_asked_for_long`.

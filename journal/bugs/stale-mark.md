@@ -16,5 +16,5 @@ counts once, whether the new disk was empty or an old copy.
 
 **Tried.** An id for each folder would miss the case of an old copy, which has the same id.
 
-**Test.** In [test_needless_replays.py](../../tests/controller/test_needless_replays.py):
+**Test.** In `tests/controller/test_needless_replays.py` at b61f0fd:
 `test_a_liar_cannot_use_a_lost_disks_mark_at_later_starts`.

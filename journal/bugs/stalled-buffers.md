@@ -12,5 +12,5 @@ fetched even after another had taken the lock.
 
 **Fix.** Only a running transfer holds memory, and none starts for a value that the member can no longer act on. Memory now grows by 14 MiB.
 
-**Tests.** In [test_payload_shares.py](../../tests/controller/test_payload_shares.py):
+**Tests.** In `tests/controller/test_payload_shares.py` at b61f0fd:
 `test_a_stalled_transfer_holds_no_memory_once_it_has_ended`, `test_payloads_are_not_fetched_for_values_that_have_lost_their_slot`.

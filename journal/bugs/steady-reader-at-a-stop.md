@@ -11,4 +11,4 @@ Rank 3. Found by the testing of the clients (`scripts/clients6/steady_reader_at_
 **Fix.** The node widens the pipe to 1 MiB and leaves its answers there, so it need not wait for the reader. If they do not fit, or the output is a socket,
 it waits as before, and says on standard error that it gave up. To wait longer would let a stuck reader hold a stop for ever.
 
-**Test.** `test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy` in [test_input.py](../../tests/controller/test_input.py)
+**Test.** `test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy` in `tests/controller/test_input.py` at b61f0fd

@@ -61,5 +61,5 @@ So the two runs that look alike exist from liars to liars too, and any rule that
 prevented. The second is at the edge of the model: d is wiped while a is away, so it is not yet level when b turns. The rule also kept a liar's second value from a member that had skipped the first
 (`test_it_reaches_a_member_that_has_missed_the_first_though_nobody_has_that_any_more`).
 
-**Tests.** In [test_handover.py](../../tests/controller/test_handover.py), `test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key` is the second run and is
+**Tests.** In `tests/controller/test_handover.py` at b61f0fd, `test_a_liar_that_never_hands_over_cannot_use_a_stolen_old_key` is the second run and is
 expected to fail. The test after it is the first. The file's last two tests are the runs in the second table.

@@ -13,8 +13,8 @@ through it at every member.
 need their origin's signature.
 
 **Test.** `test_an_old_key_file_is_no_use_against_a_member_that_starts_with_the_new_files` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py),
+`tests/controller/test_sealed_epochs.py` at b61f0fd,
 `test_two_removed_members_cannot_broadcast_through_one_that_starts_with_the_new_files` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py).
+`tests/controller/test_sealed_epochs.py` at b61f0fd.
 
 What a stolen old key can still do is in [stolen-old-key.md](stolen-old-key.md).

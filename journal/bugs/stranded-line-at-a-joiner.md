@@ -29,5 +29,5 @@ If the origin dies for good between the fetch and the repeat, only the new membe
 its word: it is what a removed member says to a sleeper in [unsigned-epoch-stays-open](unsigned-epoch-stays-open.md). Nor can the new member refuse the line, since the origin may be
 correct and the others dead. The origin could sign it in time only by repeating every unsigned line unasked, which [loses lines in a plain upgrade](line-names-a-stranded-stream.md).
 
-**Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the three after it, in [test_stranded.py](../../tests/controller/test_stranded.py).
+**Tests.** `test_its_lines_reach_a_member_that_has_closed_their_epoch_though_another_has_fetched_them` and the three after it, in `tests/controller/test_stranded.py` at b61f0fd.
 The first of those is expected to fail. So is one case of `test_a_member_that_brings_a_line_to_a_group_with_liars_leaves_its_epoch_closed_to_forgeries`.

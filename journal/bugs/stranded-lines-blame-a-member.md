@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Rank 2. Found by the testing of the controller's fixes ([script](scripts/core3/stranded_lines_blame_a_member.py)).
+Rank 2. Found by the testing of the controller's fixes (script (`journal/bugs/scripts/core3/stranded_lines_blame_a_member.py` at b61f0fd)).
 
 **How it showed.** A pair is upgraded from 0.4.0 and moves to new keys. b is put back to before that, confirms a line, and gets the newest files. The line
 reaches a. Then e joins, and shows a as `behind` for ever, though all three have the same lines. A member that loses its disk does the same.
@@ -12,4 +12,4 @@ reaches a. Then e joins, and shows a as `behind` for ever, though all three have
 
 **Fix.** A peer is not behind in an epoch that it has closed, once the line has come again or has been pruned. Until then it does lack the line, and is `behind`.
 
-**Tests.** `test_a_member_that_joins_later_holds_nobody_to_be_behind` and the next, in [test_stranded.py](../../tests/controller/test_stranded.py).
+**Tests.** `test_a_member_that_joins_later_holds_nobody_to_be_behind` and the next, in `tests/controller/test_stranded.py` at b61f0fd.

@@ -14,5 +14,5 @@ seconds without progress it warns and raises an alarm.
 **Tried.** Counting every witnessed value let a liar keep a member `behind`, with a leftover of an ended epoch that only one correct peer
 had. There, every connected peer must offer the value.
 
-**Test.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Test.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_a_member_that_cannot_fetch_says_so_although_nothing_is_stable_without_it`.

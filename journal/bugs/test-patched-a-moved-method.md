@@ -10,4 +10,4 @@ Rank 3, in the tests. Found by a run of the controller's tests under load.
 
 **Fix.** It replaces the method where it is now, and fails if that is gone.
 
-**Test.** [test_old_disks.py](../../tests/controller/test_old_disks.py)
+**Test.** `tests/controller/test_old_disks.py` at b61f0fd

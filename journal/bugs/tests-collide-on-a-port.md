@@ -12,4 +12,4 @@ failed in 63 of 500 tries. It also let the port go before the controller took it
 
 **Fix.** They use [reserved_ports](../../testbed/ports.py), which holds a port on every address until the test ends. That failed in none of 500 tries.
 
-**Test.** `test_a_name_that_is_loopback_or_ipv6_here_is_reached` in [test_listening.py](../../tests/controller/test_listening.py).
+**Test.** `test_a_name_that_is_loopback_or_ipv6_here_is_reached` in `tests/controller/test_listening.py` at b61f0fd.

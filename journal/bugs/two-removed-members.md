@@ -11,6 +11,6 @@ Rank 1. Found by the testing of changes of epoch, on release 0.4.0.
 **Fix.** A value needs its origin's signature for that very slot. This holds for a member that boots with its old files too.
 
 **Test.** `test_two_removed_members_cannot_replace_a_broadcast_at_one_that_was_away` in
-[test_sealed_epochs.py](../../tests/controller/test_sealed_epochs.py).
+`tests/controller/test_sealed_epochs.py` at b61f0fd.
 
 **Cost.** Signatures and a new wire version: see [the design](../controller/controller-epochs.md).

@@ -10,4 +10,4 @@ Rank 1. Found by the [widened simulator](../testing/controller-simulator.md), in
 
 **Fix.** Before a removal or more liars, a holder waits for such values without end, and health says so. Members that never ran the old epoch do not seal past one that did.
 
-**Test.** `test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried` in [test_handover.py](../../tests/controller/test_handover.py).
+**Test.** `test_a_group_waits_for_the_holders_of_a_history_that_cannot_be_carried` in `tests/controller/test_handover.py` at b61f0fd.

@@ -20,6 +20,6 @@ member's own. Past both, and for digests that an earlier release has already dro
 **Tried.** A running hash of each stream would have no such bound, but a folder that is already pruned has none to go on from, and a member
 that skips would have to adopt one. It was not built.
 
-**Tests.** In [test_catching_up.py](../../tests/controller/test_catching_up.py):
+**Tests.** In `tests/controller/test_catching_up.py` at b61f0fd:
 `test_one_holder_and_one_pruner_prove_values_whose_digests_are_gone`, `test_a_summary_proves_no_list_but_the_true_one`,
 `test_a_holder_that_has_skipped_into_a_block_leaves_nobody_stuck_there`.

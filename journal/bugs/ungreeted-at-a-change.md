@@ -6,9 +6,9 @@ Rank 3. Found by the testing of the core, on real processes. It needs a member t
 
 **How it showed.**
 
-- Two members join at once, and meet each other first ([script](scripts/core7/two_joiners_greet_nobody.py)). One does the same if it starts over two seconds before the others get their files.
-- An origin restarts with files that remove a member, while the old epoch still serves ([script](scripts/core7/leaver_is_not_greeted.py)).
-- A new member first meets the replacement of a dead one, which has an old name and an empty disk ([script](scripts/core9/joiner_meets_a_replacement.py)). The first fix left this.
+- Two members join at once, and meet each other first (script (`journal/bugs/scripts/core7/two_joiners_greet_nobody.py` at b61f0fd)). One does the same if it starts over two seconds before the others get their files.
+- An origin restarts with files that remove a member, while the old epoch still serves (script (`journal/bugs/scripts/core7/leaver_is_not_greeted.py` at b61f0fd)).
+- A new member first meets the replacement of a dead one, which has an old name and an empty disk (script (`journal/bugs/scripts/core9/joiner_meets_a_replacement.py` at b61f0fd)). The first fix left this.
 
 **Cause.** The lines [greeted](greeting-is-skipped.md) nobody, or not that member. Any peer's hello counted as telling a newcomer of the others, and it gave up two seconds after its start.
 And only the newest epoch's members were greeted.
@@ -21,4 +21,4 @@ old ones than can lie, each of which has named the life of one that it has not m
 **What stays.** New members that are n - f by themselves must deliver, since the old ones may all be dead. They know no life to greet, so an old member gets those lines as `replayed`:
 it cannot tell them from lines that a lost life of its own has had.
 
-**Test.** The last six in [test_greetings.py](../../tests/controller/test_greetings.py). The one for what stays is expected to fail.
+**Test.** The last six in `tests/controller/test_greetings.py` at b61f0fd. The one for what stays is expected to fail.

@@ -31,6 +31,6 @@ witnesses, n - f members might agree in two rounds to close the epoch. That was 
 
 **What was tried.** Closing without the absent members needs no signature, and splits the set when one of them returns with a value that only it has delivered.
 
-**Tests.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in [test_sleepers.py](../../tests/controller/test_sleepers.py),
-and [test_unsigned.py](../../tests/controller/test_unsigned.py), whose last two are the second run and the silent liar, and are expected to fail.
-The member that joins later is in [test_joining_after_upgrade.py](../../tests/controller/test_joining_after_upgrade.py).
+**Tests.** `test_an_unsigned_epoch_cannot_be_forged_in_because_a_member_was_dead_at_the_upgrade` in `tests/controller/test_sleepers.py` at b61f0fd,
+and `tests/controller/test_unsigned.py` at b61f0fd, whose last two are the second run and the silent liar, and are expected to fail.
+The member that joins later is in `tests/controller/test_joining_after_upgrade.py` at b61f0fd.

@@ -14,4 +14,4 @@ members report, so the others wait for that round trip too.
 two values in one slot is a faulty node, so the proof says nothing of what it decides, and a protocol may let it deliver at once. Reports hold only counts, so it would confirm a line whose slot holds another at its peers.
 Peers could instead witness to the origin unasked, which would save the round trip but change the exchange. That was not built.
 
-**Test.** The last in [test_unsigned_delay.py](../../tests/controller/test_unsigned_delay.py), expected to fail.
+**Test.** The last in `tests/controller/test_unsigned_delay.py` at b61f0fd, expected to fail.

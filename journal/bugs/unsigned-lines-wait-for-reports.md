@@ -12,4 +12,4 @@ Rank 3. Found by the [simulator](../testing/controller-simulator.md), in steady 
 
 **Cost.** One report to each peer for each sync, until the group has an epoch with new keys.
 
-**Test.** [test_unsigned_delay.py](../../tests/controller/test_unsigned_delay.py).
+**Test.** `tests/controller/test_unsigned_delay.py` at b61f0fd.

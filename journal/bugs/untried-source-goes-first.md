@@ -15,4 +15,4 @@ count as a failure, so nothing is given up sooner.
 
 **Tried.** Ranking all that take less than 0.2 seconds the same. A member then stays with one source, and so met [a full quota](no-room-behind-a-waiting-value.md) sooner.
 
-**Test.** `test_a_source_that_has_been_quick_is_not_left_for_one_that_has_not_been_tried` and the two after it, in [test_payload_shares.py](../../tests/controller/test_payload_shares.py).
+**Test.** `test_a_source_that_has_been_quick_is_not_left_for_one_that_has_not_been_tried` and the two after it, in `tests/controller/test_payload_shares.py` at b61f0fd.

@@ -13,4 +13,4 @@ the member's own links be down.
 **Fix.** A peer is also `behind` for what this member has delivered and n - f members lack, or have since reported (changing seed 214312). The warning also comes when enough correct members hold the
 value for all to fetch it.
 
-**Test.** [test_true_health.py](../../tests/controller/test_true_health.py).
+**Test.** `tests/controller/test_true_health.py` at b61f0fd.

@@ -10,4 +10,4 @@ Rank 2. Found by the testing of controllers under crashes and restarts.
 
 **Fix.** Converted entries keep their old cost. Folders that 0.4.0 has converted are counted anew.
 
-**Test.** In [test_old_formats.py](../../tests/controller/test_old_formats.py): `test_a_converted_history_takes_no_more_room_than_it_did`.
+**Test.** In `tests/controller/test_old_formats.py` at b61f0fd: `test_a_converted_history_takes_no_more_room_than_it_did`.

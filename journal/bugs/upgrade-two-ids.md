@@ -23,4 +23,4 @@ sent again, and is delivered with a long id that begins with the short one. That
 The others hear the same in both, and cannot wait for p. A short id holds no hash, so only a longer one keeps the two apart. p may be dead, so the others must deliver X
 without it, under some id. If that is T, the second run gives T two payloads. So it is another in the first run too, where `accepted` has given T.
 
-**Tests.** In [test_old_ids.py](../../tests/controller/test_old_ids.py). The last is expected to fail.
+**Tests.** In `tests/controller/test_old_ids.py` at b61f0fd. The last is expected to fail.

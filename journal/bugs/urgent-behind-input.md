@@ -18,5 +18,5 @@ reading for the second, and so it does for the first. A program that embeds `Con
 **Cost.** A writer is held back 32 MiB later. A node that stops drops the lines that it has read and not `accepted`, which were at most 64 KiB before. At first this also
 [broke the order of `accepted`](accepted-out-of-line-order.md).
 
-**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in [test_output.py](../../tests/controller/test_output.py). The one for any amount goes past the bound, and
+**Test.** `test_an_urgent_line_passes_a_full_window_of_ordinary_ones` in `tests/controller/test_output.py` at b61f0fd. The one for any amount goes past the bound, and
 is expected to fail.

@@ -12,4 +12,4 @@ serve them. Its next line gets a lower version than its earlier ones, so the old
 **Fix.** It also goes by the last value that any peer has shown it, which bears its own signature. An epoch without signers has no such value, so there it waits until
 it has fetched or skipped what the peers have pruned (steady seed 4012449 on 36cc668). Its lines then wait for as long as that skip does.
 
-**Test.** [test_last_version.py](../../tests/controller/test_last_version.py).
+**Test.** `tests/controller/test_last_version.py` at b61f0fd.

@@ -5,7 +5,7 @@ Status: fixed
 Rank 3. Found by the testing of the core, from a lead.
 
 **How it showed.** After the seal and a restart, a member's old pair keys could be read from `history.db-redo`
-([void_keys_stay.py](scripts/core/void_keys_stay.py)).
+(`journal/bugs/scripts/core/void_keys_stay.py` at b61f0fd).
 
 **Cause.** Old records stayed in the redo file until later ones happened to overwrite them.
 
@@ -15,4 +15,4 @@ Converting a folder wipes the redo file.
 **Cost.** A commit that changes the epochs waits for the database. What the file system or the drive keeps of overwritten blocks is out of
 reach.
 
-**Test.** In [test_damage.py](../../tests/controller/test_damage.py): `test_keys_that_are_void_leave_every_file_of_the_folder`.
+**Test.** In `tests/controller/test_damage.py` at b61f0fd: `test_keys_that_are_void_leave_every_file_of_the_folder`.

@@ -15,4 +15,4 @@ value, it forgets what it has not delivered of that stream, and catches up as us
 
 **What was not done.** Forgetting such values without asking. The member's report may have made one stable, and the rest would then have too few witnesses.
 
-**Test.** [test_void_slots.py](../../tests/controller/test_void_slots.py).
+**Test.** `tests/controller/test_void_slots.py` at b61f0fd.

@@ -11,4 +11,4 @@ Rank 1: a split. Found by testing the neighbours of [void-value-blocks-slot](voi
 
 **Fix.** They are part of `is_authentic`, which every value and every skip must pass.
 
-**Test.** `test_void_keys_give_a_sleeper_nothing_that_it_could_not_hand_over` in [test_endorsements.py](../../tests/controller/test_endorsements.py).
+**Test.** `test_void_keys_give_a_sleeper_nothing_that_it_could_not_hand_over` in `tests/controller/test_endorsements.py` at b61f0fd.

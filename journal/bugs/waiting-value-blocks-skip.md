@@ -12,5 +12,5 @@ Rank 1: a split, by one liar. The [simulator](../testing/controller-simulator.md
 **Fix.** In a sealed epoch, it also skips overtaken values that have waited for three seconds while nothing of their flow is sure to come. That holds if any epoch since has had liars.
 Asking it of the open one left every member `behind` after a change to a model without them (scheming seed 4950506).
 
-**Tests.** `test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever` and the last in [test_endorsements.py](../../tests/controller/test_endorsements.py), and
-[gaps.pml](../../testbed/controller/gaps.pml).
+**Tests.** `test_a_gap_is_skipped_also_where_its_first_value_is_taken_and_waits_for_ever` and the last in `tests/controller/test_endorsements.py` at b61f0fd, and
+`testbed/controller/gaps.pml` at b61f0fd.

@@ -9,7 +9,7 @@ catch-up, from the promises.
 `--kind steady` is the old run, with pauses, deaf spells, long absences over short histories, damaged rows, and a first epoch without
 signers. Before the repair, as many members as the model allows stay away until the rest have finished.
 
-`--kind changing` ([changes.py](../../testbed/controller/changes.py)) makes any change that `keys` accepts: any family of protocols
+`--kind changing` (`testbed/controller/changes.py` at b61f0fd) makes any change that `keys` accepts: any family of protocols
 to any other, several at once, and ten in a row. Files are given out in any order, new members start first, and members sleep through
 epochs and boot with old files or new. Once an epoch has ended, its removed members run on or join the liars with their keys, beside the f
 liars of the new one. Liars also carry parcels, claim any seal or handover, and connect under old keys only.
@@ -102,7 +102,7 @@ held for Bracha among four and for `crash:2,uniform` among five.
 
 ## Fixes taken out
 
-[mutants.py](../../testbed/controller/mutants.py) has 20 more, and CI demands that each is found and that its seed passes with the fix.
+`testbed/controller/mutants.py` at b61f0fd has 20 more, and CI demands that each is found and that its seed passes with the fix.
 
 | Kind of fault in 0.4.0 | Mutants |
 |---|---|
@@ -116,7 +116,7 @@ held for Bracha among four and for `crash:2,uniform` among five.
 | A flipped bit; false health | `rot_is_served`, `stuck_shows_up`, `new_member_is_up_early` |
 
 Those cover every row of rank 1 of release 0.4.0. The other bugs of rank 1 were then planted one by one, against 150 changing and 150 cunning
-seeds. Of nine, only two were found. So `--kind scheming` ([schemes.py](../../testbed/controller/schemes.py)) has liars that follow a plan through a change.
+seeds. Of nine, only two were found. So `--kind scheming` (`testbed/controller/schemes.py` at b61f0fd) has liars that follow a plan through a change.
 
 | Bug | Mutant | Ordinary seeds | Seeds of its own plan or theme that fail |
 |---|---|---|---|
@@ -139,7 +139,7 @@ seeds. Of nine, only two were found. So `--kind scheming` ([schemes.py](../../te
 
 The scripted tests of the first and last of those three fail with their plants. That of the second was not shown to.
 [carry-lane-waits-for-itself](../bugs/carry-lane-waits-for-itself.md) fails the seed that found it. A sealed epoch that runs on is planted only on real processes.
-[gaps.pml](../../testbed/controller/gaps.pml) now lets claims rise, and finds [rising-gap-silences-endorser](../bugs/rising-gap-silences-endorser.md). No run has a liar that keeps that up.
+`testbed/controller/gaps.pml` at b61f0fd now lets claims rise, and finds [rising-gap-silences-endorser](../bugs/rising-gap-silences-endorser.md). No run has a liar that keeps that up.
 
 `check_clocks` counts the answers that reach a start in time, on the wire, and n - f members at any rate. It finds `versions_settled_early` in 33 of 285 seeds.
 
@@ -164,7 +164,7 @@ kept an older history than the rest, and a sleeper never woke among enough remov
 
 ## The ported scripts
 
-The twelve files in [scripts/liars](../bugs/scripts/liars) differ from their originals in layout, in signing the liar's own values, and
+The twelve files in `journal/bugs/scripts/liars` at b61f0fd differ from their originals in layout, in signing the liar's own values, and
 in the liar's saying that it is ready for a seal. No limit or verdict changed. To see that the liars still attack, each ran against
 nodes with its fix taken out.
 
@@ -172,4 +172,4 @@ nodes with its fix taken out.
 |---|---|
 | `payload_leak`, `removed_liar_fires`, `held_recovering`, `more_liars_split`, `cpu_share`, `slow_source`, `forgery_after_seal` | The bug shows. |
 | `two_versions` | It shows with nothing taken out, and is open. |
-| `large_flood`, `straggler_old_keys`, `removed_liar_votes` | The bug shows with the plants in [planted.py](../bugs/scripts/liars/planted.py). |
+| `large_flood`, `straggler_old_keys`, `removed_liar_votes` | The bug shows with the plants in `journal/bugs/scripts/liars/planted.py` at b61f0fd. |

@@ -1,7 +1,7 @@
 # Liars that falsify what follows pruning and changes
 
 The [simulator's](controller-simulator.md) liars never falsified `Last` or `Summary`, a parcel's `rival` or `doubled`, or the newer fields of `Hello`, `Past` and `Status`.
-`--kind cunning` ([cunning.py](../../testbed/controller/cunning.py)) is the changing run with liars that do, under the same judge. It is a kind of its own, so every
+`--kind cunning` (`testbed/controller/cunning.py` at b61f0fd) is the changing run with liars that do, under the same judge. It is a kind of its own, so every
 older seed gives the run that it did. Falsifying only what an honest member would send found nothing in 1,270 seeds, since few runs send a `Last`. These liars also send
 such sections unasked, with true signatures.
 

@@ -65,7 +65,7 @@ What the first reading left:
 
 | What | Verdict |
 |---|---|
-| `straggler_old_keys`, `removed_liar_votes`, `large_flood` | Unchanged, each shows its bug with [its plant](../bugs/scripts/liars/planted.py), and behaves without. So does `--leaked` with the plant. `large_flood` showed in 3 of 3 runs |
+| `straggler_old_keys`, `removed_liar_votes`, `large_flood` | Unchanged, each shows its bug with its plant (`journal/bugs/scripts/liars/planted.py` at b61f0fd), and behaves without. So does `--leaked` with the plant. `large_flood` showed in 3 of 3 runs |
 | The spamming liar; the live storm's order | Upheld. The trial waits until the spam has arrived. The drills are judged before any clock runs |
 | The simulator's liars and tricks | **A gap.** They never falsify `Last` or `Summary`, a parcel's `rival` or `doubled`, or the new fields of `Hello`, `Past` and `Status`. With all but `rival` and `arrivals` falsified by hand, 1,270 seeds passed, and 792 of them held such a lie |
 | `replication.pml` | A resumed life is a pause in it, and a caretaker an ordinary leader. It lacked invited disks, and now has them, with a plant. It leaves out an old disk that is named as a fourth and ranks among the first three |
@@ -102,7 +102,7 @@ The corrections for seeds 206183 and 224732 are upheld in the part above.
 
 At 3464c89, `machine/lone_word.py` let two liars among seven split the group for as long as one kept raising its claim at one endorser during
 every sync. That endorser then told nobody, not even what it had saved before. `gaps.pml` cannot show this, since its claims never rise.
-Commit 0901375 fixes it, and was read too. It changes no existing test, and [the test of the split](../../tests/controller/test_rising_gap.py) fails without it.
+Commit 0901375 fixes it, and was read too. It changes no existing test, and the test of the split (`tests/controller/test_rising_gap.py` at b61f0fd) fails without it.
 
 ## From 2858177 to 8cfbab4
 
