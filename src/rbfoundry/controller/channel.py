@@ -16,21 +16,22 @@ import time
 from typing import Annotated, cast
 
 import msgspec
-from cryptography.exceptions import InvalidSignature, InvalidTag
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-VERSION = 5  # of all that goes over a connection
-MAX_CERTIFICATES, MAX_CERTIFICATE_BYTES = 8, 60 << 10  # in one handshake, together
+from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 
-_PURPOSE = b"rbfoundry link"
+VERSION = 5  # of all that goes over a connection
+
+_PURPOSE = b"link"
 _LENGTH_BYTES, _TAG_BYTES = 4, 16
-_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, MAX_CERTIFICATE_BYTES + 512
+_CERTIFICATES, _CERTIFICATE_BYTES = 64, 60 << 10  # in one handshake; the next carries more
+_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, _CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
 _SLICE_SECONDS = 0.001  # how long one connection may keep the others waiting
 
-_Name = Annotated[str, msgspec.Meta(max_length=64)]
+_Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME)]
 
 
 class _Opening(msgspec.Struct, array_like=True, frozen=True):
@@ -49,7 +50,7 @@ class _Greeting(_Opening, frozen=True):
 
 
 class _Proof(msgspec.Struct, array_like=True, frozen=True):
-    certificates: Annotated[list[bytes], msgspec.Meta(max_length=MAX_CERTIFICATES)]
+    certificates: Annotated[list[bytes], msgspec.Meta(max_length=_CERTIFICATES)]
     signature: bytes
 
 
@@ -60,25 +61,23 @@ def framed(data: bytes) -> bytes:
 class Owner:
     """Whoever makes channels, and is told what comes of them.
 
-    By default it lets in those who have its own `key`, so two programs can share one secret.
+    By default it lets in those whose `keys` have its own secret, so two programs can simply share one.
     """
 
-    def __init__(self, name: str, group: bytes, key: Ed25519PrivateKey) -> None:
-        self.name, self.group, self.key = name, group, key
-        self.public_key = key.public_key().public_bytes_raw()
+    def __init__(self, keys: Keys, group: bytes) -> None:
+        self.name, self.keys, self.group = keys.member, keys, group
 
     def newest_certificate(self) -> int:
         return 0
 
     def certificates_after(self, number: int) -> list[bytes]:
-        """Oldest first. Only as many of the newest are sent as the handshake has room for."""
         return []
 
-    def on_certificate(self, certificate: bytes) -> None:
-        """It may come from anyone."""
+    def on_certificates(self, certificates: list[bytes]) -> None:
+        """They may come from anyone."""
 
     def admits(self, name: str, key: bytes) -> bool:
-        return key == self.public_key
+        return key == self.keys.public
 
     def on_open(self, channel: "Channel") -> None:
         pass
@@ -212,7 +211,7 @@ class Channel(asyncio.Protocol):
 
     def _greet(self) -> X25519PrivateKey:
         owner, self._exchange = self._owner, X25519PrivateKey.generate()
-        keys = owner.public_key, self._exchange.public_key().public_bytes_raw()
+        keys = owner.keys.public, self._exchange.public_key().public_bytes_raw()
         greeting = _Greeting(VERSION, owner.name, self.peer, owner.group, owner.newest_certificate(), *keys)
         self._greeting = framed(msgspec.msgpack.encode(greeting))
         self._write(self._greeting)
@@ -234,24 +233,25 @@ class Channel(asyncio.Protocol):
             return self._refuse("it belongs to another group")
         if (greeting.sender, greeting.receiver) != (self.peer, owner.name) or self.peer == owner.name:
             return self._refuse("it is not the member that was expected")
-        outgoing = _PURPOSE + self._greeting + framed(data)
-        self._to_be_signed = incoming = _PURPOSE + framed(data) + self._greeting
+        outgoing = self._greeting + framed(data)
+        self._to_be_signed = incoming = framed(data) + self._greeting
         self._sealing = AESGCM(hmac.digest(secret, outgoing, "sha256"))
         self._opening = AESGCM(hmac.digest(secret, incoming, "sha256"))
         self.peer_key, self._take, self._longest = greeting.key, self._take_proof, _MAX_PROOF_BYTES
-        newer = owner.certificates_after(greeting.certificate)[-MAX_CERTIFICATES:]
-        while sum(map(len, newer)) > MAX_CERTIFICATE_BYTES:
-            del newer[0]
-        self.send(msgspec.msgpack.encode(_Proof(newer, owner.key.sign(outgoing))))
+        newer = owner.certificates_after(greeting.certificate)[:_CERTIFICATES]
+        while sum(map(len, newer)) > _CERTIFICATE_BYTES:
+            newer.pop()
+        self.send(msgspec.msgpack.encode(_Proof(newer, owner.keys.sign(_PURPOSE, outgoing))))
 
     def _take_proof(self, data: bytes) -> None:
         try:
             proof = msgspec.msgpack.decode(data, type=_Proof)
-            Ed25519PublicKey.from_public_bytes(self.peer_key).verify(proof.signature, self._to_be_signed)
-        except (ValueError, msgspec.DecodeError, RecursionError, InvalidSignature):
+        except (ValueError, msgspec.DecodeError, RecursionError):
+            return self._refuse("it does not speak this protocol")
+        if not verify(self.peer_key, _PURPOSE, self._to_be_signed, proof.signature):
             return self._refuse("it does not hold the key that it shows")
-        for certificate in proof.certificates:
-            self._owner.on_certificate(certificate)
+        if proof.certificates:
+            self._owner.on_certificates(proof.certificates)
         if not self._owner.admits(self.peer, self.peer_key):
             self.send(_UNWELCOME)
             return self._refuse("its key is not that of a member with its name")

@@ -53,6 +53,7 @@ PRAGMA secure_delete = OFF;
 PRAGMA journal_size_limit = 33554432;
 """
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
 _ABOVE = b"\xff" * 256  # any key's ending
 
@@ -69,6 +70,16 @@ def _checksum(key: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key))
 
 
+def format_of(database: Path) -> int | None:
+    """None if it is no database. SQLite is not asked, since it would change a folder that is then refused.
+
+    Never call it while this process has the database open, which would lose its lock.
+    """
+    with database.open("rb") as file:
+        kind, version = _FILE_HEADER.unpack(file.read(_FILE_HEADER.size).ljust(_FILE_HEADER.size))
+    return version if kind == _SQLITE else None
+
+
 class Disk:
     """Raises InputError if the folder cannot be used, and Damaged if opening it again would set it aside."""
 
@@ -80,6 +91,7 @@ class Disk:
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
+        self._needed: Future[None] | None = None  # what its sync must wait for
         try:
             make_folder(folder, secret=True)
             with ExitStack() as files, self._naming_errors():
@@ -103,6 +115,7 @@ class Disk:
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(self._db.close)
+        self._db.text_factory = bytes  # a damaged row may pass for text
         self._db.executescript(_PRAGMAS)
         self._redo = Redo(Path(f"{path}-redo"))
         files.callback(self._redo.close)
@@ -121,15 +134,12 @@ class Disk:
         move(self._folder / _DAMAGED, self.set_aside)
 
     def _check_format(self, path: Path) -> None:
-        """Without SQLite, which would change the files of a folder that is then refused."""
-        with path.open("rb") as file:
-            kind, version = _FILE_HEADER.unpack(file.read(_FILE_HEADER.size).ljust(_FILE_HEADER.size))
-        if kind != _SQLITE:
+        if (version := format_of(path)) is None:
             raise self._damaged()
         if version < FORMAT:
             raise InputError(
                 f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
-                f"Convert it with `rbfoundry enrol --data {self._folder}`: see docs/controller-changes.md"
+                f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
             )
         if version > FORMAT:
             raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
@@ -159,11 +169,8 @@ class Disk:
         try:
             yield
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            # With no code, the error is Python's: a damaged row has passed for text. With the plain one, a
-            # damaged schema has another table or column.
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
-            is_damage = code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-            if is_damage and not isinstance(error, sqlite3.ProgrammingError):
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if code in _DAMAGE or isinstance(error, UnicodeDecodeError):  # the error quotes a damaged schema
                 raise self._damaged() from error
             raise OSError(f"{self._folder / DATABASE}: {error}") from error
 
@@ -202,7 +209,7 @@ class Disk:
         while self._handed and self._handed[0][1].done():
             self._handed[0][1].result()
             self._handed.popleft()
-        self._needed: Future[None] | None = None  # what the sync must wait for
+        self._needed = None
         if not self._redo.has_room(self._unsynced):
             before = self._handed[-1][1] if self._handed else None
             saving = self._writer.submit(self._save, self._recent, self._commits, before)
