@@ -38,6 +38,9 @@ _SECTIONS = {
         "keys": "Make a group's file and its pairwise keys.",
         "bundle": "Prove a protocol and sign it for controllers.",
         "node": "Run one controller of a group.",
+        "send": "Broadcast through a running controller.",
+        "receive": "Print a running controller's events.",
+        "health": "Show a running controller's view of its group.",
         "live-host": "Run nodes for `live --host` on this machine.",
     },
     "Run a cluster": {

@@ -3,13 +3,20 @@
 A pipe or an open file may outlive the node, and what has been read is gone. The rest of a line is no line.
 """
 
+import codecs
 import os
 import select
 import stat
 import threading
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from contextlib import suppress
 from pathlib import Path
+
+from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.core.errors import InputError
+
+MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
 
 _READ_BYTES = 64 << 10
 _MARK_BYTES = 96
@@ -19,6 +26,26 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 class MarkFailed(Exception):
     """The file that says where the input stands cannot be used."""
+
+
+class TornLine(InputError):
+    """Only a file's last line may lack its newline. On a pipe, that is what a writer leaves when it dies."""
+
+
+def whole_lines(descriptor: int, read: Callable[[], bytes] | None = None) -> Iterator[list[bytes]]:
+    """The lines of each read, without their endings."""
+    rest, is_first = b"", True
+    while data := read() if read else os.read(descriptor, _READ_BYTES):
+        if is_first and data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            raise InputError("the input is UTF-16: expected UTF-8, or --base64 for other bytes")
+        *lines, rest = (rest + (data.removeprefix(codecs.BOM_UTF8) if is_first else data)).split(b"\n")
+        rest, is_first = rest[:MAX_LINE_BYTES], False
+        if lines:
+            yield [line.removesuffix(b"\r") for line in lines]
+    if rest and not stat.S_ISREG(os.fstat(descriptor).st_mode):
+        raise TornLine("the input ended inside a line, so its writer may have died: expected a newline")
+    if rest:
+        yield [rest.removesuffix(b"\r")]
 
 
 class Input:
@@ -58,12 +85,12 @@ class Input:
                     raise CancelledError
                 return self._read_and_mark()
 
-    def close(self, most: int) -> None:
-        """Read no more, but for up to `most` bytes of a begun line that have come already."""
+    def close(self) -> None:
+        """Read no more, but for the end of a begun line, if that has come already."""
         self._is_closed = True
         if self._reading.acquire(timeout=_CLOSE_SECONDS):
             with suppress(OSError, MarkFailed):  # The mark stays.
-                for _ in range(most):
+                for _ in range(MAX_LINE_BYTES):
                     if not (self._is_inside_a_line and select.select([self._descriptor], [], [], 0)[0]):
                         break
                     if os.read(self._descriptor, 1) in (b"", b"\n"):

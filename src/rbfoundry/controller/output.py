@@ -13,12 +13,13 @@ import termios
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from errno import EPIPE
+from errno import ENOENT, EPIPE
 from queue import SimpleQueue
 
 _EVENT_START = b'{"event":'
 _LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
 _WIDE_BYTES = 1 << 20  # the most that Linux gives any user by default
+_DRAIN_SECONDS = 2.0
 
 
 class Output:
@@ -27,12 +28,13 @@ class Output:
     def __init__(self, descriptor: int, on_error: Callable[[OSError], object] = lambda error: None) -> None:
         self.given = self.written = 0  # bytes
         self._descriptor, self._on_error = descriptor, on_error
-        self._mode = os.fstat(descriptor).st_mode
+        status = os.fstat(descriptor)
+        self._mode, self._had_a_name = status.st_mode, status.st_nlink > 0
+        self._name = self._present_name()
         self._synced = 0
         self._failed = False
         self._lines: list[bytes] = []
-        self._handed = self._begun = self._dropped = 0  # bytes
-        self._beginning = threading.Lock()
+        self._handed = 0  # bytes
         self._batches: SimpleQueue[tuple[int, bytes]] = SimpleQueue()  # each with where it ends
         self._loop, self._progress = asyncio.get_running_loop(), asyncio.Event()
         threading.Thread(target=self._write_batches, daemon=True).start()
@@ -40,6 +42,14 @@ class Output:
     @property
     def is_file(self) -> bool:
         return stat.S_ISREG(self._mode)
+
+    @property
+    def was_renamed(self) -> bool:
+        """Whoever rotates a file may have read it to its end already, and be about to delete it."""
+        return self._present_name() != self._name
+
+    def _present_name(self) -> str:
+        return os.readlink(f"/proc/self/fd/{self._descriptor}") if self.is_file else ""
 
     def write(self, line: bytes) -> None:
         """Never waits. The lines of one turn of the event loop share a write."""
@@ -50,18 +60,17 @@ class Output:
         self._lines.append(line)
         self.given += len(line)
 
-    def drop_the_rest(self) -> int:
-        """Give up the lines whose write has not begun. Returns how many bytes the reader may get."""
-        self._hand_over()
-        with self._beginning:
-            self._dropped = self.given
-            return self._begun
-
-    def make_room(self) -> None:
-        """Widen a pipe, so that a slow reader can take the last lines after this process has ended."""
+    async def drain(self) -> None:
+        """Wait for the last lines, as long as the reader takes some. A pipe is widened to hold them."""
+        await asyncio.sleep(0)
         with suppress(OSError):  # it is no pipe, or may be no wider
             if self.written < self.given and fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < _WIDE_BYTES:
                 fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, _WIDE_BYTES)
+        before = None
+        while before != self.written:
+            before = self.written
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.wait_until_written(self.given), _DRAIN_SECONDS)
 
     async def wait_until_written(self, count: int) -> None:
         """Also returns if they never will be."""
@@ -76,6 +85,8 @@ class Output:
             if written > self._synced:
                 await asyncio.to_thread(os.fdatasync, self._descriptor)
                 self._synced = written
+            if self._had_a_name and not os.fstat(self._descriptor).st_nlink:
+                raise OSError(ENOENT, "its file has been deleted")
             return written
         unread = 0
         if stat.S_ISFIFO(self._mode) or stat.S_ISSOCK(self._mode):
@@ -112,10 +123,7 @@ class Output:
             try:
                 while True:
                     end, batch = self._batches.get()
-                    select.select([], [self._descriptor], [])
-                    with self._beginning:
-                        rest = memoryview(batch if end > self._dropped else b"")
-                        self._begun = end if rest else self._begun
+                    rest = memoryview(batch)
                     while rest:
                         rest = rest[self._write_some(rest) :]
                     self._loop.call_soon_threadsafe(self._on_written, end)

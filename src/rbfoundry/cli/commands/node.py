@@ -13,9 +13,22 @@ from rbfoundry.cli.options import FILE, file_option, folder_option
 from rbfoundry.cli.terminal import printable
 from rbfoundry.controller.bundle import Bundle, load_bundle
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.daemon import Daemon
+from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
+from rbfoundry.controller.daemon import Daemon, Options
+from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.messages import checked_expiry
+from rbfoundry.core.errors import InputError
+
+FAILED, REMOVED = 1, 3
+
+
+def _expiry(text: str) -> tuple[bytes, float]:
+    prefix, equals, number = text.rpartition("=")
+    try:
+        return os.fsencode(prefix), checked_expiry(float(number if equals else ""))
+    except ValueError:
+        raise InputError(f"--expire is {text!r}: expected PREFIX=SECONDS, such as PULSE=5") from None
 
 
 @click.command()
@@ -40,6 +53,13 @@ from rbfoundry.controller.group import Group, Keys
 @click.option(
     "--urgent", metavar="PREFIX", help="Payloads that start with this never wait behind this node's others."
 )
+@click.option(
+    "--expire", metavar="PREFIX=SECONDS", multiple=True, help="Payloads that start so expire. May be repeated."
+)
+@click.option("--confirm", is_flag=True, help="Ask peers to confirm each line of input at once.")
+@click.option("--socket", metavar="PATH", type=click.Path(path_type=Path), help="Serve programs on this Unix socket.")
+@click.option("--no-pipes", is_flag=True, help="Read no input and print no events.")
+@click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics here.")
 @click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
 def command(
     protocol: Path,
@@ -52,21 +72,31 @@ def command(
     binary: bool,
     history: int,
     urgent: str | None,
+    expire: tuple[str, ...],
+    confirm: bool,
+    socket: Path | None,
+    no_pipes: bool,
+    metrics: str | None,
 ) -> None:
     """Run one controller of a group.
 
     Each line of input is broadcast. Deliveries and the group's health are printed as JSON, one object a line.
-    A bundle's signature is checked, and a .rbp file is proven first. SIGHUP reads the three files again, to
-    move to a new epoch.
+    With --socket, any number of programs can use `send`, `receive` and `health`. A bundle's signature is
+    checked, and a .rbp file is proven first. SIGHUP reads the three files again, to move to a new epoch.
     """
+    if no_pipes and (after is not None or binary or confirm):
+        raise InputError("--after, --base64 and --confirm apply to the pipes: expected none with --no-pipes")
+    marks = Marks(None if urgent is None else os.fsencode(urgent), tuple(map(_expiry, expire)))
+    options = Options(
+        pipes=not no_pipes, after=after, binary=binary, confirm=confirm, marks=marks, socket=socket, metrics=metrics
+    )
     load = partial(load_member, protocol, group_file, keys_file)
     files = load()
     gc.freeze()
     gc.set_threshold(50_000)
 
     async def serve() -> int:
-        prefix = None if urgent is None else os.fsencode(urgent)
-        daemon = Daemon(load, after=after, binary=binary, urgent=prefix)
+        daemon = Daemon(load, options)
         controller = Controller(
             *files,
             data,
@@ -79,7 +109,7 @@ def command(
             await daemon.run(controller)
         except ControllerStopped as error:
             daemon.tell_operator(printable(f"error: {error}"))
-            return 1
+            return REMOVED if isinstance(error, Removed) else FAILED
         finally:
             await daemon.flush_errors()
         return 0

@@ -1,0 +1,35 @@
+"""`rbfoundry health`: show a running controller's view of its group."""
+
+import sys
+
+import click
+
+from rbfoundry.cli.options import json_option
+from rbfoundry.cli.terminal import bullets, paragraph, print_json, table
+from rbfoundry.controller.client import NodeClient
+
+_PATIENCE_SECONDS = 10
+
+
+@click.command()
+@click.argument("socket", metavar="SOCKET")
+@json_option
+def command(socket: str, as_json: bool) -> None:
+    """Show a running controller's view of its group.
+
+    The exit code is 0 if every member is up and there is no warning, and 1 otherwise.
+    """
+    health = NodeClient(socket, timeout=_PATIENCE_SECONDS).health()
+    if as_json:
+        print_json(health)
+    else:
+        paragraph(
+            f"Member {health.member}, epoch {health.epoch}. Faults left: {health.faults_left}. "
+            f"Unconfirmed broadcasts: {health.unconfirmed:,}.\n"
+        )
+        table(["member", "state"], health.members.items())
+        click.echo()
+        for title, texts in ("Warnings", health.warnings), ("Latest alarms", health.alarms):
+            if texts:
+                bullets(title, texts)
+    sys.exit(bool(health.warnings) or set(health.members.values()) != {"up"})

@@ -1,0 +1,58 @@
+"""`rbfoundry send`: broadcast through a running controller's socket."""
+
+import base64
+import binascii
+import os
+from collections.abc import Iterable, Iterator
+from itertools import chain
+
+import click
+
+from rbfoundry.cli.terminal import print_json
+from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.input import whole_lines
+from rbfoundry.controller.messages import Refused
+from rbfoundry.core.errors import InputError
+
+
+def _decoded(texts: Iterable[bytes]) -> Iterator[bytes]:
+    for number, text in enumerate(texts, 1):
+        try:
+            yield base64.b64decode(text, validate=True)
+        except binascii.Error as error:
+            raise InputError(f"line {number}: expected base64: {error}") from None
+
+
+@click.command()
+@click.argument("socket", metavar="SOCKET")
+@click.argument("texts", metavar="[TEXT]...", nargs=-1)
+@click.option("--urgent", is_flag=True, help="Never wait behind ordinary broadcasts.")
+@click.option("--expire", metavar="SECONDS", type=float, help="Members print it as expired after this long.")
+@click.option("--confirm", is_flag=True, help="Wait until a quorum has it on disk.")
+@click.option("--base64", "binary", is_flag=True, help="Payloads are base64, not text.")
+@click.option("--timeout", metavar="SECONDS", type=click.FloatRange(0, 1e9, min_open=True), help="Give up if the node is silent for this long.")
+def command(
+    socket: str,
+    texts: tuple[str, ...],
+    urgent: bool,
+    expire: float | None,
+    confirm: bool,
+    binary: bool,
+    timeout: float | None,
+) -> None:
+    """Broadcast through a running controller.
+
+    Each TEXT is one broadcast. Without any, each line of input is. The node's answers are printed as JSON.
+    The exit code is 0 if all were accepted, 2 if one was refused, and 1 if the node stopped or was silent.
+    """
+    payloads = map(os.fsencode, texts) if texts else chain.from_iterable(whole_lines(0))
+    answers = NodeClient(socket, timeout=timeout).send_all(
+        _decoded(payloads) if binary else payloads, urgent=urgent, expires_in=expire, confirm=confirm
+    )
+    refusal = None
+    for answer in answers:
+        print_json(answer)
+        if isinstance(answer, Refused):
+            refusal = refusal or answer
+    if refusal:
+        raise InputError(f"line {refusal.line} was refused: {refusal.error}")

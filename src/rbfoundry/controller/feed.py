@@ -1,0 +1,83 @@
+"""One writer's broadcasts, on their way from a pipe or a connection to the controller.
+
+Ordinary ones wait in memory for room in their lane, so that an urgent one behind them is sent at once. Each
+takes its time when it is read, so waiting makes none look younger, and versions rise in the writer's order.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import NamedTuple
+
+from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.messages import Accepted, Refused
+from rbfoundry.controller.sending import Broadcast
+from rbfoundry.core.errors import InputError
+
+_OVERHEAD_BYTES = 128  # counted for each broadcast
+
+
+class Marks(NamedTuple):
+    """What the start of a payload asks for. Of several expiries, the shortest holds."""
+
+    urgent: bytes | None = None
+    expiries: tuple[tuple[bytes, float], ...] = ()
+
+
+class Feed:
+    """`on_answer` is also told whether a confirmation was asked for. The lanes are answered independently."""
+
+    def __init__(
+        self,
+        controller: Controller,
+        marks: Marks,
+        on_answer: Callable[[Accepted | Refused, bool], None],
+        ahead_bytes: int,
+    ) -> None:
+        self.lines = 0
+        self._controller, self._marks, self._on_answer = controller, marks, on_answer
+        self._ahead_bytes, self._unanswered_bytes = ahead_bytes, 0
+        self._room = asyncio.Event()
+        self._answer_to = self._answer  # one bound method serves them all
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._unanswered_bytes
+
+    def add(self, payload: bytes, urgent: bool, expires_in: float | None, confirm: bool) -> None:
+        prefix, expiries = self._marks
+        urgent = urgent or (prefix is not None and payload.startswith(prefix))
+        for start, seconds in expiries:
+            if payload.startswith(start) and (expires_in is None or seconds < expires_in):
+                expires_in = seconds
+        try:
+            broadcast = self._controller.prepare(payload, urgent, expires_in, confirm)
+        except InputError as error:
+            self.refuse(str(error))
+            return
+        self.lines += 1
+        self._unanswered_bytes += len(payload) + _OVERHEAD_BYTES
+        broadcast.line, broadcast.on_answer = self.lines, self._answer_to
+        self._controller.offer(broadcast)
+
+    def refuse(self, error: str) -> None:
+        self.lines += 1
+        self._on_answer(Refused(self.lines, error), False)
+
+    async def wait_for_room(self) -> None:
+        await self._wait_for(self._ahead_bytes)
+
+    async def wait_until_empty(self) -> None:
+        await self._wait_for(0)
+
+    async def _wait_for(self, most_bytes: int) -> None:
+        while self._unanswered_bytes > most_bytes:
+            self._room.clear()
+            await self._room.wait()
+
+    def _answer(self, broadcast: Broadcast, result: str | Exception) -> None:
+        self._unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES
+        self._room.set()
+        if isinstance(result, str):
+            self._on_answer(Accepted(broadcast.line, result), broadcast.confirm)
+        elif not (isinstance(result, ControllerStopped) and result.__cause__):  # or it may be on the disk
+            self._on_answer(Refused(broadcast.line, str(result)), False)

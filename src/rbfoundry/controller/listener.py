@@ -1,0 +1,219 @@
+"""A node's Unix socket. Each message is a length and that much JSON, so none can be torn or mixed.
+
+Each connection is one writer with a feed of its own, and may follow the log from a position of its own. The
+log is on disk, so a client that reads slowly costs no memory and holds up only itself.
+"""
+
+import asyncio
+import os
+import select
+import socket
+import stat
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from rbfoundry.controller import messages
+from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.feed import Feed, Marks
+from rbfoundry.controller.messages import Accepted, Confirmed, Error, Follow, Refused, Send
+from rbfoundry.core.errors import InputError
+
+MAX_CLIENTS = 512
+
+_MODE = 0o660
+_AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
+_REQUESTS_AT_ONCE = 256
+_HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
+_PARTING_SECONDS = 2.0  # for clients to take their last answers
+
+
+def _bind(path: Path) -> socket.socket:
+    """Nobody can connect before `listen`, so the mode is right from the start."""
+    listening = socket.socket(socket.AF_UNIX)
+    try:
+        with suppress(FileNotFoundError), socket.socket(socket.AF_UNIX) as probe:
+            if not stat.S_ISSOCK(path.lstat().st_mode):
+                raise OSError("it exists, and is not a socket")
+            probe.setblocking(False)
+            with suppress(ConnectionRefusedError):
+                probe.connect(str(path))
+                raise OSError("another program is listening there")
+            path.unlink()  # a killed node has left it
+        listening.bind(str(path))
+        os.chmod(path, _MODE)
+        listening.listen(socket.SOMAXCONN)
+    except OSError as error:
+        listening.close()
+        raise InputError(f"cannot listen on {path}: {error.strerror or error}") from None
+    return listening
+
+
+class Listener:
+    def __init__(self, controller: Controller, marks: Marks) -> None:
+        self._controller, self._marks = controller, marks
+        self._clients: dict[_Client, asyncio.Task[None]] = {}
+
+    @asynccontextmanager
+    async def listening(self, path: Path) -> AsyncIterator[None]:
+        server = await asyncio.start_unix_server(self._admit, sock=_bind(path), backlog=socket.SOMAXCONN)
+        try:
+            yield
+        finally:
+            path.unlink(missing_ok=True)
+            server.close()
+            for task in self._clients.values():
+                task.cancel()
+
+    async def part(self) -> None:
+        """Once the controller has closed, which answers the broadcasts that waited."""
+        clients, self._clients = self._clients, {}
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_PARTING_SECONDS):
+                await asyncio.gather(*(client.close() for client in clients))
+
+    def _admit(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        client = _Client(self._controller, self._marks, writer)
+        if len(self._clients) >= MAX_CLIENTS:
+            for gone in [other for other in self._clients if other.has_hung_up()]:
+                self._clients.pop(gone).cancel()
+                gone.abort()
+        if len(self._clients) >= MAX_CLIENTS:
+            client.reply(Error(f"the node has {MAX_CLIENTS} clients already"))
+            client.flush()
+            writer.close()
+        else:
+            self._clients[client] = asyncio.create_task(self._serve(client, reader))
+
+    async def _serve(self, client: "_Client", reader: asyncio.StreamReader) -> None:
+        try:
+            await client.serve(reader)
+            await client.close()
+        except ControllerStopped:
+            return  # `part` sees to it
+        except Exception as error:
+            self._controller.fail(error)
+        del self._clients[client]
+
+
+class _Client:
+    def __init__(self, controller: Controller, marks: Marks, writer: asyncio.StreamWriter) -> None:
+        self._controller, self._writer = controller, writer
+        self._feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
+        self._unwritten: list[bytes] = []
+        self._owed = 0  # answers and confirmations
+        self._settled = asyncio.Event()
+        self._following: asyncio.Task[None] | None = None
+
+    async def serve(self, reader: asyncio.StreamReader) -> None:
+        """Until the client has finished writing and has all that it asked for, or is gone."""
+        try:
+            try:
+                await self._take_requests(reader)
+            except InputError as error:
+                self._give_up(error)
+            except (asyncio.IncompleteReadError, ConnectionError):
+                pass
+            while (self._owed or self._following) and not (self._feed.is_empty and self.has_hung_up()):
+                self._settled.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_HANG_UP_SECONDS):
+                        await self._settled.wait()
+        finally:
+            if self._following:
+                self._following.cancel()
+
+    async def _take_requests(self, reader: asyncio.StreamReader) -> None:
+        while True:
+            for _ in range(_REQUESTS_AT_ONCE):
+                length = int.from_bytes(await reader.readexactly(messages.LENGTH_BYTES))
+                if length > messages.MAX_MESSAGE_BYTES:
+                    raise InputError(
+                        f"the message's first four bytes give a length of {length:,}: "
+                        f"expected at most {messages.MAX_MESSAGE_BYTES:,}"
+                    )
+                await self._take(await reader.readexactly(length))
+            await asyncio.sleep(0)
+
+    async def _take(self, message: bytes) -> None:
+        try:
+            request = messages.decode_request(message)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"expected a request: {error}") from None
+        if isinstance(request, Send):
+            payload = request.base64 if request.text is None else request.text.encode()
+            if payload is None or None not in (request.text, request.base64):
+                raise InputError('expected a request to send either "text" or "base64"')
+            self._owed += 1
+            self._feed.add(payload, request.urgent, request.expires_in, request.confirm)
+            await self._feed.wait_for_room()
+        elif not isinstance(request, Follow):
+            self.reply(self._controller.health())
+        elif self._following is None:
+            self._following = asyncio.create_task(self._follow(request.after))
+        else:
+            raise InputError("expected one request to follow on each connection")
+        if self._writer.transport.get_write_buffer_size() > messages.MAX_MESSAGE_BYTES:
+            await self._writer.drain()
+
+    async def _follow(self, after: int | None) -> None:
+        try:
+            async with aclosing(self._controller.pages(after, bookmarked=False)) as pages:
+                async for events in pages:
+                    self._unwritten += (messages.prefixed(messages.encode_event(each)) for each in events)
+                    self.flush()
+                    await self._writer.drain()
+        except InputError as error:
+            self._give_up(error)
+        except (ConnectionError, ControllerStopped):
+            pass
+
+    def _give_up(self, error: InputError) -> None:
+        self.reply(Error(str(error)))
+        if self._following:
+            self._following.cancel()
+        self._following = None
+        self._settled.set()
+
+    def _on_answer(self, answer: Accepted | Refused, confirm: bool) -> None:
+        if confirm and isinstance(answer, Accepted):
+            self.reply(answer)
+            self._controller.when_confirmed(answer.id, lambda: self._settle(Confirmed(answer.id)))
+        else:
+            self._settle(answer)
+
+    def _settle(self, reply: object) -> None:
+        self.reply(reply)
+        self._owed -= 1
+        if not self._owed:
+            self._settled.set()
+
+    def reply(self, reply: object) -> None:
+        """The replies of one turn of the event loop share a write."""
+        if not self._unwritten:
+            asyncio.get_running_loop().call_soon(self.flush)
+        self._unwritten.append(messages.prefixed(messages.encode(reply)))
+
+    def flush(self) -> None:
+        data, self._unwritten = b"".join(self._unwritten), []
+        if data and not self._writer.is_closing():
+            self._writer.write(data)
+
+    def has_hung_up(self) -> bool:
+        """The end of its input does not show that, since it may go on reading."""
+        if self._writer.is_closing():
+            return True
+        poll = select.poll()
+        poll.register(self._writer.get_extra_info("socket").fileno(), 0)
+        return bool(poll.poll(0))
+
+    def abort(self) -> None:
+        self._writer.transport.abort()
+
+    async def close(self) -> None:
+        self.flush()
+        self._writer.close()
+        with suppress(OSError):
+            await self._writer.wait_closed()
