@@ -1,0 +1,21 @@
+"""Judges the record of a run against the controller's promises, with one checker for each.
+
+The checkers are written from the design, and import nothing of the controller. Each raises `Violation`.
+"""
+
+from testbed.controller.judge import health, safety, totality, wire
+
+CHECKS = (*safety.CHECKS, *totality.CHECKS, *wire.CHECKS, *health.CHECKS)
+CHECKS_AT_REST = (*totality.CHECKS_AT_REST, *health.CHECKS_AT_REST)
+
+
+def judge(record):
+    """What must hold at every moment."""
+    for check in CHECKS:
+        check(record)
+
+
+def judge_at_rest(record, correct):
+    """What must hold once `correct` have been connected, and left in peace, for long enough."""
+    for check in CHECKS_AT_REST:
+        check(record, correct)

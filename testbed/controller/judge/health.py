@@ -1,0 +1,56 @@
+"""The promises about what health shows."""
+
+from testbed.controller.judge.record import MISSED, Violation
+
+UP, LIAR = "up", "liar"
+SLACK_SECONDS = 1  # for a link to be seen as down, and for a disk to sync
+
+
+def nobody_is_slandered(record):
+    for health in record.healths:
+        for peer, state in health.states.items():
+            if state == LIAR and not {health.member, peer} & record.liars:
+                raise Violation("health", f"{health.member} shows {peer} as a liar")
+
+
+def up_means_level(record):
+    """A peer is `up` only if it has vouched for all that this member had delivered ten seconds ago.
+
+    A later place of the lane will do, since a peer may have skipped to there.
+    """
+    for health in record.healths:
+        if health.member in record.liars:
+            continue
+        program = record.programs[health.member]
+        before = health.at - record.stuck_seconds - SLACK_SECONDS
+        started = max(life.at for life in program.lives if life.at <= health.at)
+        highest = {}
+        for event in program.events:
+            if started <= event.at <= before and event.kind != MISSED:
+                batch = record.batches[event.line.batch]
+                if not record.is_closed(batch) and batch.origin not in record.liars:
+                    highest[batch.lane] = max(
+                        batch, highest.get(batch.lane, batch), key=lambda each: each.place
+                    )
+        for peer, state in health.states.items():
+            if state == UP and peer != health.member and peer not in record.liars:
+                for batch in highest.values():
+                    later = (each for each in record.lane(batch.lane) if each.place >= batch.place)
+                    times = (record.vouches.get(each.hash, {}).get(peer) for each in later)
+                    if not any(at is not None and at <= health.at for at in times):
+                        raise Violation("health", f"{health.member} shows {peer} as up, which lacks {batch}")
+
+
+def all_is_well(record, correct):
+    """At rest, correct members are `up` and have nothing unconfirmed, and stopped ones are not `up`."""
+    for member in correct:
+        health = next(each for each in reversed(record.healths) if each.member == member)
+        for peer, state in health.states.items():
+            if peer not in record.liars and (state == UP) != (peer in correct):
+                raise Violation("health", f"at rest, {member} shows {peer} as {state}")
+        if health.unconfirmed:
+            raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
+
+
+CHECKS = (nobody_is_slandered, up_means_level)
+CHECKS_AT_REST = (all_is_well,)

@@ -1,0 +1,220 @@
+"""What happened in a run: what programs sent and got back, what was signed, and what crossed the links.
+
+It is plain data, and knows nothing of the machine. A member is one key, labelled `a`, and `a2` once the name
+`a` has passed to a second key. Times are the simulator's true seconds, and clocks are members' nanoseconds.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
+
+
+class Violation(Exception):
+    def __init__(self, promise, text):
+        super().__init__(promise, text)
+        self.promise, self.text = promise, text
+
+    def __str__(self):
+        return f"{self.promise}: {self.text}"
+
+
+class Terms(NamedTuple):
+    """A certificate, and what the run did under it."""
+
+    number: int
+    at: float
+    roster: tuple[str, ...]
+    faults: object  # a `Faults`
+    plans: dict  # for each origin, its protocol and the members by rank
+    prefixes: dict  # only for the origins that are restricted
+    closed_before: int = 0
+    overrun: bool = False  # it has more liars than it allows
+
+
+class Batch(NamedTuple):
+    hash: bytes
+    at: float
+    origin: str
+    urgent: bool
+    place: tuple[int, int, int]  # certificate, round and slot
+    parent: bytes | None
+    count: int  # of lines
+    size: int  # what it counts for in a window
+    payloads: tuple[bytes, ...] | None = None  # known only of what a liar has made up
+
+    @property
+    def lane(self):
+        return self.origin, self.urgent
+
+    def __str__(self):
+        number, round, slot = self.place
+        return f"{self.origin}{'!' * self.urgent}:{number}.{round}/{slot}#{self.hash.hex()[:4]}"
+
+
+class Line(NamedTuple):
+    batch: bytes
+    index: int
+
+
+@dataclass
+class Sent:
+    at: float
+    life: int
+    payload: bytes
+    urgent: bool
+    clock: int
+    expires: int | None
+    number: int  # of the certificate that the origin ran then
+    refused: bool = False
+    line: Line | None = None  # set by `accepted`
+    accepted_at: float | None = None
+    confirmed_at: float | None = None
+
+
+class Event(NamedTuple):
+    at: float
+    life: int
+    kind: str
+    position: int
+    origin: str | None  # a name, which says nothing of the key
+    clock: int  # the reader's
+    logged_in: int | None = None  # a certificate that the member had entered before it logged this
+    line: Line | None = None
+    id: str = ""
+    version: str = ""
+    payload: bytes = b""
+    time: int = 0
+    expires: int | None = None
+    count: int = 0
+
+
+@dataclass
+class Life:
+    """One start of a member."""
+
+    at: float
+    after: int | None = None
+    first_start: bool = False
+    kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
+    refused: bool = False  # its `after` was refused, and it went on without
+    ended_at: float | None = None
+    met: dict[str, float] = field(default_factory=dict)  # when it had each peer's first `Hello` on disk
+
+
+@dataclass
+class Program:
+    name: str
+    lives: list[Life] = field(default_factory=list)
+    sent: list[Sent] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+    highest_clock: int = 0
+    entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
+
+    def losses(self):
+        return [life for life in self.lives if life.kept_until is not None]
+
+    def lost_between(self, first, last):
+        return any(first <= life.at <= last for life in self.losses())
+
+    def still_has(self, at):
+        """Whether its folder still has what it wrote at that time."""
+        return not any(life.kept_until <= at <= life.at for life in self.losses())
+
+
+class Vote(NamedTuple):
+    at: float
+    sender: str
+    receiver: str
+    batch: bytes
+    type: int
+
+
+class Health(NamedTuple):
+    at: float
+    member: str
+    states: dict[str, str]  # by peer
+    unconfirmed: int = 0
+    faults_left: int = 0
+    warnings: tuple[str, ...] = ()
+
+
+@dataclass
+class Record:
+    share: int
+    stuck_seconds: float = 10
+    now: float = 0
+    certificates: dict[int, Terms] = field(default_factory=dict)
+    programs: dict[str, Program] = field(default_factory=dict)
+    liars: set[str] = field(default_factory=set)  # a stolen key is one
+    batches: dict[bytes, Batch] = field(default_factory=dict)
+    votes: list[Vote] = field(default_factory=list)
+    vouches: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each member first did
+    healths: list[Health] = field(default_factory=list)
+    rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
+
+    def honest(self):
+        """The programs of the members that never lie."""
+        return [(member, each) for member, each in self.programs.items() if member not in self.liars]
+
+    def lines(self):
+        """Every event about a line at an honest member, with the member and the batch."""
+        for member, program in self.honest():
+            for event in program.events:
+                if event.kind != MISSED:
+                    yield member, event, self.batches[event.line.batch]
+
+    def ancestry(self, batch):
+        """The batch and its ancestors, as far as they were signed."""
+        while batch is not None:
+            yield batch
+            parent = self.batches.get(batch.parent)
+            batch = parent if parent and parent.lane == batch.lane else None
+
+    def before(self, line):
+        """The line before this one in its chain, if there is one."""
+        if line.index:
+            return Line(line.batch, line.index - 1)
+        ancestors = (each for each in self.ancestry(self.batches[line.batch]) if each.hash != line.batch)
+        return next((Line(each.hash, each.count - 1) for each in ancestors if each.count), None)
+
+    def window(self, batch):
+        """The batch and just enough ancestors to fill a share."""
+        window, size = [], 0
+        for each in self.ancestry(batch):
+            window.append(each)
+            size += each.size
+            if size >= self.share:
+                break
+        return window
+
+    def lane(self, lane):
+        return [batch for batch in self.batches.values() if batch.lane == lane]
+
+    def heads(self, lane):
+        batches = self.lane(lane)
+        parents = {batch.parent for batch in batches}
+        return [batch for batch in batches if batch.hash not in parents]
+
+    def joined(self, member):
+        return min(terms.number for terms in self.certificates.values() if member in terms.roster)
+
+    def removal(self, member):
+        """The certificate that has removed the member, if one has."""
+        later = (terms for terms in self.certificates.values() if terms.number > self.joined(member))
+        return next((terms for terms in later if member not in terms.roster), None)
+
+    def is_closed(self, batch):
+        return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())
+
+    def is_unproven(self, number):
+        """Whether the protocol of a certificate may have met more than it was proven for.
+
+        A member that has lost its folder may sign or vote twice, unless it had never run that certificate.
+        """
+        terms = self.certificates[number]
+        programs = (self.programs[member] for member in terms.roster if member in self.programs)
+        return terms.overrun or any(each.lost_between(terms.at, self.now) for each in programs)
+
+    def tell(self, line):
+        return f"line {line.index} of {self.batches[line.batch]}"

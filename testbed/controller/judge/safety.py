@@ -1,0 +1,262 @@
+"""The promises about what a program is given. They hold at every moment, whoever lies."""
+
+from collections import Counter
+from itertools import pairwise
+
+from testbed.controller.judge.record import DELIVERY, EXPIRED, MISSED, REPLAYED, Violation
+
+NEVER = float("inf")
+
+
+def no_forgery(record):
+    """Nothing is delivered that its origin did not sign, and an origin signs a line only once."""
+    sent = {
+        member: Counter(each.payload for each in p.sent if not each.refused) for member, p in record.honest()
+    }
+    accepted = {each.line: each for _, program in record.honest() for each in program.sent if each.line}
+    signed = {}
+    for member, program in record.honest():
+        for event in program.events:
+            if event.kind == MISSED:
+                continue
+            batch = record.batches.get(event.line.batch)
+            if batch is None or event.line.index >= batch.count:
+                raise Violation("forgery", f"{member} got {event.payload[:30]}, which nobody signed")
+            if event.line in accepted:
+                genuine = event.payload == accepted[event.line].payload
+            elif batch.payloads is not None:
+                genuine = event.payload == batch.payloads[event.line.index]
+            else:
+                genuine = batch.origin in record.liars or event.payload in sent[batch.origin]
+            if not genuine or event.origin != record.programs[batch.origin].name:
+                raise Violation("forgery", f"{member} got {event.payload[:30]} of {event.origin} as {batch}")
+            signed.setdefault((batch.origin, event.payload), set()).add(event.line)
+    for (origin, payload), lines in signed.items():
+        if origin not in record.liars and len(lines) > sent[origin][payload]:
+            raise Violation("signed again", f"{payload[:30]} of {origin} has {len(lines)} ids")
+
+
+def one_id(record):
+    """An id has one payload, version, time and expiry, and no two broadcasts share an id or a version."""
+    facts, owners = {}, {}
+    for member, event, _ in record.lines():
+        fact = event.id, event.version, event.payload, event.time, event.expires
+        if facts.setdefault(event.line, fact) != fact:
+            raise Violation("one id", f"{member} differs from another on {record.tell(event.line)}")
+        if any(owners.setdefault(name, event.line) != event.line for name in (event.id, event.version)):
+            raise Violation("one id", f"{record.tell(event.line)} shares its id or version at {member}")
+    for member, program in record.honest():
+        lines = [each.line for each in program.sent if each.line]
+        if len(set(lines)) < len(lines):
+            raise Violation("one id", f"{member} has accepted two lines under one id")
+
+
+def once(record):
+    """An id is a `delivery` only the first time, and a program that gives its position gets it only once.
+
+    After a lost folder, a liar's line may come again, and so may any line after a false first start.
+    """
+    for member, program in record.honest():
+        last = {}
+        for event in program.events:
+            if event.kind == MISSED:
+                continue
+            earlier = last.get(event.line)
+            last[event.line] = event
+            if earlier is None:
+                continue
+            since = program.lives[earlier.life + 1 : event.life + 1]
+            lost = [life for life in since if life.kept_until is not None]
+            if not lost and all(life.after is not None for life in since):
+                raise Violation("once", f"{member} got {record.tell(event.line)} twice")
+            lying = record.batches[event.line.batch].origin in record.liars
+            if event.kind == DELIVERY and not (lost and lying) and not any(life.first_start for life in lost):
+                raise Violation("once", f"{record.tell(event.line)} is a second delivery at {member}")
+
+
+def in_order(record):
+    """A line comes after those before it in its chain. Any that is passed over is first reported."""
+    for member, program in record.honest():
+        seen, passed, reported, life, of_this_life = set(), {}, set(), None, set()
+        for event in program.events:
+            if event.kind == MISSED:
+                reported.add(event.origin)
+                continue
+            if event.life != life:
+                life, of_this_life = event.life, set()
+            overtaken = event.line in passed and event.line not in seen
+            if event.line in of_this_life or (
+                overtaken and not program.lost_between(passed[event.line], event.at)
+            ):
+                raise Violation("order", f"{member} got {record.tell(event.line)} after a later line")
+            seen.add(event.line)
+            line = record.before(event.line)
+            if line and line not in seen and not reported & {event.origin, None}:
+                raise Violation("order", f"{member} passed over {record.tell(line)} with no `missed`")
+            while line and line not in of_this_life:
+                of_this_life.add(line)
+                passed.setdefault(line, event.at)
+                line = record.before(line)
+
+
+def accepted_in_order(record):
+    """An origin that has never lost its folder chains its lines in the order in which it was given them."""
+    for member, program in record.honest():
+        for urgent in (False, True):
+            lines = [each.line for each in program.sent if each.line and each.urgent == urgent]
+            for line in lines:
+                batch = record.batches.get(line.batch)
+                if batch is None or batch.lane != (member, urgent) or line.index >= batch.count:
+                    raise Violation(
+                        "accepted", f"{member} accepted a line that it has not signed in its lane"
+                    )
+            for earlier, later in pairwise(lines):
+                line = later
+                while line and line != earlier:
+                    line = record.before(line)
+                if not line and not program.losses():
+                    raise Violation(
+                        "accepted", f"{record.tell(later)} does not follow {record.tell(earlier)}"
+                    )
+
+
+def versions_rise(record):
+    """Versions rise along a chain, and with the certificate. A line carries its origin's clock."""
+    versions = {event.line: event for _, event, _ in record.lines()}
+    for line, event in versions.items():
+        batch = record.batches[line.batch]
+        earlier = versions.get(record.before(line))
+        if earlier and earlier.version >= event.version and batch.origin not in record.liars:
+            raise Violation("versions", f"the version of {record.tell(line)} is not above the one before")
+    numbers = [
+        record.batches[line.batch].place[0] for line in sorted(versions, key=lambda x: versions[x].version)
+    ]
+    if numbers != sorted(numbers):
+        raise Violation("versions", "a line of an earlier certificate outranks one of a later")
+    for member, program in record.honest():
+        for each in program.sent:
+            event = versions.get(each.line)
+            # A clock that has gone back leaves the times to rise by a nanosecond a line.
+            if event and not each.clock <= event.time <= program.highest_clock + len(program.sent):
+                raise Violation("time", f"{record.tell(each.line)} does not carry the clock of {member}")
+            if event and event.expires != each.expires:
+                raise Violation(
+                    "time", f"{record.tell(each.line)} does not carry the expiry that it was given"
+                )
+
+
+def expiry(record):
+    """A line is `expired` once the reader's clock has passed its expiry, and never before."""
+    for member, event, _ in record.lines():
+        if event.kind == EXPIRED:
+            if event.expires is None or event.expires > record.programs[member].highest_clock:
+                raise Violation("expiry", f"{record.tell(event.line)} expired too early at {member}")
+        elif event.expires is not None and event.expires < event.clock:
+            raise Violation("expiry", f"{member} got {record.tell(event.line)} as fresh after its expiry")
+
+
+def prefixes(record):
+    """A line has a prefix that its own certificate allows its origin, and no such line is refused."""
+    for member, event, batch in record.lines():
+        terms = record.certificates[batch.place[0]]
+        if batch.origin not in terms.roster:
+            raise Violation("prefixes", f"{member} got {batch}, whose certificate does not list its origin")
+        if not event.payload.startswith(terms.prefixes.get(batch.origin, b"")):
+            raise Violation("prefixes", f"{member} got {event.payload[:30]} from {batch.origin}")
+    for member, program in record.honest():
+        for each in program.sent:
+            possible = (terms for terms in record.certificates.values() if terms.number >= each.number)
+            if each.refused and all(each.payload.startswith(t.prefixes.get(member, b"")) for t in possible):
+                raise Violation("prefixes", f"{member} refused {each.payload[:30]}")
+
+
+def positions(record):
+    """Positions rise, each names one event, and a folder refuses none that it gave out."""
+    for member, program in record.honest():
+        for index, life in enumerate(program.lives):
+            giver = next((event for event in reversed(program.events) if event.life < index), None)
+            if life.refused and not (giver and program.lost_between(giver.at, life.at)):
+                raise Violation("positions", f"{member} refused a position that its own folder gave out")
+        named, life, last = {}, None, None
+        for event in program.events:
+            if event.life != life:
+                life, last = event.life, program.lives[event.life].after
+            if last is not None and event.position <= last:
+                raise Violation("positions", f"{member} gave position {event.position} after {last}")
+            last = event.position
+            if event.kind != MISSED:
+                earlier = named.setdefault(event.position, event)
+                if earlier.line != event.line and not program.lost_between(earlier.at, event.at):
+                    raise Violation("positions", f"position {event.position} names two lines at {member}")
+
+
+def replays(record):
+    """`replayed` is for what may have been handled, predates the member's key, or is of a removed key."""
+    for member, event, batch in record.lines():
+        removal = record.removal(batch.origin)
+        predates = batch.place[0] < record.joined(member)
+        if event.kind == DELIVERY and predates:
+            raise Violation("replayed", f"{batch} is a delivery at {member}, which joined later")
+        if event.kind == DELIVERY and removal and (event.logged_in or 0) >= removal.number:
+            raise Violation("replayed", f"{batch} is a delivery at {member} after its key was removed")
+        if event.kind == REPLAYED and not (predates or (removal and removal.at <= event.at)):
+            until = _doubtful_until(record.programs[member].lives[: event.life + 1], member, batch.origin)
+            if until is not None and batch.origin in record.liars:
+                continue
+            if until is None or all(
+                old.place < batch.place for old in record.lane(batch.lane) if old.at <= until
+            ):
+                raise Violation("replayed", f"{batch} is new to {member}, and yet was replayed")
+
+
+def _doubtful_until(lives, member, origin):
+    """What was signed after this time is new for certain. None if the program has always had a position."""
+    doubts = [
+        index
+        for index, life in enumerate(lives)
+        if life.kept_until is not None or (life.after is None and not life.first_start)
+    ]
+    if not doubts:
+        return None
+    if origin == member:
+        return lives[doubts[-1]].at
+    return next((life.met[origin] for life in lives[doubts[-1] :] if origin in life.met), NEVER)
+
+
+def closing_is_final(record):
+    """Once every member has closed an epoch, nothing that is signed for it later is delivered.
+
+    A batch of an open epoch may still bring its ancestors.
+    """
+    for terms in record.certificates.values():
+        if not terms.closed_before:
+            continue
+        programs = [record.programs[member] for member in terms.roster if member not in record.liars]
+        closed_at = max(
+            min((at for epoch, at in each.entered.items() if epoch[0] >= terms.number), default=NEVER)
+            for each in programs
+        )
+        if any(each.lost_between(terms.at, record.now) for each in programs):
+            continue
+        open_batches = (batch for batch in record.batches.values() if batch.place[0] >= terms.closed_before)
+        brought = {each.hash for batch in open_batches for each in record.ancestry(batch)}
+        for member, _, batch in record.lines():
+            if member in terms.roster and batch.at > closed_at and batch.hash not in brought:
+                raise Violation(
+                    "closing", f"{member} got {batch}, which was signed after its epoch was closed"
+                )
+
+
+CHECKS = (
+    no_forgery,
+    one_id,
+    once,
+    in_order,
+    accepted_in_order,
+    versions_rise,
+    expiry,
+    prefixes,
+    positions,
+    replays,
+    closing_is_final,
+)

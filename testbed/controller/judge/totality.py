@@ -1,0 +1,146 @@
+"""The promises that hold once the group is at rest: every line has arrived, or is rightly `missed`.
+
+`correct` names the members of the newest certificate that run and do not lie. The rest are within its model.
+"""
+
+from testbed.controller.judge.record import MISSED, Line, Violation
+
+FLOOD_SHARES = 4
+
+
+def owed(record, correct):
+    """The lines that must reach every correct member, each with the reason."""
+    lines = {}
+    for member, program in record.honest():
+        for each in program.sent:
+            if each.line and member in correct and program.still_has(each.accepted_at):
+                lines[each.line] = f"{member} accepted"
+            elif each.confirmed_at is not None and _survives(record, each.line, each.confirmed_at):
+                lines[each.line] = f"{member} confirmed"
+    for member, event, batch in record.lines():
+        if member in correct and record.programs[member].still_has(event.at):
+            lines[event.line] = f"{member} delivered"
+        elif record.certificates[batch.place[0]].faults.uniform and _survives(record, event.line, event.at):
+            lines.setdefault(event.line, f"{member} delivered under a uniform model")
+    return lines
+
+
+def _survives(record, line, at):
+    """Whether a correct holder must be left of what was confirmed, or uniformly delivered, at that time.
+
+    That takes quorums that outnumber the faults, and the same roster and model until the group next rests.
+    """
+    rest = min((each for each in record.rests if each >= at), default=record.now)
+    first = record.certificates[record.batches[line.batch].place[0]]
+    passed = [
+        terms for terms in record.certificates.values() if terms.number >= first.number and terms.at <= rest
+    ]
+    alike = all((terms.roster, terms.faults) == (first.roster, first.faults) for terms in passed)
+    return alike and first.faults.quorums_survive(first.roster) and not any(terms.overrun for terms in passed)
+
+
+def _old_before(record, batches):
+    """For each lane, the place before which these batches make everything old."""
+    places = {}
+    for batch in batches:
+        first = record.window(batch)[-1]
+        if first.parent is not None:
+            places[batch.lane] = max(first.place, places.get(batch.lane, first.place))
+    return places
+
+
+def _is_flooded(record, lane):
+    heads = record.heads(lane)
+    kept = {each.hash: each.size for head in heads for each in record.window(head)}
+    return len(heads) > 1 and sum(kept.values()) >= FLOOD_SHARES * record.share
+
+
+class _Account:
+    """What one program has, and what it may lack."""
+
+    def __init__(self, record, member):
+        self._record = record
+        events = record.programs[member].events
+        self.got = {event.line for event in events if event.kind != MISSED}
+        self.missed = list({event.position: event for event in events if event.kind == MISSED}.values())
+        self._old_before = _old_before(
+            record, (record.batches[each] for each in {line.batch for line in self.got})
+        )
+
+    def reports(self, origin):
+        return [event for event in self.missed if event.origin in (self._record.programs[origin].name, None)]
+
+    def may_miss(self, batch):
+        old = batch.lane in self._old_before and batch.place < self._old_before[batch.lane]
+        return old or self._record.is_closed(batch) or _is_flooded(self._record, batch.lane)
+
+
+def all_arrive(record, correct):
+    """Every line that is owed has reached every correct member, unless it is old, flooded or closed."""
+    lines = owed(record, correct)
+    for member in correct:
+        account = _Account(record, member)
+        for line, reason in lines.items():
+            if line not in account.got:
+                batch = record.batches[line.batch]
+                lack = f"{member} lacks {record.tell(line)}, which {reason}"
+                if not account.reports(batch.origin):
+                    raise Violation("totality", lack)
+                if not account.may_miss(batch):
+                    raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
+
+
+def counts_are_true(record, correct):
+    """Where an origin has one chain, `missed` counts no less than a program lacks, and no more.
+
+    A program that has lost its folder or its position may be told of lines that it has had.
+    """
+    lines = owed(record, correct)
+    forked = {batch.origin for batch in record.batches.values() if len(record.heads(batch.lane)) > 1}
+    unsure = {record.programs[origin].name for origin in forked | record.liars}
+    for member in correct:
+        account, program = _Account(record, member), record.programs[member]
+        resumed = not program.losses() and all(life.after is not None for life in program.lives[1:])
+        for name in {event.origin for event in account.missed} - unsure - {None}:
+            batches = [each for each in record.batches.values() if record.programs[each.origin].name == name]
+            absent = {Line(each.hash, at) for each in batches for at in range(each.count)} - account.got
+            counts = [event.count for event in account.missed if event.origin == name]
+            unnamed = sum(event.count for event in account.missed if event.origin is None)
+            if sum(counts) + unnamed < (least := len(absent & lines.keys())):
+                raise Violation(
+                    "missed count", f"{member} lacks {least} lines of {name}, and is told of {counts}"
+                )
+            untouched = not any(each.losses() for each in record.programs.values())
+            exact = resumed and (untouched or not any(map(record.is_closed, batches)))
+            if exact and (sum(counts) > len(absent) or not absent):
+                text = f"{member} lacks at most {len(absent)} lines of {name}, and is told of {counts}"
+                raise Violation("missed count", text)
+
+
+def all_are_answered(record, correct):
+    """What a correct member was given since it last started is refused, or accepted and confirmed."""
+    for member in correct:
+        program = record.programs[member]
+        for each in program.sent:
+            if each.life == len(program.lives) - 1 and not each.refused and each.confirmed_at is None:
+                lacking = "confirmed" if each.line else "accepted"
+                raise Violation("answered", f"{member} has not {lacking} {each.payload[:30]}")
+
+
+def missed_has_a_cause(record):
+    """At any moment: a `missed` takes a lane that has outgrown its share, a flood, or a closed epoch."""
+    for member, program in record.honest():
+        for event in program.events:
+            if event.kind == MISSED:
+                signed = [
+                    batch
+                    for batch in record.batches.values()
+                    if batch.at <= event.at and event.origin in (record.programs[batch.origin].name, None)
+                ]
+                flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
+                if not (flooded or any(map(record.is_closed, signed)) or _old_before(record, signed)):
+                    raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
+
+
+CHECKS = (missed_has_a_cause,)
+CHECKS_AT_REST = (all_arrive, counts_are_true, all_are_answered)

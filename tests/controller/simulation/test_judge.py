@@ -1,0 +1,380 @@
+"""The judge passes a good record, and names the promise that each bad one breaks."""
+
+import pytest
+
+from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Vote
+from tests.controller.simulation.story import Story
+
+STORIES = []
+
+
+def ends_in(promise):
+    def register(story):
+        STORIES.append(pytest.param(story, promise, id=story.__name__))
+
+    return register
+
+
+@ends_in(None)
+def all_get_all(s):
+    s.give("abc", *s.chain("a", 3), s.sign("b"))
+
+
+@ends_in("forgery")
+def a_batch_that_nobody_signed(s):
+    s.give("abc", s.sign("a"), line=Line(b"other", 0))
+
+
+@ends_in("forgery")
+def another_payload(s):
+    s.give("abc", s.sign("a"), payload=b"open the breaker")
+
+
+@ends_in("forgery")
+def another_origin(s):
+    s.give("abc", s.sign("a"), origin="b")
+
+
+@ends_in("signed again")
+def one_line_in_two_batches(s):
+    first, second = s.chain("a", 2)
+    s.a.sent.pop()
+    s.give("abc", first, second, payload=b"p0")
+
+
+@ends_in("one id")
+def two_versions(s):
+    s.give("ab", batch := s.sign("a"))
+    s.give("c", batch, version="v1-9")
+
+
+@ends_in("one id")
+def one_version_for_two_lines(s):
+    s.give("abc", s.sign("a"), s.sign("b"), version="v1-9")
+
+
+@ends_in("once")
+def twice_in_one_life(s):
+    s.give("abcc", s.sign("a"))
+
+
+@ends_in("once")
+def replayed_in_spite_of_a_position(s):
+    s.give("abc", batch := s.sign("a"))
+    s.restart("c", after=1)
+    s.give("c", batch, kind=REPLAYED)
+
+
+@ends_in("once")
+def a_second_delivery_after_a_lost_folder(s):
+    s.give("abc", batch := s.sign("a"))
+    s.restart("c", kept_until=-1)
+    s.give("c", batch)
+
+
+@ends_in(None)
+def replayed_after_a_lost_folder(s):
+    s.give("abc", batch := s.sign("a"))
+    s.restart("c", kept_until=-1)
+    s.give("c", batch, kind=REPLAYED)
+
+
+@ends_in(None)
+def a_liars_line_again_after_a_lost_folder(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.give("bc", batch := s.sign("a"))
+    s.restart("c", kept_until=-1)
+    s.give("c", batch)
+
+
+@ends_in("once")
+def a_liars_line_again_after_a_restart(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.give("bc", batch := s.sign("a"))
+    s.restart("c")
+    s.give("c", batch)
+
+
+@ends_in("order")
+def a_silent_gap(s):
+    batches = s.chain("a", 4)
+    s.give("ab", *batches)
+    s.give("c", *batches[2:])
+
+
+@ends_in("order")
+def a_skipped_line_comes_later(s):
+    batches = s.chain("a", 3)
+    s.give("ab", *batches)
+    s.miss("c", "a", 1)
+    s.give("c", *batches[1:])
+    s.restart("c", after=3)
+    s.give("c", batches[0])
+
+
+@ends_in("accepted")
+def an_origin_forks_on_its_own_folder(s):
+    s.give("abc", s.sign("a"), s.sign("a"))
+
+
+@ends_in("versions")
+def a_version_falls(s):
+    first, second = s.chain("a", 2)
+    s.give("abc", first)
+    s.give("abc", second, version="v1-0")
+
+
+@ends_in("versions")
+def an_old_certificate_outranks_a_new_one(s):
+    s.give("abc", s.sign("a"), version="v9")
+    s.certify("abc")
+    s.give("abc", s.sign("b"))
+
+
+@ends_in("time")
+def not_the_origins_clock(s):
+    s.give("abc", s.sign("a"), time=5000)
+
+
+@ends_in("expiry")
+def a_stale_command_looks_fresh(s):
+    s.give("abc", s.sign("a", expires=50), expires=50)
+
+
+@ends_in("expiry")
+def a_fresh_command_expires(s):
+    s.give("abc", s.sign("a", expires=5000), expires=5000, kind=EXPIRED)
+
+
+@ends_in(None)
+def expired_counts_as_delivered(s):
+    s.give("ab", batch := s.sign("a", expires=50), expires=50, clock=40)
+    s.give("c", batch, expires=50, kind=EXPIRED)
+
+
+@ends_in("prefixes")
+def a_forbidden_prefix(s):
+    s.certify("abc", prefixes={"a": (b"x",)})
+    s.give("abc", s.sign("a"))
+
+
+@ends_in("prefixes")
+def an_allowed_line_is_refused(s):
+    s.a.sent.append(Sent(1, 0, b"p", False, 0, None, 1, refused=True))
+
+
+@ends_in("positions")
+def a_position_falls(s):
+    s.give("abc", *s.chain("a", 2), position=1)
+
+
+@ends_in("positions")
+def a_folder_refuses_its_own_position(s):
+    s.give("abc", s.sign("a"))
+    s.restart("c", refused=True)
+
+
+@ends_in("replayed")
+def a_needless_replay(s):
+    s.give("abc", s.sign("a"), kind=REPLAYED)
+
+
+@ends_in("replayed")
+def a_replay_of_what_followed_the_hello(s):
+    s.restart("c")
+    s.c.lives[-1].met["a"] = s.tick()
+    s.give("ab", batch := s.sign("a"))
+    s.give("c", batch, kind=REPLAYED)
+
+
+@ends_in("replayed")
+def a_removed_key_commands(s):
+    batch = s.sign("a")
+    s.certify("bcd")
+    s.give("b", batch)
+
+
+@ends_in("replayed")
+def an_old_command_is_new_to_a_new_member(s):
+    s.give("abc", batch := s.sign("a"))
+    s.certify("abd")
+    s.give("d", batch)
+
+
+@ends_in("closing")
+def a_closed_epoch_grows(s):
+    s.certify("abc")
+    s.certify("abc", closed_before=2)
+    s.give("abc", s.sign("a", number=1))
+
+
+@ends_in("totality")
+def an_accepted_line_reaches_nobody(s):
+    s.sign("a")
+    s.a.sent[0].confirmed_at = None
+
+
+@ends_in("totality")
+def a_liar_splits_the_set(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.give("b", s.sign("a"))
+
+
+def a_crasher_delivers_alone(s):
+    s.correct, s.states["a"] = "bc", "unreachable"
+    s.give("a", s.sign("a"))
+    s.a.sent[0].confirmed_at = None
+
+
+@ends_in("totality")
+def only_a_crasher_delivers_under_a_uniform_model(s):
+    a_crasher_delivers_alone(s)
+
+
+@ends_in(None)
+def only_a_crasher_delivers_under_another(s):
+    s.certify("abc", uniform=False)
+    a_crasher_delivers_alone(s)
+
+
+@ends_in("totality")
+def a_confirmed_line_dies_with_its_origin(s):
+    s.correct, s.states["a"] = "bc", "unreachable"
+    s.sign("a")
+
+
+@ends_in(None)
+def an_unconfirmed_line_dies_with_its_folder(s):
+    s.sign("a")
+    s.a.sent[0].confirmed_at = None
+    s.restart("a", kept_until=-1)
+
+
+def c_skips(s, lines, told):
+    batches = s.chain("a", 4)
+    s.give("ab", *batches)
+    s.miss("c", "a", told)
+    s.give("c", *batches[lines:])
+
+
+@ends_in(None)
+def a_skip_of_what_is_old(s):
+    c_skips(s, 2, 2)
+
+
+@ends_in("needless miss")
+def a_skip_inside_the_window(s):
+    c_skips(s, 3, 3)
+
+
+@ends_in("missed count")
+def a_count_that_is_short(s):
+    c_skips(s, 2, 1)
+
+
+@ends_in("missed count")
+def a_count_that_is_over(s):
+    c_skips(s, 2, 3)
+
+
+@ends_in("missed count")
+def missed_without_a_gap(s):
+    c_skips(s, 0, 0)
+
+
+@ends_in("needless miss")
+def missed_before_anything_is_old(s):
+    s.give("abc", s.sign("a"))
+    s.miss("c", "a", 1)
+
+
+def a_liar_floods(s, forks):
+    s.record.liars, s.correct = {"a"}, "bc"
+    batches = [s.sign("a", voters="a") for _ in range(forks)]
+    s.certify("abc")
+    s.give("b", *batches)
+    s.miss("c", "a", 1)
+
+
+@ends_in(None)
+def a_flooded_lane_is_given_up(s):
+    a_liar_floods(s, 8)
+
+
+@ends_in("needless miss")
+def a_lane_is_given_up_too_early(s):
+    a_liar_floods(s, 7)
+
+
+@ends_in("answered")
+def a_line_is_never_confirmed(s):
+    s.give("abc", s.sign("a"))
+    s.a.sent[0].confirmed_at = None
+
+
+@ends_in("confirmed")
+def a_line_is_confirmed_alone(s):
+    s.give("abc", batch := s.sign("a"))
+    s.record.vouches[batch.hash] = {}
+
+
+@ends_in("decided")
+def a_delivery_that_no_votes_allow(s):
+    s.give("abc", s.sign("a", voters=""))
+
+
+@ends_in("decided")
+def both_sides_of_a_fork_within_the_epoch(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.give("b", s.sign("a", voters="a"))
+    s.give("c", s.sign("a", voters="a"))
+
+
+@ends_in(None)
+def both_sides_of_a_fork_after_a_change(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    batches = s.sign("a", voters="a"), s.sign("a", voters="a")
+    s.certify("abc")
+    s.give("bc", *batches)
+
+
+@ends_in("votes")
+def a_member_breaks_its_lock(s):
+    s.record.liars, s.correct = {"a"}, "bc"
+    s.sign("a")
+    s.sign("a")
+
+
+@ends_in("votes")
+def a_vote_that_no_rule_allows(s):
+    s.give("abc", batch := s.sign("a"))
+    s.record.votes.append(Vote(0, "b", "c", batch.hash, 0))
+
+
+@ends_in("health")
+def a_correct_member_is_called_a_liar(s):
+    s.record.healths.append(Health(1, "a", {"b": "liar"}))
+
+
+@ends_in("health")
+def up_without_the_lines(s):
+    s.give("abc", batch := s.sign("a"))
+    del s.record.vouches[batch.hash]["c"]
+    s.tick(20)
+
+
+@ends_in("health")
+def behind_for_ever(s):
+    s.states["c"] = "behind"
+
+
+@ends_in("health")
+def a_stopped_member_is_up(s):
+    s.correct = "ab"
+
+
+@pytest.mark.parametrize(("tell", "promise"), STORIES)
+def test_the_judge(tell, promise):
+    story = Story()
+    tell(story)
+    assert story.verdict() == promise
