@@ -1,4 +1,7 @@
-"""What a controller tells its program: the entries of its log, and the health of its group."""
+"""What a controller tells its program: the entries of its log, and the health of its group.
+
+`time` and `expires` are by the origin's clock, in seconds since 1970.
+"""
 
 import msgspec
 
@@ -17,13 +20,14 @@ class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
     payload: bytes
     late: bool = False
     version: str = ""
+    time: float = 0.0
+    expires: float | None = None
 
 
 class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
-    """A broadcast that the program may have had before a restart. Its `id` is the same as it was then.
+    """A broadcast that the program may have had before, under the same `id`. It may also be new.
 
-    It was handed over or in flight just before a crash, the disk may be older than the program's memory, or
-    it was sent before this member joined. The program may also never have had it.
+    A broadcast from before this member joined, or from a member that has been removed, also comes this way.
     """
 
     position: int
@@ -31,6 +35,20 @@ class Replayed(msgspec.Struct, frozen=True, tag="replayed", tag_field="event"):
     id: str
     payload: bytes
     version: str = ""
+    time: float = 0.0
+    expires: float | None = None
+
+
+class Expired(msgspec.Struct, frozen=True, tag="expired", tag_field="event"):
+    """A broadcast whose expiry had passed, by this member's clock, when the program read it."""
+
+    position: int
+    origin: str
+    id: str
+    payload: bytes
+    version: str = ""
+    time: float = 0.0
+    expires: float | None = None
 
 
 class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
@@ -41,20 +59,30 @@ class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
     count: int
 
 
-Event = Delivery | Replayed | Missed
+Event = Delivery | Replayed | Expired | Missed
+
+
+def as_of(event: Event, now: float) -> Event:
+    """The event, or `Expired` in its place if its expiry is not after `now`."""
+    if isinstance(event, Delivery | Replayed) and event.expires is not None and event.expires <= now:
+        return Expired(
+            event.position, event.origin, event.id, event.payload, event.version, event.time, event.expires
+        )
+    return event
 
 
 class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
-    """The group as this node sees it. Every member whose state is not "up" counts toward f."""
+    """The group as this node sees it. Every member whose state is not "up" counts as a fault."""
 
     member: str
-    epoch: int
+    epoch: int  # the number of the certificate that it runs, or of the one that it waits to run
     digest: str
     faults_left: int  # below 0, the group is outside what was proven
     members: dict[str, str]
-    unconfirmed: int  # own broadcasts that n - f nodes have not reported yet
-    backlog_bytes: int  # of votes that wait for a slow link
-    messages_sent: int
+    unconfirmed: int  # own broadcasts that a quorum has not vouched for yet
+    backlog_bytes: int  # of messages that wait for a slow link
+    messages_sent: int  # votes
     messages_received: int
     alarms: list[str]  # the latest
     warnings: list[str] = []  # what is wrong now
+    round: int = 0

@@ -1,0 +1,143 @@
+"""What a batch is: its lines, its hash, its signature, and the ids and versions that follow from them.
+
+Pure functions that know no state. Tests and live runs build their batches with them too.
+"""
+
+from collections.abc import Sequence
+from hashlib import sha256
+from typing import Annotated, NamedTuple, Protocol
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.machine.wire import (
+    Count,
+    EpochId,
+    Header,
+    Inline,
+    Malformed,
+    Place,
+    Ref,
+    Vote,
+    pack,
+)
+
+LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
+MAX_LINES = 4096  # in one batch
+
+# The purposes for which a member signs.
+BATCH, READY, FOLDER = b"batch", b"ready", b"folder"
+
+
+class Signer(Protocol):
+    """A member's key. `Keys` is one."""
+
+    @property
+    def public(self) -> bytes: ...
+
+    def sign(self, purpose: bytes, data: bytes) -> bytes: ...
+
+    def derive(self, purpose: bytes) -> bytes: ...
+
+
+class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One broadcast. Times are in microseconds."""
+
+    payload: Annotated[bytes, Meta(max_length=MAX_PAYLOAD)]
+    time: Count  # orders versions, so it rises along a chain even if the origin's clock goes back
+    ahead: Count = 0  # by how much `time` is ahead of the origin's clock
+    lifetime: Count = 0  # from that clock's reading to the expiry; 0 never expires
+
+
+_bodies = msgspec.msgpack.Decoder(Annotated[list[Line], Meta(min_length=1, max_length=MAX_LINES)])
+
+
+def read_body(body: bytes) -> list[Line]:
+    try:
+        lines: list[Line] = _bodies.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise Malformed("a batch whose lines cannot be read") from None
+    return lines
+
+
+def weight_of(body: bytes) -> int:
+    return max(len(body), LEAST_WEIGHT)
+
+
+def ref_of(group: bytes, header: Header) -> Ref:
+    h = header
+    signed = pack((group, h.lane, h.certificate, h.round, h.slot, h.parent, h.body, h.lines, h.size, h.asks))
+    return Ref(h.certificate, h.round, h.slot, sha256(signed).digest())
+
+
+def is_placed_well(header: Header) -> bool:
+    """Slots count up from 0 in each epoch, and slot 0 continues an earlier epoch or begins the lane."""
+    epoch, parent = (header.certificate, header.round), header.parent
+    if header.slot:
+        return parent is not None and parent.place == (*epoch, header.slot - 1)
+    return parent is None or parent.epoch < epoch
+
+
+class Signed(NamedTuple):
+    ref: Ref
+    header: Header
+    body: bytes
+
+
+def sign_header(key: Signer, group: bytes, header: Header) -> tuple[Ref, Header]:
+    ref = ref_of(group, header)
+    return ref, replace(header, signature=key.sign(BATCH, ref.hash))
+
+
+def make_batch(
+    key: Signer,
+    group: bytes,
+    lane: int,
+    epoch: EpochId,
+    parent: Header | None,
+    lines: Sequence[Line],
+    asks: bool = False,
+) -> Signed:
+    """The batch that follows `parent` in `epoch`."""
+    body = pack(lines)
+    before = ref_of(group, parent) if parent else None
+    slot = before.slot + 1 if before and before.epoch == epoch else 0
+    count = len(lines) + (parent.lines if parent else 0)
+    size = weight_of(body) + (parent.size if parent else 0)
+    header = Header(lane, *epoch, slot, before, sha256(body).digest(), count, size, asks, b"")
+    return Signed(*sign_header(key, group, header), body)
+
+
+def inline(header: Header, body: bytes) -> Inline:
+    parent = header.parent.hash if header.slot and header.parent else header.parent
+    return Inline(parent, header.lines, header.size, header.asks, header.signature, body)
+
+
+def expand(vote: Vote, batch: Inline, epoch: EpochId) -> Header:
+    """The header that `inline` was given."""
+    parent = batch.parent
+    if isinstance(parent, bytes):
+        if not vote.slot:
+            raise Malformed("a batch whose parent has no place")
+        parent = Ref(*epoch, vote.slot - 1, parent)
+    digest = sha256(batch.body).digest()
+    return Header(
+        vote.lane, *epoch, vote.slot, parent, digest, batch.lines, batch.size, batch.asks, batch.signature
+    )
+
+
+def ready_text(certificate: Certificate, round: int, bundle: bytes) -> bytes:
+    """What a member signs, for the purpose `READY`, to agree to an epoch."""
+    return pack((certificate.digest, round, bundle))
+
+
+def line_id(ref: Ref, index: int) -> str:
+    return f"{ref.hash.hex()}{index:03x}"
+
+
+def version(place: Place, time: int, id: str) -> str:
+    """Sorts above the versions of earlier releases, which are all hex digits."""
+    return f"v{place[0]:08x}{time:016x}{id}"

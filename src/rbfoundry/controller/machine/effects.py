@@ -1,0 +1,42 @@
+"""What the machine takes from its surroundings, and what it asks of them."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from rbfoundry.controller import keys
+
+
+class Surroundings(NamedTuple):
+    """The machine's only clocks, its only randomness, and its only check of a member's signature."""
+
+    monotonic: Callable[[], float]
+    time_ns: Callable[[], int]
+    random_bytes: Callable[[int], bytes]
+    verify: Callable[[bytes, bytes, bytes, bytes], bool] = keys.verify  # key, purpose, data and signature
+
+
+@dataclass(slots=True)
+class Effects:
+    """All that these depend on is on disk. Peers are named by their public keys."""
+
+    frames: list[tuple[bytes, bytes]] = field(default_factory=list)  # peer and frame; send them in order
+    hang_up: list[bytes] = field(default_factory=list)  # close these connections, after their frames
+    accepted: list[tuple[int, str]] = field(default_factory=list)  # ticket and id
+    refused: list[tuple[int, str]] = field(default_factory=list)  # ticket and reason
+    confirmed: list[str] = field(default_factory=list)  # ids
+    alarms: list[str] = field(default_factory=list)
+    readable: bool = False  # a reader may have new events
+    regrouped: bool = False  # `Machine.peers`, `chain`, `epoch` or `removed` has changed
+
+
+@dataclass(slots=True)
+class Traffic:
+    """Over one link since the start, repeats included. Bytes are those of frames, before they are sealed."""
+
+    votes_sent: int = 0
+    votes_received: int = 0
+    frames_sent: int = 0
+    frames_received: int = 0
+    bytes_sent: int = 0
+    bytes_received: int = 0
