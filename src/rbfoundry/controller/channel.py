@@ -44,7 +44,7 @@ class _Opening(msgspec.Struct, array_like=True, frozen=True):
 
 class _Greeting(_Opening, frozen=True):
     group: bytes
-    certificate: int  # the number of the sender's newest
+    certificate: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]  # the number of the sender's newest
     key: bytes
     exchange: bytes
 
@@ -76,8 +76,8 @@ class Owner:
     def on_certificates(self, certificates: list[bytes]) -> None:
         """They may come from anyone."""
 
-    def admits(self, name: str, key: bytes) -> bool:
-        return key == self.keys.public
+    def admits(self, channel: "Channel") -> bool:
+        return channel.peer_key == self.keys.public
 
     def on_open(self, channel: "Channel") -> None:
         pass
@@ -100,6 +100,7 @@ class Channel(asyncio.Protocol):
 
     def __init__(self, owner: Owner, peer: str = "", max_frame: int = 1 << 20) -> None:
         self.peer, self.peer_key, self.was_dialled = peer, b"", bool(peer)
+        self.peer_certificate = 0  # the number of the newest that it had
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
@@ -118,6 +119,7 @@ class Channel(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(0)  # It is congested as soon as the kernel takes no more.
         if self.closed.is_set():
             self.transport.abort()
         elif self.was_dialled:
@@ -140,10 +142,6 @@ class Channel(asyncio.Protocol):
             if self.transport is not None:
                 self.transport.abort()
             self._owner.on_close(self)
-
-    @property
-    def unsent_bytes(self) -> int:
-        return self.transport.get_write_buffer_size() if self.transport else 0
 
     def send(self, *frames: bytes) -> None:
         self._write(b"".join(map(self.seal, frames)))
@@ -237,7 +235,8 @@ class Channel(asyncio.Protocol):
         self._to_be_signed = incoming = framed(data) + self._greeting
         self._sealing = AESGCM(hmac.digest(secret, outgoing, "sha256"))
         self._opening = AESGCM(hmac.digest(secret, incoming, "sha256"))
-        self.peer_key, self._take, self._longest = greeting.key, self._take_proof, _MAX_PROOF_BYTES
+        self.peer_key, self.peer_certificate = greeting.key, greeting.certificate
+        self._take, self._longest = self._take_proof, _MAX_PROOF_BYTES
         newer = owner.certificates_after(greeting.certificate)[:_CERTIFICATES]
         while sum(map(len, newer)) > _CERTIFICATE_BYTES:
             newer.pop()
@@ -252,7 +251,7 @@ class Channel(asyncio.Protocol):
             return self._refuse("it does not hold the key that it shows")
         if proof.certificates:
             self._owner.on_certificates(proof.certificates)
-        if not self._owner.admits(self.peer, self.peer_key):
+        if not self._owner.admits(self):
             self.send(_UNWELCOME)
             return self._refuse("its key is not that of a member with its name")
         self._take = self._take_welcome
@@ -271,7 +270,4 @@ class Channel(asyncio.Protocol):
 
     def _refuse(self, reason: str) -> None:
         self._owner.on_refused(self, reason)
-        if self.transport is not None and not self.is_open:
-            self.transport.close()  # what this side has said still goes out, so the other can say why too
-            self.transport = None
         self.close()

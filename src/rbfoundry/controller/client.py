@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager, suppress
 
 from rbfoundry.controller import messages
 from rbfoundry.controller.config import check_payload
-from rbfoundry.controller.events import Event, Health
+from rbfoundry.controller.events import Event, Health, as_of
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
 
@@ -85,7 +85,7 @@ class NodeClient:
             connection.settimeout(None)
             for reply in replies:
                 if isinstance(reply, Event):
-                    yield reply.as_of(time.time_ns())  # it may have waited in the socket
+                    yield as_of(reply, time.time())  # it may have waited in the socket
         raise self._lost()
 
     def health(self) -> Health:
@@ -102,7 +102,9 @@ class NodeClient:
             try:
                 connection.connect(self._path)
             except OSError as error:
-                raise ConnectionError(f"{self._path}: cannot reach a node: {error.strerror or error}") from None
+                raise ConnectionError(
+                    f"{self._path}: cannot reach a node: {error.strerror or error}"
+                ) from None
             try:
                 with closing(self._replies(connection)) as replies:
                     yield connection, replies

@@ -16,7 +16,7 @@ from rbfoundry.controller.controller import Controller, ControllerStopped, liste
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.intake import Intake
-from rbfoundry.controller.listener import Listener
+from rbfoundry.controller.listener import Listener, bound
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
@@ -63,14 +63,17 @@ class Daemon:
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
         try:
-            async with controller, AsyncExitStack() as services:
-                controller.check_position(options.after)
-                if options.metrics is not None:
+            async with AsyncExitStack() as services:
+                # A start that cannot listen must leave the folder as it was, or it would be no first start.
+                local = options.socket and services.enter_context(bound(options.socket))
+                port = None if options.metrics is None else services.enter_context(listen(options.metrics))
+                await services.enter_async_context(controller)
+                if port:
                     from rbfoundry.controller.metrics import serve_metrics  # It loads an HTTP stack.
 
-                    services.callback(serve_metrics(controller, listen(options.metrics)).close)
-                if options.socket is not None:
-                    await services.enter_async_context(listener.listening(options.socket))
+                    services.callback(serve_metrics(controller, port).close)
+                if local:
+                    await services.enter_async_context(listener.serving(local))
                 await self._serve(controller, printer)
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
@@ -86,6 +89,7 @@ class Daemon:
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         async with AsyncExitStack() as pipes:
             if options.pipes:
+                controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
                 intake = Intake(
                     controller, printer, options.marks, binary=options.binary, confirm=options.confirm
                 )

@@ -50,13 +50,12 @@ class Feed:
             if payload.startswith(start) and (expires_in is None or seconds < expires_in):
                 expires_in = seconds
         try:
-            broadcast = self._controller.prepare(payload, urgent, expires_in, confirm)
+            broadcast = self._controller.prepare(payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1)
         except InputError as error:
             self.refuse(str(error))
             return
         self.lines += 1
         self._unanswered_bytes += len(payload) + _OVERHEAD_BYTES
-        broadcast.line, broadcast.on_answer = self.lines, self._answer_to
         self._controller.offer(broadcast)
 
     def refuse(self, error: str) -> None:

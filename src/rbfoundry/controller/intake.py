@@ -16,7 +16,10 @@ from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Refused
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
 
-_AHEAD_BYTES, _URGENT_AHEAD_BYTES = 1 << 20, 32 << 20  # of unanswered lines; an urgent one can pass the latter
+_AHEAD_BYTES, _URGENT_AHEAD_BYTES = (
+    1 << 20,
+    32 << 20,
+)  # of unanswered lines; an urgent one can pass the latter
 _LINES_AT_ONCE = 1024
 _MAX_HELD_ANSWERS = 50_000
 
@@ -102,7 +105,9 @@ class Intake:
 
     def _take_line(self, line: bytes) -> None:
         if self._begins_inside_a_line and not self._feed.lines:
-            self._feed.refuse("this may be only the end of a line that the node was reading when it last stopped")
+            self._feed.refuse(
+                "this may be only the end of a line that the node was reading when it last stopped"
+            )
         elif len(line) >= MAX_LINE_BYTES - 1:
             self._feed.refuse(f"the line is too long: expected a payload of at most {MAX_PAYLOAD:,} bytes")
         else:

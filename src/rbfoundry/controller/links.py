@@ -1,20 +1,24 @@
-"""Keeps a connection to each peer, under the newest keys that both have. Knows nothing of what frames hold.
+"""Keeps one connection to each peer, whatever the epoch. Knows nothing of what frames hold.
 
-Of each pair, the member listed first dials. Each peer may use a share of this member's processor time,
-whatever it sends and however often it connects. Past that it is read more slowly, which loses nothing.
-Connections that have not yet shown a key are bounded by the gate.
+Of each pair, the member listed first dials at once, and the other a moment later. So a member that has
+started need not wait for its peers' next try, and a new one finds those that have never heard of it.
+
+Each peer may use a share of this member's processor time, whatever it sends and however often it connects.
+Past that it is read more slowly, which loses nothing. The gate bounds connections that have shown no key.
 """
 
 import asyncio
+import math
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
+from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner
-from rbfoundry.controller.config import Config
-from rbfoundry.controller.group import split_address
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
 from rbfoundry.system import names
@@ -22,180 +26,197 @@ from rbfoundry.system.gate import Entrant, Gate
 
 _FIRST_RETRY_SECONDS = 0.005
 _MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
-_UNREAD_BYTES = 4 << 20  # more than any window: a peer that leaves this much unread is disconnected
+_UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
 # Charged besides the machine's time: for a connection, and for a frame.
 _CONNECTION_SECONDS, _FRAME_SECONDS = 0.002, 1e-5
+_COUNTERS = "frames_sent", "frames_received", "bytes_sent", "bytes_received"
 
 
 class Links(Owner):
-    """`run` makes a call that changes the machine, and sees to its effects and to its failure."""
+    """Peers are known by public key. `run` makes a call that changes the machine, and sees to its effects."""
 
-    def __init__(self, machine: Machine, run: Callable[..., None]) -> None:
-        self.channels: dict[str, Channel] = {}  # the open one for each peer
-        self.blocked: set[str] = set()  # peers that are neither dialled nor let in
+    second_dial_seconds = 0.1  # how long the member that is listed later waits; with inf it never dials
+
+    def __init__(
+        self, machine: Machine, group: Group, keys: Keys, limits: Limits, run: Callable[..., None]
+    ) -> None:
+        super().__init__(keys, group.certificate.group)
+        self.addresses = group  # as this member spells them
+        self.channels: dict[bytes, Channel] = {}  # the open one for each peer
+        self.blocked: set[str] = set()  # names that are neither dialled nor let in
         self.refused = 0
-        self._machine, self._run = machine, run
-        self._dialled: set[Channel] = set()  # until they have finished the handshake
-        self._dialers: dict[str, asyncio.Task[None]] = {}
-        self._pokes: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
-        self._pauses: dict[str, float] = {}  # before each peer is next dialled
-        self._paid_until: defaultdict[str, float] = defaultdict(float)
+        self._machine, self._limits, self._run = machine, limits, run
+        self._dialled: dict[Channel, bytes] = {}  # until they have finished the handshake, with whom
+        self._dialers: dict[bytes, asyncio.Task[None]] = {}
+        self._paid_until: defaultdict[bytes, float] = defaultdict(float)
+        self._earlier_traffic: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._gate: Gate | None = None
+        self._watch: asyncio.TimerHandle | None = None
         self._closed = False
 
     def start(self, listening: socket.socket) -> None:
         self._gate = Gate(listening.dup(), self._new_channel, None, _MAX_STRANGERS)
-        self.on_new_epoch()
+        self.regroup()
+        self._close_silent_channels()
 
-    def on_new_epoch(self) -> None:
-        newest = self._machine.epochs.newest.config
-        for name in self._machine.peers:
-            self._pauses[name] = _FIRST_RETRY_SECONDS
-            self._pokes[name].set()
-            if name in newest.names[: newest.me]:
-                self.drop(name)  # it dials again at once, with the new keys if it has them
-            if name not in self._dialers and any(_dials(config, name) for config in self._configs()):
-                self._dialers[name] = asyncio.create_task(self._dial(name))
+    def regroup(self) -> None:
+        """Follow a change of the machine's peers."""
+        peers = self._machine.peers
+        for key in self._dialers.keys() - peers.keys():
+            self._dialers.pop(key).cancel()
+        for key in peers.keys() - self._dialers.keys() - {self.keys.public}:
+            self._dialers[key] = asyncio.create_task(self._keep_connected(key))
 
     def close(self) -> None:
-        if self._gate is not None and not self._closed:
+        if self._gate is not None and self._watch is not None and not self._closed:
             self._gate.close()
+            self._watch.cancel()
         self._closed = True
         for dialer in self._dialers.values():
             dialer.cancel()
         for channel in [*self._dialled, *self.channels.values()]:
             channel.close()
 
+    def send(self, key: bytes, frame: bytes) -> None:
+        if (channel := self.channels.get(key)) is not None:
+            channel.send(frame)
+
+    def hang_up(self, key: bytes) -> None:
+        if (channel := self.channels.get(key)) is not None:
+            channel.close()
+
     def drop(self, name: str) -> None:
-        if name in self.channels:
-            self.channels[name].close()
+        for channel in [channel for channel in self.channels.values() if channel.peer == name]:
+            channel.close()
 
-    def send(self, name: str, frames: list[bytes]) -> None:
-        if (channel := self.channels.get(name)) is not None:
-            channel.send(*frames)
+    def traffic(self) -> dict[str, Counter[str]]:
+        """Frames and bytes since the start, by the peer's name."""
+        total = {
+            entry.name: self._earlier_traffic[entry.name].copy() for entry in self._machine.peers.values()
+        }
+        for channel in self.channels.values():
+            if channel.peer in total:
+                total[channel.peer].update(_traffic_of(channel))
+        return total
 
-    def charge_for(self, served: dict[str, float]) -> None:
-        for name, seconds in served.items():
-            self._charge(name, seconds)
-
-    def tick(self) -> None:
-        silent_since = time.monotonic() - self._machine.limits.silence_seconds
+    def _close_silent_channels(self) -> None:
+        silence = self._limits.silence_seconds
+        self._watch = asyncio.get_running_loop().call_later(silence / 10, self._close_silent_channels)
         for channel in [*self._dialled, *self.channels.values()]:
-            if channel.heard_at < silent_since or channel.unread_bytes > _UNREAD_BYTES:
+            if channel.heard_at < time.monotonic() - silence:
                 channel.close()
 
-    def _configs(self) -> list[Config]:
-        """Of the open epochs, newest first."""
-        return [epoch.config for epoch in reversed(self._machine.epochs.open)]
-
-    def _config(self, digest: bytes) -> Config | None:
-        return next((config for config in self._configs() if config.digest == digest), None)
-
-    def _charge(self, name: str, seconds: float) -> float:
+    def _charge(self, key: bytes, seconds: float) -> float:
         """Returns how long the peer must wait before it is read again."""
-        now, share = time.monotonic(), max(_SHARE, 1.5 / max(len(self._machine.peers), 1))
-        self._paid_until[name] = max(self._paid_until[name], now - _BURST_SECONDS) + seconds / share
-        return max(self._paid_until[name] - now, 0.0)
+        now, share = time.monotonic(), max(_SHARE, 1.5 / (len(self._dialers) or 1))
+        paid_until = self._paid_until[key] = (
+            max(self._paid_until[key], now - _BURST_SECONDS) + seconds / share
+        )
+        return max(paid_until - now, 0.0)
 
-    def _new_channel(self, peer: str = "", digest: bytes = b"") -> Channel:
-        digest = digest or self._machine.epochs.newest.config.digest
-        channel = Channel(self, self._machine.name, digest, peer, MAX_FRAME_BYTES)
-        if peer:
-            self._dialled.add(channel)
+    def _new_channel(self, name: str = "", key: bytes = b"") -> Channel:
+        channel = Channel(self, name, MAX_FRAME_BYTES)
+        if name:
+            self._dialled[channel] = key
         if self._closed:
             channel.close()
         return channel
 
-    async def _dial(self, name: str) -> None:
-        poke, longest = self._pokes[name], self._machine.limits.timing.redial
-        while name in self._machine.peers:
-            poke.clear()
-            for config in self._better_than_present(name):
-                if name not in self.blocked and await self._connect(config, name):
-                    break
-            began = time.monotonic()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(self._pauses[name] if self._better_than_present(name) else None):
-                    await poke.wait()
-            # A connection that ends at once counts as an attempt that failed.
-            waited = time.monotonic() - began
-            if waited > longest and poke.is_set():
-                self._pauses[name] = _FIRST_RETRY_SECONDS
-            else:
-                await asyncio.sleep(max(self._pauses[name] - waited, 0))
-                if name not in self.blocked:
-                    self._pauses[name] = min(1.5 * self._pauses[name], longest)
-        del self._dialers[name]
+    async def _keep_connected(self, key: bytes) -> None:
+        pause, longest = 0.0, self._limits.timing.redial
+        while True:
+            if key in self.channels:
+                began = time.monotonic()
+                await self.channels[key].closed.wait()
+                if time.monotonic() - began > longest:  # One that ends at once is an attempt that failed.
+                    pause = 0.0
+            index = self._machine.chain.latest.index
+            is_first = index.get(self.keys.public, -1) <= index.get(key, -1)
+            await asyncio.sleep(pause if is_first else max(pause, min(self.second_dial_seconds, 1.0)))
+            entry = self._machine.peers.get(key)
+            if entry is None or entry.name in self.blocked:
+                pause = max(pause, _FIRST_RETRY_SECONDS)
+                continue
+            if key not in self.channels and (is_first or self.second_dial_seconds < math.inf):
+                await self._dial(entry.name, key, self.addresses.address_of(entry))
+            pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), longest)
 
-    def _better_than_present(self, name: str) -> list[Config]:
-        peer = self._machine.peers.get(name)
-        present = peer.epoch if peer and name in self.channels else 0
-        better = (
-            config for config in self._configs() if config.group.epoch > present and _dials(config, name)
-        )
-        return [config for config in better if self._machine.admits(name, config.group.epoch)]
+    async def _dial(self, name: str, key: bytes, address: str) -> None:
+        (host, port), loop = split_address(address), asyncio.get_running_loop()
 
-    async def _connect(self, config: Config, name: str) -> bool:
-        host, port = split_address(config.group.members[config.names.index(name)].address)
-        loop = asyncio.get_running_loop()
+        async def attempt(place: str) -> Channel:
+            return (await loop.create_connection(lambda: self._new_channel(name, key), place, port))[1]
 
-        async def dial(address: str) -> Channel:
-            return (
-                await loop.create_connection(lambda: self._new_channel(name, config.digest), address, port)
-            )[1]
-
-        try:
-            async with asyncio.timeout(config.limits.silence_seconds):
-                channel = await names.connect(host, dial)
-        except (OSError, UnicodeError):
-            return False
-        await channel.greeted.wait()
-        return channel.is_open
+        with suppress(OSError, UnicodeError):
+            async with asyncio.timeout(self._limits.silence_seconds):
+                channel = await names.connect(host, attempt)
+            await channel.greeted.wait()
 
     # What a channel needs of its owner.
 
-    def speaks(self, channel: Channel, digest: bytes) -> bool:
-        return self._config(digest) is not None
+    def newest_certificate(self) -> int:
+        return self._machine.chain.latest.number
 
-    def key_of(self, channel: Channel) -> bytes | None:
-        config, name = self._config(channel.digest), channel.peer
-        if config is None or name in self.blocked or not self._machine.admits(name, config.group.epoch):
-            return None
-        return config.keys.pairs[name]
+    def certificates_after(self, number: int) -> list[bytes]:
+        return [certificate.to_bytes() for certificate in self._machine.chain.after(number)]
 
-    def on_open(self, channel: Channel, greeting: memoryview) -> None:
-        config, name = self._config(channel.digest), channel.peer
-        if config is None or self.key_of(channel) is None or self._charge(name, 0) > _BURST_SECONDS:
+    def on_certificates(self, certificates: list[bytes]) -> None:
+        for certificate in certificates:
+            before = self.newest_certificate()
+            self._run(self._machine.take_certificate, certificate)
+            if self.newest_certificate() == before:
+                break  # A stranger's junk costs one check.
+
+    def admits(self, channel: Channel) -> bool:
+        """A former member too, which the machine tells of its removal."""
+        name, key = channel.peer, channel.peer_key
+        is_expected = self._dialled.get(channel, key) == key
+        return is_expected and name not in self.blocked and self._machine.chain.name_of(key) == name
+
+    def on_open(self, channel: Channel) -> None:
+        key, transport = channel.peer_key, channel.transport
+        if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()
             return
-        if channel in self._dialled:
-            self._dialled.remove(channel)
-        elif channel.transport is not None:
-            Entrant.of(channel.transport).sign_in()
-        self.drop(name)
-        self.channels[name] = channel
-        channel.pause_seconds = self._charge(name, _CONNECTION_SECONDS)
-        self._run(self._machine.connect, name, config.group.epoch)
+        channel.pause_seconds = self._charge(key, _CONNECTION_SECONDS)
+        if (old := self.channels.get(key)) is not None:
+            # If both have dialled, both keep the one that the lower key made.
+            if old.was_dialled != channel.was_dialled and old.was_dialled == (self.keys.public < key):
+                channel.close()
+                return
+            old.close()
+        if self._dialled.pop(channel, None) is None:
+            Entrant.of(transport).sign_in()
+        with suppress(OSError):  # it has been reset
+            connection = transport.get_extra_info("socket")
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        self.channels[key] = channel
+        self._run(self._machine.connect, key, channel.peer_certificate)
 
-    def on_frame(self, channel: Channel, frame: memoryview) -> None:
+    def on_frame(self, channel: Channel, frame: bytes) -> None:
         began = time.thread_time()
-        self._run(self._machine.receive, channel.peer, frame)
-        channel.pause_seconds = self._charge(channel.peer, time.thread_time() - began + _FRAME_SECONDS)
+        self._run(self._machine.receive, channel.peer_key, frame)
+        channel.pause_seconds = self._charge(channel.peer_key, time.thread_time() - began + _FRAME_SECONDS)
+
+    def on_congestion(self, channel: Channel, is_congested: bool) -> None:
+        if self.channels.get(channel.peer_key) is channel:
+            self._run(self._machine.set_congested, channel.peer_key, is_congested)
 
     def on_refused(self, channel: Channel, reason: str) -> None:
         self.refused += 1
-        if channel.peer not in self.blocked:
-            self._run(self._machine.refuse, channel.peer, reason)
+        for key, entry in list(self._machine.peers.items()):
+            if entry.name == channel.peer and entry.name not in self.blocked and key not in self.channels:
+                self._run(self._machine.refuse, key, reason)
 
     def on_close(self, channel: Channel) -> None:
-        self._dialled.discard(channel)
-        if self.channels.get(channel.peer) is channel:
-            del self.channels[channel.peer]
-            self._pokes[channel.peer].set()
-            self._run(self._machine.disconnect, channel.peer)
+        self._dialled.pop(channel, None)
+        if self.channels.get(channel.peer_key) is channel:
+            del self.channels[channel.peer_key]
+            self._earlier_traffic[channel.peer].update(_traffic_of(channel))
+            self._run(self._machine.disconnect, channel.peer_key)
 
 
-def _dials(config: Config, name: str) -> bool:
-    return name in config.names[config.me + 1 :]
+def _traffic_of(channel: Channel) -> dict[str, int]:
+    return {counter: getattr(channel, counter) for counter in _COUNTERS}

@@ -9,8 +9,8 @@ import os
 import select
 import socket
 import stat
-from collections.abc import AsyncIterator
-from contextlib import aclosing, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -30,7 +30,8 @@ _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
 
 
-def _bind(path: Path) -> socket.socket:
+@contextmanager
+def bound(path: Path) -> Iterator[socket.socket]:
     """Nobody can connect before `listen`, so the mode is right from the start."""
     listening = socket.socket(socket.AF_UNIX)
     try:
@@ -48,7 +49,11 @@ def _bind(path: Path) -> socket.socket:
     except OSError as error:
         listening.close()
         raise InputError(f"cannot listen on {path}: {error.strerror or error}") from None
-    return listening
+    try:
+        yield listening
+    finally:
+        path.unlink(missing_ok=True)
+        listening.close()
 
 
 class Listener:
@@ -57,12 +62,11 @@ class Listener:
         self._clients: dict[_Client, asyncio.Task[None]] = {}
 
     @asynccontextmanager
-    async def listening(self, path: Path) -> AsyncIterator[None]:
-        server = await asyncio.start_unix_server(self._admit, sock=_bind(path), backlog=socket.SOMAXCONN)
+    async def serving(self, listening: socket.socket) -> AsyncIterator[None]:
+        server = await asyncio.start_unix_server(self._admit, sock=listening.dup(), backlog=socket.SOMAXCONN)
         try:
             yield
         finally:
-            path.unlink(missing_ok=True)
             server.close()
             for task in self._clients.values():
                 task.cancel()

@@ -1,11 +1,17 @@
-"""Serves a controller's health and traffic to Prometheus, at /metrics. Anyone who reaches the port may ask."""
+"""Serves a controller's health and traffic to Prometheus, at /metrics. It asks for no credentials."""
 
 import asyncio
 import socket
 from collections.abc import Iterator
 from typing import cast
 
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Metric, ProcessCollector, generate_latest
+from prometheus_client import (
+    CONTENT_TYPE_LATEST,
+    CollectorRegistry,
+    Metric,
+    ProcessCollector,
+    generate_latest,
+)
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 

@@ -29,8 +29,8 @@ class Side(Owner):
     def on_certificates(self, certificates):
         self.certificates += certificates
 
-    def admits(self, name, key):
-        return key in self.members or key in self.certificates
+    def admits(self, channel):
+        return channel.peer_key in {*self.members, *self.certificates}
 
     def on_frame(self, channel, frame):
         self.frames.append(frame)

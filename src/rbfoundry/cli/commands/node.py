@@ -54,10 +54,15 @@ def _expiry(text: str) -> tuple[bytes, float]:
     "--urgent", metavar="PREFIX", help="Payloads that start with this never wait behind this node's others."
 )
 @click.option(
-    "--expire", metavar="PREFIX=SECONDS", multiple=True, help="Payloads that start so expire. May be repeated."
+    "--expire",
+    metavar="PREFIX=SECONDS",
+    multiple=True,
+    help="Payloads that start so expire. May be repeated.",
 )
 @click.option("--confirm", is_flag=True, help="Ask peers to confirm each line of input at once.")
-@click.option("--socket", metavar="PATH", type=click.Path(path_type=Path), help="Serve programs on this Unix socket.")
+@click.option(
+    "--socket", metavar="PATH", type=click.Path(path_type=Path), help="Serve programs on this Unix socket."
+)
 @click.option("--no-pipes", is_flag=True, help="Read no input and print no events.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics here.")
 @click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
@@ -88,7 +93,13 @@ def command(
         raise InputError("--after, --base64 and --confirm apply to the pipes: expected none with --no-pipes")
     marks = Marks(None if urgent is None else os.fsencode(urgent), tuple(map(_expiry, expire)))
     options = Options(
-        pipes=not no_pipes, after=after, binary=binary, confirm=confirm, marks=marks, socket=socket, metrics=metrics
+        pipes=not no_pipes,
+        after=after,
+        binary=binary,
+        confirm=confirm,
+        marks=marks,
+        socket=socket,
+        metrics=metrics,
     )
     load = partial(load_member, protocol, group_file, keys_file)
     files = load()

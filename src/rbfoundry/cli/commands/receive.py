@@ -8,7 +8,9 @@ from rbfoundry.controller.messages import encode_event
 
 @click.command()
 @click.argument("socket", metavar="SOCKET")
-@click.option("--after", metavar="POSITION", type=click.IntRange(0, (1 << 63) - 1), help="Begin after this event.")
+@click.option(
+    "--after", metavar="POSITION", type=click.IntRange(0, (1 << 63) - 1), help="Begin after this event."
+)
 @click.option("--base64", "binary", is_flag=True, help="Payloads are base64, not text.")
 def command(socket: str, after: int | None, binary: bool) -> None:
     """Print a running controller's events.

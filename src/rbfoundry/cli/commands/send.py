@@ -30,7 +30,12 @@ def _decoded(texts: Iterable[bytes]) -> Iterator[bytes]:
 @click.option("--expire", metavar="SECONDS", type=float, help="Members print it as expired after this long.")
 @click.option("--confirm", is_flag=True, help="Wait until a quorum has it on disk.")
 @click.option("--base64", "binary", is_flag=True, help="Payloads are base64, not text.")
-@click.option("--timeout", metavar="SECONDS", type=click.FloatRange(0, 1e9, min_open=True), help="Give up if the node is silent for this long.")
+@click.option(
+    "--timeout",
+    metavar="SECONDS",
+    type=click.FloatRange(0, 1e9, min_open=True),
+    help="Give up if the node is silent for this long.",
+)
 def command(
     socket: str,
     texts: tuple[str, ...],

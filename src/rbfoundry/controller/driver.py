@@ -1,0 +1,278 @@
+"""Gives the machine a clock, sockets and a disk, and performs its effects. `Controller` adds the calls."""
+
+import asyncio
+import logging
+import math
+import secrets
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Self
+
+from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.disk import Damaged, Disk
+from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.links import Links
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.store import MemoryStore, Store
+from rbfoundry.controller.sending import Sending
+from rbfoundry.system.listening import bind
+from rbfoundry.system.syncer import Syncer
+
+_log = logging.getLogger("rbfoundry.live")
+# The event loop waits for a quicker disk, since more inputs then share each sync. But any disk can hang.
+_QUICK_SYNC_SECONDS, _LONGEST_WAIT_SECONDS = 0.003, 0.02
+_TIMER_STEP_SECONDS = 0.001  # a loop may round a shorter pause down to none, and spin
+
+
+class ControllerStopped(RuntimeError):
+    """The controller was closed, or it failed; then the cause says why."""
+
+
+class Removed(ControllerStopped):
+    """The group has begun an epoch without this member."""
+
+
+def listen(address: str, *, own_name: bool = False) -> socket.socket:
+    return bind(*split_address(address), own_name=own_name)
+
+
+class Driver:
+    """An asynchronous context manager. It stops for good at the first error of its disk or its machine."""
+
+    machine_class = Machine
+    surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
+
+    def __init__(
+        self,
+        bundle: Bundle,
+        group: Group,
+        keys: Keys,
+        folder: Path,
+        *,
+        first_start: bool = False,
+        listening: str | socket.socket | None = None,
+        limits: Limits = Limits(),  # noqa: B008 - it is frozen
+        on_alarm: Callable[[str], None] = _log.warning,
+    ) -> None:
+        self._entry = group.entry_of(keys)
+        self.check_bundle(bundle, group)
+        self.folder, self.alarms_raised = Path(folder), 0
+        self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has
+        self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
+        self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
+        self._resources = ExitStack()
+        self._running = self._readable = self._turn_due = self._syncing = False
+        self._failure: Exception | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        self._syncer: Syncer | None = None
+        self._syncs, self._sync_seconds = 0, 1.5 * _QUICK_SYNC_SECONDS  # how many have ended; their mean
+        self._sync_ended = threading.Event()
+        self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
+        self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
+        self._unconfirmed: dict[str, asyncio.Event] = {}
+        self._yielded = 0  # the highest position that `deliveries` has given out
+
+    def check_bundle(self, bundle: Bundle, group: Group) -> None:
+        bundle.check(group.certificate)
+
+    def open_store(self, folder: Path) -> Store:
+        return Disk(folder)
+
+    async def __aenter__(self) -> Self:
+        self._loop = asyncio.get_running_loop()
+        try:
+            self._start(self._first_start)
+        except Damaged:
+            self._start(first_start=False)  # which sets the damaged files aside
+        return self
+
+    def _start(self, first_start: bool) -> None:
+        group, keys = self._group, self._keys
+        with ExitStack() as resources:
+            self._store = store = self.open_store(self.folder)
+            resources.callback(store.close)
+            damaged = store.set_aside if isinstance(store, Disk) else None
+            self.machine = self.machine_class(
+                keys,
+                group.chain,
+                self._bundle,
+                store,
+                self.surroundings,
+                self._limits,
+                first_start=first_start and not damaged,
+            )
+            address = group.address_of(self.machine.chain.latest.entry(keys.public) or self._entry)
+            if not isinstance(listening := self._listening, socket.socket):
+                listening = listen(listening or address, own_name=not listening)
+            resources.callback(listening.close)
+            self._sending = Sending(self.machine)
+            self.links = Links(self.machine, group, keys, self._limits, self._run)
+            resources.callback(self.links.close)
+            if not isinstance(store, MemoryStore):
+                self._syncer = Syncer()
+                resources.callback(self._syncer.stop)
+            self._running = self._readable = True
+            self.links.start(listening)
+            self.wake()
+            if damaged:
+                self.alarm(
+                    f"the history was damaged, so this member starts afresh: its files are in {damaged}"
+                )
+            self._resources = resources.pop_all()
+
+    async def __aexit__(self, *_: object) -> None:
+        with self._resources:
+            try:
+                self._readable = False
+                self._halt()
+                while self._syncing:
+                    await self._wait_for_progress()
+                if self._failure is None:
+                    self.machine.close()
+                    self._store.sync()
+                    self.machine.synced()
+                    self._perform()
+            except Exception as error:
+                self._failure = error
+                raise self._stopped() from error
+            finally:
+                self._release_callers()
+
+    def _halt(self) -> None:
+        self._running = False
+        self.links.close()
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def fail(self, error: Exception) -> None:
+        """Stop at once and save nothing more. A member that cannot write, or has a bug, must not go on."""
+        self._failure, self._readable = self._failure or error, False
+        self._halt()
+        self._release_callers()
+
+    def _release_callers(self) -> None:
+        self._sending.give_up(self._stopped())
+        for event in (self._progress, self._news, *self._unconfirmed.values()):
+            event.set()
+
+    def _stopped(self) -> ControllerStopped:
+        if self._failure is not None:
+            error = ControllerStopped(f"the controller failed: {self._failure}")
+            error.__cause__ = self._failure
+            return error
+        if hasattr(self, "machine") and self.machine.removed:
+            return Removed(f"{self._keys.member} has been removed from group {self._group.name}")
+        return ControllerStopped("the controller is not running")
+
+    def _check_running(self) -> None:
+        if not self._running:
+            raise self._stopped()
+
+    async def _wait_for_progress(self) -> None:
+        self._progress.clear()
+        await self._progress.wait()
+
+    # Driving the machine.
+
+    def _run(self, action: Callable[..., object], *arguments: object) -> None:
+        if self._running:
+            try:
+                action(*arguments)
+            except Exception as error:
+                self.fail(error)
+            self.wake()
+
+    def wake(self) -> None:
+        """Give the machine a turn, once this round of the event loop has given it all its inputs."""
+        if not self._turn_due:
+            self._turn_due = True
+            self._loop.call_soon(self._turn)
+
+    def _turn(self) -> None:
+        self._turn_due = False
+        if self._running:
+            try:
+                self._sending.fill_room()
+                if self.machine.tick():
+                    self._sync()
+                self._perform()
+            except Exception as error:
+                self.fail(error)
+
+    def _sync(self) -> None:
+        if self._syncer is None:
+            self._store.sync()
+            self._on_synced(None, self._syncs)
+            return
+        self._syncing, number = True, self._syncs
+        self._sync_ended.clear()
+        self._syncer.start(self._sync_and_time, lambda error: self._on_synced(error, number))
+        if self._sync_seconds <= _QUICK_SYNC_SECONDS and self._sync_ended.wait(_LONGEST_WAIT_SECONDS):
+            self._on_synced(None, number)
+
+    def _sync_and_time(self) -> None:
+        began = time.monotonic()
+        self._store.sync()
+        self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
+        self._sync_ended.set()
+
+    def _on_synced(self, error: Exception | None, number: int) -> None:
+        if number == self._syncs:  # or the loop has waited for it
+            self._syncs, self._syncing = number + 1, False
+            self._progress.set()
+            try:
+                if error is not None:
+                    raise error
+                if self._failure is None:
+                    self.machine.synced()
+                    self._perform()
+            except Exception as failure:
+                self.fail(failure)
+
+    def _perform(self) -> None:
+        effects = self.machine.effects()
+        for key, frame in effects.frames:
+            self.links.send(key, frame)
+        for key in effects.hang_up:
+            self.links.hang_up(key)
+        self._sending.answer(effects)
+        for broadcast_id in effects.confirmed:
+            if self._unconfirmed and broadcast_id in self._unconfirmed:
+                self._unconfirmed.pop(broadcast_id).set()
+            if self.on_confirmed is not None:
+                self.on_confirmed(broadcast_id)
+        for text in effects.alarms:
+            self.alarms_raised += 1
+            self._on_alarm(text)
+        if effects.readable:
+            self._news.set()
+        self._progress.set()
+        if effects.regrouped and self._running:
+            self.links.regroup()
+            if self.machine.removed:
+                self._halt()
+                self._release_callers()
+        if self._running:
+            self.set_timer()
+
+    def set_timer(self) -> None:
+        deadline = self.machine.deadline
+        if self._sending.can_fill_room() or (pause := deadline - self.surroundings.monotonic()) <= 0:
+            self.wake()
+        elif deadline < self._timer_at:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_at = deadline
+            self._timer = self._loop.call_later(max(pause, _TIMER_STEP_SECONDS), self._on_timer)
+
+    def _on_timer(self) -> None:
+        self._timer, self._timer_at = None, math.inf
+        self.wake()
