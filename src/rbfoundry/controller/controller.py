@@ -174,9 +174,6 @@ class Controller(Driver):
     def health(self) -> Health:
         return self.machine.health()
 
-    def alarm(self, text: str) -> None:
-        self._run(self.machine.alarm, text)
-
 
 def _replayed(event: Delivery) -> Replayed:
     return Replayed(

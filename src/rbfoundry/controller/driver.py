@@ -158,6 +158,9 @@ class Driver:
         self._halt()
         self._release_callers()
 
+    def alarm(self, text: str) -> None:
+        self._run(self.machine.alarm, text)
+
     def _release_callers(self) -> None:
         self._sending.give_up(self._stopped())
         for event in (self._progress, self._news, *self._unconfirmed.values()):

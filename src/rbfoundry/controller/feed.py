@@ -50,7 +50,9 @@ class Feed:
             if payload.startswith(start) and (expires_in is None or seconds < expires_in):
                 expires_in = seconds
         try:
-            broadcast = self._controller.prepare(payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1)
+            broadcast = self._controller.prepare(
+                payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1
+            )
         except InputError as error:
             self.refuse(str(error))
             return
