@@ -29,6 +29,15 @@ class Effects:
     readable: bool = False  # a reader may have new events
     regrouped: bool = False  # `Machine.peers`, `chain`, `epoch` or `removed` has changed
 
+    def extend(self, later: "Effects") -> None:
+        self.frames += later.frames
+        self.hang_up += later.hang_up
+        self.accepted += later.accepted
+        self.refused += later.refused
+        self.confirmed += later.confirmed
+        self.readable |= later.readable
+        self.regrouped |= later.regrouped
+
 
 @dataclass(slots=True)
 class Traffic:

@@ -21,36 +21,28 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
 - *Positions.* A reader's position is in its `Reader`. The machine saves only the one given to `handled`.
 """
 
+import math
+from typing import NamedTuple
+
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.events import Event, Health
+from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.batches import Signer
 from rbfoundry.controller.machine.effects import Effects, Surroundings, Traffic
+from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.reader import Reader
+from rbfoundry.controller.machine.rules import Rules
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import EpochId, Message
+from rbfoundry.controller.machine.wire import EpochId, Malformed, Message
+
+__all__ = ["Machine", "Reader"]
+
+_DEFAULT_LIMITS = Limits()
 
 
-class Reader:
-    """Moves to `reader.py`."""
-
-    position: int
-
-    def read(self, limit: int = 1024) -> list[Event]:
-        """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
-        raise NotImplementedError
-
-
-class Machine:
-    chain: Chain  # the stored certificates, with all that it has been given since
-    epoch: EpochId  # (0, 0) until it has entered one
-    peers: dict[bytes, Entry]  # of the running epoch and the coming ones
-    removed: bool  # an epoch without this key has begun, so the runtime should stop
-    started: bool  # it has heard from its peers and caught up
-    deadline: float  # the monotonic time at which `tick` is next due; infinite while a sync is under way
-    busy: bool  # whether any timer but the heartbeat's is set
-    traffic: dict[bytes, Traffic]
-
+class Machine(Rules):
     def __init__(
         self,
         keys: Signer,
@@ -58,58 +50,165 @@ class Machine:
         bundle: Bundle,
         store: Store,
         surroundings: Surroundings,
-        limits: Limits = Limits(),  # noqa: B008
+        limits: Limits = _DEFAULT_LIMITS,
         *,
         first_start: bool = False,
     ) -> None:
         """`bundle` is for the chain's latest certificate, and the caller has checked its proofs.
 
-        Raises `InputError` if the store is another key's or group's, or is not new at a `first_start`.
+        Raises `InputError` if the store is another member's or group's, or is not new at a `first_start`.
         """
-        raise NotImplementedError
+        super().__init__(keys, chain, bundle, store, surroundings, limits, first_start)
+        self._due = -math.inf  # the next timer, apart from the heartbeat
+        self._beat_at = self.context.now + limits.timing.heartbeat
+        self._has_input = True
+        self._released = Effects()
+        self._syncing: _Commit | None = None
+
+    # What the runtime may look at.
+
+    @property
+    def chain(self) -> Chain:
+        """The stored certificates, with all that it has been given since."""
+        return self.context.chain
+
+    @property
+    def epoch(self) -> EpochId:
+        """(0, 0) until it has entered one."""
+        return self.context.epoch.id if self.context.epoch else (0, 0)
+
+    @property
+    def peers(self) -> dict[bytes, Entry]:
+        """Of the running epoch and the coming ones."""
+        return self.roster
+
+    @property
+    def started(self) -> bool:
+        """Whether it has heard from its peers and caught up."""
+        return self.watch.started
+
+    @property
+    def deadline(self) -> float:
+        """The monotonic time at which `tick` is next due. It is infinite while a sync is under way."""
+        if self._syncing or (self.removed and not self._has_input):
+            return math.inf
+        return self.context.now if self._has_input else min(self._due, self._beat_at)
+
+    @property
+    def busy(self) -> bool:
+        """Whether anything but the heartbeat is due, now or later."""
+        return self._has_input or self._due < math.inf
+
+    @property
+    def traffic(self) -> dict[bytes, Traffic]:
+        return {key: peer.traffic for key, peer in self.context.peers.items()}
+
+    def health(self) -> Health:
+        self.context.now = self.context.world.monotonic()
+        return self.watch.health()
+
+    # The operator.
 
     def reconfigure(self, chain: Chain, bundle: Bundle) -> None:
         """Take new files. Raises `InputError`, and changes nothing, if they do not follow the last."""
-        raise NotImplementedError
+        self._begin_input()
+        self.epochs.give(chain, bundle)
+        self.regroup()
 
     def take_certificate(self, data: bytes) -> None:
         """From anyone. One that does not follow the chain is ignored."""
-        raise NotImplementedError
+        self._begin_input()
+        self.epochs.take_certificate(data)
+        self.regroup()
+
+    def alarm(self, text: str) -> None:
+        self.context.alarm(text)
+
+    # Links.
 
     def connect(self, peer: bytes, known: int = 0) -> None:
-        """Replaces any earlier connection. `known` is the number of the peer's latest certificate."""
-        raise NotImplementedError
+        """Replaces any earlier connection. `known` is the number of the peer's latest certificate.
+
+        A key that has been removed is shown the proof of that, and then hung up on.
+        """
+        self._begin_input()
+        if peer in self.context.peers:
+            self.disconnect(peer)
+            self.open_link(self.context.peers[peer], known)
 
     def disconnect(self, peer: bytes) -> None:
-        raise NotImplementedError
+        self._begin_input()
+        if (known := self.context.peers.get(peer)) and known.link:
+            self.close_link(known.link)
+        for effects in (
+            self._released,
+            self.context.effects,
+            *([self._syncing.effects] if self._syncing else []),
+        ):
+            effects.frames = [each for each in effects.frames if each[0] != peer]
+            effects.hang_up = [key for key in effects.hang_up if key != peer]
 
     def refuse(self, peer: bytes, reason: str) -> None:
         """A handshake in this peer's name has failed. Only health shows it."""
-        raise NotImplementedError
+        if (known := self.context.peers.get(peer)) and not known.refused and known.link is None:
+            known.refused = True
+            self.context.alarm(f"a connection in the name of {known.name} was refused: {reason}")
 
     def set_congested(self, peer: bytes, congested: bool) -> None:
-        raise NotImplementedError
+        if (known := self.context.peers.get(peer)) and (link := known.link) and link.congested != congested:
+            link.congested = congested
+            if not congested:
+                self._begin_input()
+                link.wake()
 
     def receive(self, peer: bytes, frame: bytes) -> None:
         """Takes any bytes. A peer that sends what no correct member can is ignored until the next epoch."""
-        raise NotImplementedError
+        known = self.context.peers.get(peer)
+        if known is None or known.link is None or known.liar:
+            return
+        self._begin_input()
+        known.traffic.frames_received += 1
+        known.traffic.bytes_received += len(frame)
+        try:
+            messages = wire.decode(frame)
+        except Malformed as malformed:
+            self._convict(known, malformed)
+        else:
+            for message in messages:
+                self.on_message(peer, message)
 
     def on_message(self, peer: bytes, message: Message) -> None:
-        raise NotImplementedError
+        known = self.context.peers[peer]
+        self._has_input = True
+        if known.link and not (known.liar or known.link.closing or self.removed):
+            try:
+                self.dispatch(known.link, message)
+            except Malformed as malformed:
+                self._convict(known, malformed)
+
+    def _convict(self, peer: Peer, malformed: Malformed) -> None:
+        peer.liar = True
+        self.context.alarm(f"{peer.name} has sent {malformed}, and is ignored until the next epoch")
+        self.on_links_changed()
 
     def say(self, peer: bytes, message: Message) -> None:
-        raise NotImplementedError
+        self._begin_input()
+        if link := self.context.peers[peer].link:
+            link.say(message)
 
     def send_status(self) -> None:
         """Tell every peer of any new vouches now, without waiting for the heartbeat."""
-        raise NotImplementedError
+        self._begin_input()
+        self.vouching.tell_all()
+
+    # The program.
 
     def check(self, payload: bytes) -> None:
         """Raises `InputError` for a payload that is too long, or that lacks an allowed prefix."""
-        raise NotImplementedError
+        self.origin.check(payload)
 
     def has_room(self, urgent: bool) -> bool:
-        raise NotImplementedError
+        return self.origin.has_room(urgent)
 
     def broadcast(
         self,
@@ -124,41 +223,87 @@ class Machine:
 
         `time_ns` is when the program handed the payload over. `confirm` says that it waits for `confirmed`.
         """
-        raise NotImplementedError
+        self._begin_input()
+        return self.origin.broadcast(payload, urgent, time_ns, expires_ns, confirm)
 
     def is_confirmed(self, id: str) -> bool:
         """Raises `InputError` for an id that is not this member's, or is older than its history."""
-        raise NotImplementedError
+        return self.origin.find_unconfirmed(id) is None
 
     def ask_confirmation(self, id: str) -> None:
         """Ask the peers about an unconfirmed broadcast now, without waiting for their heartbeats."""
-        raise NotImplementedError
+        self._begin_input()
+        if (found := self.origin.find_unconfirmed(id)) and found[1].epoch == self.epoch:
+            self.vouching.ask_about(*found)
 
     def open_reader(self, after: int | None, *, from_oldest: bool = False) -> Reader:
         """Without `after` it begins after the last position given to `handled`, or else `from_oldest`.
 
         Raises `InputError` for a position that this disk cannot have given out.
         """
-        raise NotImplementedError
+        self._begin_input()
+        return self.readers.open(after, from_oldest)
 
     def handled(self, position: int) -> None:
         """The program is done with the events up to here. It may go back. `close` or a timer saves it."""
-        raise NotImplementedError
+        self.context.now = self.context.world.monotonic()
+        self._due = min(self._due, self.readers.handled(position))
 
-    def health(self) -> Health:
-        raise NotImplementedError
+    # Time and the disk.
+
+    def _begin_input(self) -> None:
+        self.context.now, self._has_input = self.context.world.monotonic(), True
 
     def tick(self) -> bool:
         """Do what is due. Returns whether it has committed, so that the store must now be synced."""
-        raise NotImplementedError
+        context = self.context
+        if self._syncing:
+            return False
+        context.now, self._has_input = context.world.monotonic(), False
+        beats = context.now >= self._beat_at
+        if beats:
+            self._beat_at = context.now + context.timing.heartbeat
+        self._due = self.advance(beats)
+        return self._commit()
+
+    def _commit(self) -> bool:
+        context = self.context
+        self.save()
+        commit = _Commit(context.effects, self.log.last, self.readers.opened)
+        context.effects = Effects()
+        if not context.store.changed:
+            self._release(commit)
+            return False
+        context.store.commit()
+        self._syncing, self.watch.syncing_since = commit, context.now
+        return True
 
     def synced(self) -> None:
-        raise NotImplementedError
+        if commit := self._syncing:
+            self._syncing, self.watch.syncing_since = None, math.inf
+            self._release(commit)
+
+    def _release(self, commit: "_Commit") -> None:
+        log, readers = self.log, self.readers
+        commit.effects.readable |= (log.durable, readers.saved) != (commit.events, commit.doubts)
+        log.durable, readers.saved = commit.events, commit.doubts
+        self._released.extend(commit.effects)
 
     def effects(self) -> Effects:
-        """Each is given out once."""
-        raise NotImplementedError
+        """Each is given out once. Alarms do not wait for the disk."""
+        effects, self._released = self._released, Effects()
+        if alarms := self.context.new_alarms:
+            effects.alarms += alarms
+            alarms.clear()
+        return effects
 
     def close(self) -> None:
         """Commit what is left, for the runtime to sync. Not while a sync is under way. Closes no store."""
-        raise NotImplementedError
+        self.readers.advance(closing=True)
+        self._commit()
+
+
+class _Commit(NamedTuple):
+    effects: Effects
+    events: int  # how many the log has
+    doubts: int

@@ -27,6 +27,9 @@ Signature = Annotated[bytes, Meta(max_length=64)]
 EpochId = tuple[int, int]  # a certificate's number and a round
 Place = tuple[int, int, int]  # the same, and a slot
 
+NOWHERE: Place = (0, 0, 0)  # before every place
+EVERYWHERE: Place = (1 << 32, 0, 0)  # after every place
+
 
 class Malformed(Exception):
     """What no correct member sends."""
@@ -111,14 +114,14 @@ class Status(_Message, frozen=True, tag=1):
 
 
 class Probe(_Message, frozen=True, tag=2):
-    """Asks whether the receiver vouches for a batch. Only a yes is answered, with `Covered` or `Handover`."""
+    """Asks whether the receiver vouches for a batch. Only a yes is answered, with `Covered`."""
 
     lane: Small
     ref: Ref
 
 
 class Covered(_Message, frozen=True, tag=3):
-    """The sender vouches for this batch of the current epoch, or for a descendant."""
+    """The sender vouches for this batch. It answers a `Probe`, or a `Handover` that holds nothing new."""
 
     lane: Small
     ref: Ref
@@ -222,6 +225,13 @@ class BundlePiece(_Message, frozen=True, tag=15):
     data: bytes
 
 
+class Cancel(_Message, frozen=True, tag=16):
+    """The sender no longer wants the answer to its `Fetch` for this batch."""
+
+    lane: Small
+    ref: Ref
+
+
 Message = (
     Vote
     | Status
@@ -239,6 +249,7 @@ Message = (
     | Certified
     | FetchBundle
     | BundlePiece
+    | Cancel
 )
 
 pack = msgspec.msgpack.Encoder().encode

@@ -1,0 +1,126 @@
+"""What all the rules share: the member's key, disk and clock, its certificates, peers, lanes and epoch."""
+
+import math
+from collections import deque
+
+import msgspec
+
+from rbfoundry.controller.bundle import Plan
+from rbfoundry.controller.certificate import Certificate, Chain
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import Signer
+from rbfoundry.controller.machine.effects import Effects, Surroundings
+from rbfoundry.controller.machine.lane import Agenda, Lane, LaneState
+from rbfoundry.controller.machine.outbox import Link, Peer
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.wire import EpochId, Malformed, pack
+
+_KEPT_ALARMS = 32
+
+
+class Epoch:
+    """The epoch that a member runs."""
+
+    def __init__(
+        self, certificate: Certificate, round: int, bundle: bytes, plans: tuple[Plan, ...], me: int
+    ) -> None:
+        self.id: EpochId = (certificate.number, round)
+        self.certificate, self.bundle, self.plans = certificate, bundle, plans
+        self.quorums = Quorums(certificate)
+        self.me, self.bit = me, 1 << me
+        self.peers: list[Peer] = []
+
+
+class Context:
+    def __init__(self, keys: Signer, chain: Chain, store: Store, world: Surroundings, limits: Limits) -> None:
+        self.keys, self.store, self.world = keys, store, world
+        self.limits, self.timing = limits, limits.timing
+        self.group, self.share = chain.first.group, chain.first.share
+        self.now = world.monotonic()
+        self.due = math.inf  # the next timer that belongs to no lane
+        self.effects = Effects()  # they leave once the next commit is on disk
+        self.alarms: deque[str] = deque(maxlen=_KEPT_ALARMS)
+        self.new_alarms: deque[str] = deque(maxlen=_KEPT_ALARMS)
+        self.epoch: Epoch | None = None
+        self.peers: dict[bytes, Peer] = {}  # every other key that the group has ever had
+        self.numbered: list[bytes] = []  # every key, this member's too
+        self.joined = 0  # the first certificate that lists this member
+        self.links: dict[Link, None] = {}
+        self.busy_links: dict[Link, None] = {}
+        self.agenda = Agenda()
+        self.lanes: dict[int, Lane] = {}
+        self.heard = False  # rule 12: enough peers have spoken since the start
+        self.chain = chain
+        self._last_numbered = 0
+        self.set_chain(chain)
+        self.number = self.numbered.index(keys.public)
+        for key, data in store.scan(rows.LANE):
+            self._open(int.from_bytes(key), msgspec.msgpack.decode(data, type=LaneState))
+
+    def set_chain(self, chain: Chain) -> None:
+        self.chain = chain
+        for certificate in chain.after(self._last_numbered):
+            for member in certificate.members:
+                if member.key == self.keys.public and not self.joined:
+                    self.joined = certificate.number
+                    self.numbered.append(member.key)
+                elif member.key != self.keys.public and member.key not in self.peers:
+                    self.peers[member.key] = Peer(member.key, len(self.numbered), member.name)
+                    self.numbered.append(member.key)
+        self._last_numbered = chain.latest.number
+
+    @property
+    def running(self) -> Epoch:
+        """For code that is reached only inside an epoch."""
+        if self.epoch is None:
+            raise RuntimeError("the member is in no epoch")
+        return self.epoch
+
+    def lane(self, id: int) -> Lane:
+        """A correct peer sends its certificates before it names a lane of theirs."""
+        if (lane := self.lanes.get(id)) is None:
+            if id >> 1 >= len(self.numbered):
+                raise Malformed("a lane of an unknown key")
+            lane = self._open(id, LaneState())
+        return lane
+
+    def own_lane(self, urgent: bool) -> Lane:
+        return self.lane(2 * self.number + urgent)
+
+    def _open(self, id: int, state: LaneState) -> Lane:
+        key = self.numbered[id >> 1]
+        name = self.chain.name_of(key) or ""
+        lane = self.lanes[id] = Lane(id, key, name, key == self.keys.public, state, self.agenda)
+        lane.caught_up = self.heard
+        lane.stir()
+        return lane
+
+    def save_lanes(self) -> None:
+        for lane in self.agenda.changed:
+            self.store.put(rows.lane_key(rows.LANE, lane.id), pack(lane.state))
+        self.agenda.changed.clear()
+
+    def common_links(self) -> list[Link]:
+        return [link for link in self.links if link.common]
+
+    def has_quorum(self) -> bool:
+        """Whether a quorum is connected, and in this member's epoch."""
+        if self.epoch is None:
+            return False
+        present = sum(link.peer.bit for link in self.links if link.common and not link.peer.liar)
+        return self.epoch.quorums.is_quorum(present | self.epoch.bit)
+
+    def stir_all(self) -> None:
+        for lane in self.lanes.values():
+            lane.stir()
+
+    def wake(self, at: float) -> None:
+        """The rules set these timers anew in each tick."""
+        if at < self.due:
+            self.due = at
+
+    def alarm(self, text: str) -> None:
+        self.alarms.append(text)
+        self.new_alarms.append(text)

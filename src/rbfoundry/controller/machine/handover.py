@@ -1,0 +1,356 @@
+"""Rules 7, 8 and 10 for the batches of earlier epochs: naming them, following them, and forgetting them.
+
+On entering an epoch a member vouches for its heads. For an epoch that is not closed, one peer's vouch is
+enough to follow, so a member passes on each new vouch with its header. For a batch that it has delivered or
+skipped already, it only answers the peer that named it.
+
+A list can be very long, so it stays on its sender's disk and is read a page at a time, highest first.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import ref_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.delivery import Deliveries
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.wire import (
+    MAX_HEADERS,
+    Covered,
+    Handover,
+    Header,
+    Malformed,
+    More,
+    Probe,
+    Ref,
+    pack,
+)
+
+
+class _Vouch(msgspec.Struct, array_like=True, gc=False):
+    header: Header
+    vouchers: int
+    settled: bool = False  # stable, and delivered or skipped
+
+
+_vouches = msgspec.msgpack.Decoder(_Vouch)
+
+
+class Named:
+    """A batch that peers vouch for, and this member not yet."""
+
+    def __init__(self, header: Header, want: Want, first: Peer) -> None:
+        self.header, self.want, self.first, self.since = header, want, first, want.due
+        self.vouchers = 0
+        self.probes, self.probe_at = 0, math.inf
+
+
+class _Reading:
+    """How far this member is in one peer's list for one lane."""
+
+    def __init__(self) -> None:
+        self.rest: Ref | None = None  # the highest entry that it has yet to see
+        self.asked = False
+        self.put_off: Ref | None = None  # the highest that it could not follow, and had no room to keep
+        self.resume_at = 0.0
+
+
+class _Writing:
+    """What one link has yet to be told."""
+
+    def __init__(self, lanes: list[Lane]) -> None:
+        self.pages: dict[Lane, Ref | None] = dict.fromkeys(lanes)  # where each begins
+        self.fresh: list[Header] = []
+        self.more: dict[int, Ref] = {}
+        self.complete = False
+
+
+class Handovers:
+    def __init__(
+        self,
+        context: Context,
+        chains: Chains,
+        deliveries: Deliveries,
+        fetching: Fetching,
+        confirm: Callable[[Lane, Ref], None],
+    ) -> None:
+        self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
+        self._store, self._confirm = context.store, confirm
+        self.named: dict[Lane, dict[Ref, Named]] = {}
+        self.changed = False  # whether `is_level` may have, for some link
+        self._reading: dict[Link, dict[Lane, _Reading]] = {}
+        self._writing: dict[Link, _Writing] = {}
+        self._forgetting: Iterator[None] | None = None
+
+    def load(self) -> None:
+        for lane in self._context.lanes.values():
+            for ref, vouch in self._list(lane):
+                if not vouch.settled and self._context.running.quorums.is_quorum(vouch.vouchers):
+                    self._on_stable(lane, ref, vouch)
+
+    def begin_epoch(self) -> None:
+        """Rule 7: the heads are the handover."""
+        rows.clear(self._store, rows.NAMED)
+        self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
+        for lane in self._context.lanes.values():
+            for ref, header in self._chains.heads(lane):
+                if ref.epoch < self._context.running.id:
+                    self._count(lane, ref, _Vouch(header, 0), self._context.running.bit)
+
+    def on_common(self, link: Link) -> None:
+        self._writing[link] = _Writing(list(self._context.lanes.values()))
+        self._reading[link] = {}
+        link.wake()
+
+    def on_disconnect(self, link: Link) -> None:
+        self._writing.pop(link, None)
+        self._reading.pop(link, None)
+
+    # This member's list.
+
+    def _key(self, lane: Lane, ref: Ref) -> bytes:
+        return rows.lane_key(rows.NAMED, lane.id) + rows.descending(ref)
+
+    def _find(self, lane: Lane, ref: Ref) -> _Vouch | None:
+        data = self._store.get(self._key(lane, ref))
+        return None if data is None else _vouches.decode(data)
+
+    def _list(self, lane: Lane, start: Ref | None = None, limit: int = -1) -> list[tuple[Ref, _Vouch]]:
+        first = rows.descending(start) if start else b""
+        found = self._store.scan(rows.lane_key(rows.NAMED, lane.id), first, limit)
+        return [(rows.read_descending(key), _vouches.decode(data)) for key, data in found]
+
+    def _count(self, lane: Lane, ref: Ref, vouch: _Vouch, vouchers: int) -> None:
+        is_quorum = self._context.running.quorums.is_quorum
+        if vouchers & ~vouch.vouchers and not is_quorum(vouch.vouchers):
+            vouch.vouchers |= vouchers
+            self._store.put(self._key(lane, ref), pack(vouch))
+            if is_quorum(vouch.vouchers):
+                self._on_stable(lane, ref, vouch)
+
+    def _on_stable(self, lane: Lane, ref: Ref, vouch: _Vouch) -> None:
+        """Rule 4."""
+        epoch = self._context.epoch
+
+        def settle() -> None:
+            self._confirm(lane, ref)
+            if self._context.epoch is epoch:
+                vouch.settled = True
+                self._store.put(self._key(lane, ref), pack(vouch))
+
+        self._deliveries.deliver(lane, ref, vouch.header, settle)
+
+    def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
+        del self.named[lane][ref]
+        self.changed = True
+        for link, writing in self._writing.items():
+            if len(writing.fresh) < MAX_HEADERS // 2:
+                writing.fresh.append(named.header)
+            else:
+                writing.more[lane.id] = max(ref, writing.more.get(lane.id, ref))
+            link.wake()
+        self._count(lane, ref, _Vouch(named.header, 0), named.vouchers | self._context.running.bit)
+
+    def _is_closed(self, ref: Ref) -> bool:
+        return ref.certificate < self._context.running.certificate.closed_before
+
+    def _is_past(self, lane: Lane, ref: Ref) -> bool:
+        """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
+        return self._chains.has_delivered(lane, ref) or (lane.is_skipped(ref) and not self._is_closed(ref))
+
+    def covers(self, lane: Lane, ref: Ref) -> bool:
+        return self._find(lane, ref) is not None or self._is_past(lane, ref)
+
+    def on_more(self, link: Link, more: More) -> None:
+        self._writing[link].pages[self._context.lane(more.lane)] = more.ref
+        link.wake()
+
+    def is_writing(self, link: Link) -> bool:
+        return link in self._writing and not self._writing[link].complete
+
+    def fill(self, link: Link, frame: Frame) -> None:
+        writing = self._writing[link]
+        page = max(1, min(self._context.limits.heads, MAX_HEADERS) // 2)
+        while frame.room > 0 and (writing.pages or writing.fresh or writing.more or not writing.complete):
+            headers, writing.fresh = writing.fresh, []
+            more, writing.more = list(writing.more.items()), {}
+            while writing.pages and len(headers) + page <= MAX_HEADERS:
+                lane = next(iter(writing.pages))
+                start = writing.pages.pop(lane)
+                found = self._list(lane, start, page + 1)
+                headers += [vouch.header for _, vouch in found[:page]]
+                more += [(lane.id, ref) for ref, _ in found[page:]]
+            writing.complete |= not writing.pages
+            frame.add(pack(Handover(headers, more, writing.complete)))
+
+    # The peers' lists.
+
+    def on_handover(self, link: Link, handover: Handover) -> None:
+        context = self._context
+        for header in handover.headers:
+            lane, ref = context.lane(header.lane), ref_of(context.group, header)
+            if ref.epoch >= context.running.id:
+                raise Malformed("a handover of a batch that is not of an earlier epoch")
+            reading = self._reading[link].get(lane)
+            if reading and reading.asked and ref == reading.rest:
+                reading.rest, reading.asked = None, False
+            self._on_named(link, lane, ref, header)
+        for id, ref in handover.more:
+            self._note_rest(link, context.lane(id), ref)
+        link.handed_over |= handover.complete
+        self.changed = True
+
+    def _on_named(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
+        if self.on_covered(link, lane, ref):
+            return
+        if self._is_past(lane, ref):
+            if self._is_closed(ref):
+                self._chains.marks.pin(lane, ref)
+            link.say(Covered(lane.id, ref))
+            return
+        waiting = self.named.setdefault(lane, {})
+        if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
+            self._note_rest(link, lane, ref)
+            return
+        self._chains.check_header(lane, ref, header)
+        waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
+        self.on_covered(link, lane, ref)
+
+    def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
+        """Count the peer's vouch. Returns False if the batch is neither in this member's list nor waiting."""
+        lane.stir()
+        if named := self.named.get(lane, {}).get(ref):
+            if not named.vouchers & link.peer.bit:
+                named.want.due = self._context.now
+            named.vouchers |= link.peer.bit
+            named.want.sources[link.peer] = None
+        elif vouch := self._find(lane, ref):
+            self._count(lane, ref, vouch, link.peer.bit)
+        else:
+            return False
+        return True
+
+    def _note_rest(self, link: Link, lane: Lane, ref: Ref) -> None:
+        reading = self._reading[link].setdefault(lane, _Reading())
+        if reading.rest is None or ref > reading.rest:
+            reading.rest, reading.asked = ref, False
+        self.named.setdefault(lane, {})
+        lane.stir()
+
+    def may_follow(self, ref: Ref, named: Named) -> bool:
+        """Rules 8 and 10."""
+        return not self._is_closed(ref) or self._context.running.quorums.is_honest(named.vouchers)
+
+    def advance(self, lane: Lane) -> None:
+        if (waiting := self.named.get(lane)) is None:
+            return
+        chains = self._chains
+        by_peer: dict[Peer, list[Want]] = {}
+        for ref in sorted(waiting, reverse=True):
+            named = waiting[ref]
+            if not self.may_follow(ref, named):
+                self._probe(lane, named)
+            elif (
+                chains.holds(lane, ref)
+                or chains.has_passed(lane, ref)
+                or chains.marks.may_have_forgotten(lane, ref)
+                or (lane.is_old(ref) and named.want.tried and not named.want.job)
+            ):
+                self._vouch(lane, ref, named)
+            else:
+                for peer in named.want.sources:
+                    by_peer.setdefault(peer, []).append(named.want)
+        for peer, wants in by_peer.items():
+            self._fetching.pursue(lane, ("handover", peer), wants)
+        unread = False
+        for link, readings in self._reading.items():
+            if reading := readings.get(lane):
+                unread |= self._read_on(link, lane, reading)
+        if not waiting and not unread:
+            del self.named[lane]
+
+    def _probe(self, lane: Lane, named: Named) -> None:
+        """Peers that have delivered a batch of a closed epoch name it only if it is their head."""
+        context, want = self._context, named.want
+        if not named.probes:
+            named.probe_at = min(named.probe_at, context.now + context.timing.lag)
+        if context.now >= named.probe_at:
+            for link in context.common_links():
+                if not named.vouchers & link.peer.bit:
+                    link.say(Probe(lane.id, want.ref))
+            named.probe_at = context.now + context.timing.retry * 2 ** min(named.probes, 8)
+            named.probes += 1
+        lane.wake(named.probe_at)
+
+    def _read_on(self, link: Link, lane: Lane, reading: _Reading) -> bool:
+        """Ask for the next page once there is room. Returns whether any of the list is unread."""
+        context, waiting = self._context, self.named[lane]
+        if reading.rest is None and reading.put_off:
+            if context.now < reading.resume_at:
+                lane.wake(reading.resume_at)
+                return True
+            reading.rest, reading.put_off = reading.put_off, None
+        if reading.rest and not reading.asked:
+            its = [ref for ref, each in waiting.items() if each.first is link.peer]
+            if len(its) > context.limits.heads // 2:
+                if not all(waiting[ref].want.tried or waiting[ref].probes > 1 for ref in its):
+                    return True
+                for ref in its:
+                    for peer in waiting.pop(ref).want.sources:
+                        self._put_off(peer.link, lane, ref)
+            reading.asked = True
+            link.say(More(lane.id, reading.rest))
+        return bool(reading.rest or reading.put_off)
+
+    def _put_off(self, link: Link | None, lane: Lane, ref: Ref) -> None:
+        if link and link in self._reading:
+            reading = self._reading[link].setdefault(lane, _Reading())
+            reading.put_off = max(ref, reading.put_off or ref)
+            reading.resume_at = self._context.now + self._context.timing.stall
+            lane.wake(reading.resume_at)
+
+    def is_level(self, link: Link) -> bool:
+        """Whether this member vouches for all that the peer has handed over, as far as it may."""
+        if not link.handed_over:
+            return False
+        for reading in self._reading[link].values():
+            if any(ref and not self._is_closed(ref) for ref in (reading.rest, reading.put_off)):
+                return False
+        return not any(
+            named.vouchers & link.peer.bit and self.may_follow(ref, named)
+            for waiting in self.named.values()
+            for ref, named in waiting.items()
+        )
+
+    # Rule 10.
+
+    def forget(self) -> None:
+        """Once every member has handed over again, drop the short hashes of closed epochs."""
+        context = self._context
+        if self._forgetting is None:
+            links = [peer.link for peer in context.running.peers]
+            if not all(link and link.handed_over and self.is_level(link) for link in links) or any(
+                reading.rest for readings in self._reading.values() for reading in readings.values()
+            ):
+                return
+            self._forgetting = self._forget(context.running.certificate.closed_before)
+        for steps, _ in enumerate(self._forgetting):
+            if steps == 256:
+                context.wake(context.now)
+                break
+
+    def _forget(self, before: int) -> Iterator[None]:
+        chains = self._chains
+        for lane in list(self._context.lanes.values()):
+            while lane.tasks:
+                yield
+            for ref, _ in self._list(lane):
+                if self._is_closed(ref) and chains.has_delivered(lane, ref):
+                    chains.marks.pin(lane, ref)
+            yield from chains.marks.forget(lane, before)

@@ -1,0 +1,166 @@
+"""Says how many more faults the group can take, and warns when it may be outside the proof."""
+
+import math
+from hashlib import sha256
+
+from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.epochs import Epochs
+from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.marks import MARK_BYTES
+from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.core.protocol import ranks
+
+OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
+OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
+UNSHARED = "this member has a broadcast that a quorum still lacks"
+STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
+HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
+MISSED = "broadcasts were missed, because they were older than the history kept"
+FLOODED = "a key has flooded a lane with forks, so nothing more is delivered from it: replace that key"
+NO_ROUNDS = "a broadcast is stuck, and this member has used up its rounds: a new epoch frees it"
+HASHES = "the hashes of delivered broadcasts take over 1 GiB: close the earlier epochs with `keys --close`"
+CHANGING = "a change of epoch is under way: the old one runs until a quorum is ready for the new"
+
+_MOST_HASH_BYTES = 1 << 30
+
+
+def cover(links: set[tuple[int, int]], most: int) -> int:
+    """A mask of the fewest members that touch every one of `links`. It need not be the least past `most`."""
+    if not links:
+        return 0
+    ends = [end for link in sorted(links) for end in link]
+    busiest = max(ends, key=ends.count)
+    neighbours = {end for link in links if busiest in link for end in link} - {busiest}
+    # Either it is among them, or all its neighbours are.
+    best = 1 << busiest | cover({link for link in links if busiest not in link}, most - 1)
+    if 1 < len(neighbours) < min(best.bit_count(), most + 1):
+        rest = {link for link in links if neighbours.isdisjoint(link)}
+        other = sum(1 << end for end in neighbours) | cover(rest, most - len(neighbours))
+        best = min(best, other, key=int.bit_count)
+    return best
+
+
+class Watch:
+    def __init__(
+        self,
+        context: Context,
+        epochs: Epochs,
+        vouching: Vouching,
+        handovers: Handovers,
+        origin: Origin,
+        log: Log,
+    ) -> None:
+        self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
+        self._origin, self._log = origin, log
+        self.started = False
+        self.syncing_since = math.inf
+        self._since: dict[str, float] = {}  # when each condition that must last was first seen
+        self._raised: set[str] = set()
+
+    def health(self) -> Health:
+        context, epoch = self._context, self._context.epoch
+        certificate = epoch.certificate if epoch else context.chain.latest
+        quorums = epoch.quorums if epoch else Quorums(certificate)
+        peers = [context.peers.get(key) for key in certificate.keys]
+        states = [self._state(peer) if peer else self._own_state() for peer in peers]
+        up = sum(1 << index for index, state in enumerate(states) if state == "up")
+        broken = {
+            (min(index, other), max(index, other))
+            for index, peer in enumerate(peers)
+            if peer and peer.link and up >> index & 1
+            for other in ranks(peer.link.down & up & ~peer.bit)
+        }
+        faults_left = quorums.faults_left(up & ~cover(broken, max(0, quorums.faults_left(up))))
+        warnings = self._warnings(faults_left)
+        traffic = [peer.traffic for peer in context.peers.values()]
+        return Health(
+            member=context.chain.name_of(context.keys.public) or "",
+            epoch=certificate.number,
+            digest=sha256(certificate.digest + (epoch.bundle if epoch else b"")).hexdigest()[:32],
+            faults_left=faults_left,
+            members=dict(zip(certificate.names, states, strict=True)),
+            unconfirmed=self._origin.unconfirmed,
+            backlog_bytes=sum(link.queued_bytes for link in context.links),
+            messages_sent=sum(each.votes_sent for each in traffic),
+            messages_received=sum(each.votes_received for each in traffic),
+            alarms=list(context.alarms),
+            warnings=warnings,
+            round=epoch.id[1] if epoch else 0,
+        )
+
+    def _own_state(self) -> str:
+        context = self._context
+        if not self.started:
+            return "recovering"
+        hangs = context.now >= self.syncing_since + context.timing.stall
+        outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
+        return "behind" if hangs or outdated or self._is_stalled() else "up"
+
+    def _state(self, peer: Peer) -> str:
+        context, link = self._context, peer.link
+        if peer.liar:
+            return "liar"
+        if link is None:
+            return "refused" if peer.refused else "unreachable"
+        if context.epoch and link.epoch == context.epoch.id and not link.common:
+            return "refused"  # it runs another bundle
+        if not link.started:
+            return (
+                "behind"
+                if self.started and link.epoch and link.epoch[0] and not link.common
+                else "recovering"
+            )
+        due = context.now - context.timing.overdue
+        for lane, tally in self._vouching.tallies.items():
+            owed = max((slots for at, slots in tally.owed if at <= due), default=0)
+            if tally.slots.get(peer, 0) < owed and not lane.given_up:
+                return "behind"
+        return "up" if link.level else "behind"
+
+    def _is_stalled(self) -> bool:
+        due = self._context.now - self._context.timing.overdue
+        if any(tally.lacking_since <= due for tally in self._vouching.tallies.values()):
+            return True
+        is_honest = self._context.running.quorums.is_honest
+        return any(
+            named.since <= due and is_honest(named.vouchers)
+            for waiting in self._handovers.named.values()
+            for named in waiting.values()
+        )
+
+    def _warnings(self, faults_left: int) -> list[str]:
+        context = self._context
+        due, lanes = context.now - context.timing.overdue, context.lanes.values()
+        unshared = any(
+            not lane.own
+            and tally.unsettled
+            and max(next(iter(tally.unsettled.values())), tally.settled_at) <= due
+            for lane, tally in self._vouching.tallies.items()
+        )
+        conditions = {
+            OUTSIDE: faults_left < 0,
+            OVERDUE: self._origin.waiting_since <= due,
+            UNSHARED: unshared,
+            STALLED: bool(context.epoch) and self._is_stalled(),
+            HUNG: self.syncing_since <= due,
+            MISSED: self._log.missed,
+            FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),
+            NO_ROUNDS: self._epochs.out_of_rounds,
+            HASHES: sum(lane.state.marks for lane in lanes) * MARK_BYTES >= _MOST_HASH_BYTES,
+            CHANGING: bool(context.epoch) and context.chain.latest.number > self._epochs.proof.epoch[0],
+        }
+        warnings = [text for text, holds in conditions.items() if holds]
+        self._since = {text: self._since.get(text, context.now) for text in warnings}
+        self._raised &= set(warnings)
+        for text in warnings:
+            if text not in self._raised | {CHANGING, FLOODED} and (
+                text != OUTSIDE or self._since[text] <= due
+            ):
+                self._raised.add(text)
+                context.alarm(text)
+        return warnings

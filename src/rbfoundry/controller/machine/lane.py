@@ -1,0 +1,90 @@
+"""One key's ordinary or urgent chain, as far as one member knows it."""
+
+import math
+from collections import deque
+from collections.abc import Iterator
+
+import msgspec
+
+from rbfoundry.controller.machine.wire import EVERYWHERE, NOWHERE, Header, Place, Ref
+
+
+class Record(msgspec.Struct, array_like=True, gc=False):
+    """A valid batch whose body is on disk."""
+
+    header: Header
+    weight: int
+    count: int  # of its lines
+    time: int  # the highest of theirs
+    held: bool = False  # its window is known to be on disk, as far as that is not old
+    signed_here: bool = False
+    fork: bool = False  # another batch was at its place first
+    entry: int = 0  # its entry in the log, once it has been delivered
+    # A delivered batch points at a far ancestor, so that any ancestor is a logarithmic number of steps away.
+    jump: Ref | None = None
+    jump_size: int = 0  # that ancestor's running total of bytes
+    span: int = 0  # how many batches back it is
+
+    def follows(self, parent: "Record") -> bool:
+        """Whether the running totals agree."""
+        mine, theirs = self.header, parent.header
+        return mine.size - self.weight == theirs.size and mine.lines - self.count == theirs.lines
+
+
+class LaneState(msgspec.Struct, array_like=True, gc=False):
+    highest: Ref | None = None  # the highest head
+    highest_header: Header | None = None
+    other_heads: int = 0
+    reach: Place = NOWHERE  # the highest place of any batch that has been kept
+    delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
+    lines: int = 0  # the running total there
+    newest: tuple[int, int] = (0, 0)  # the certificate and time of the highest version delivered
+    skipped: Place = NOWHERE  # nothing at or before it is delivered any more
+    old_before: Place = NOWHERE
+    forgot_before: int = 0  # short hashes may be missing under certificates with lower numbers
+    marks: int = 0  # how many short hashes there are
+    kept_bytes: int = 0
+    staged_bytes: int = 0
+    fork_bytes: int = 0
+
+
+class Lane:
+    def __init__(self, id: int, key: bytes, name: str, own: bool, state: LaneState, agenda: "Agenda") -> None:
+        self.id, self.key, self.name, self.own, self.state = id, key, name, own, state
+        self.urgent = bool(id & 1)
+        self.caught_up = False  # rule 12: until then the member neither signs nor votes here
+        self.records: dict[Ref, Record] = {}  # the latest of those on disk
+        self.newly_held: list[Ref] = []
+        self.tasks: deque[Iterator[None]] = deque()  # deliveries, one at a time
+        self.steps = 0  # how many more rows it may work through in this tick
+        self.due = math.inf
+        self._agenda = agenda
+
+    @property
+    def given_up(self) -> bool:
+        return self.state.skipped == EVERYWHERE
+
+    def is_old(self, ref: Ref) -> bool:
+        return ref < self.state.old_before
+
+    def is_skipped(self, ref: Ref) -> bool:
+        return ref[:3] <= self.state.skipped
+
+    def stir(self) -> None:
+        """Something has happened that the rules must look at in this tick."""
+        self._agenda.stirred[self] = None
+
+    def wake(self, at: float) -> None:
+        """The rules set all their timers anew each time they look at the lane."""
+        if at < self.due:
+            self.due = at
+
+    def changed(self) -> None:
+        """Its state must be in the next commit."""
+        self._agenda.changed[self] = None
+
+
+class Agenda:
+    def __init__(self) -> None:
+        self.stirred: dict[Lane, None] = {}
+        self.changed: dict[Lane, None] = {}

@@ -1,0 +1,277 @@
+"""Rule 1, and the origin's part of rule 4: signing this member's broadcasts, and confirming them."""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import msgspec
+
+from rbfoundry.controller.certificate import Entry
+from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT, MAX_LINES, Line, line_id, make_batch, weight_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane, Record
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.wire import Ref, pack
+from rbfoundry.core.errors import InputError
+
+_LINE_BYTES = 40  # at most, for a line's fields beside its payload
+_LATEST = (1 << 61) - 1  # microseconds
+
+
+class _Waiting(NamedTuple):
+    ticket: int  # 0 if an upgrade has left it
+    payload: bytes
+    clock: int
+    time: int
+    lifetime: int
+    confirm: bool
+    row: bytes = b""
+
+
+class _Unconfirmed(NamedTuple):
+    lines: int
+    weight: int
+
+
+class _Queue:
+    def __init__(self) -> None:
+        self.waiting: deque[_Waiting] = deque()
+        self.waiting_bytes = 0
+        self.unconfirmed: dict[Ref, _Unconfirmed] = {}
+        self.lines = self.weight = 0  # of those
+        self.since = math.inf  # when one was last confirmed, or the first was signed
+        self.unstarted: deque[Ref] = deque()
+        self.sign_at = -math.inf
+
+
+def leave_unsent(store: Store, payload: bytes, urgent: bool) -> None:
+    """The origin will sign this at its next start, once, and before anything new."""
+    count = rows.read_note(store, "unsent", int, 0)
+    store.put(rows.UNSENT + count.to_bytes(8), pack((payload, urgent)))
+    rows.write_note(store, "unsent", count + 1)
+
+
+class Origin:
+    def __init__(self, context: Context, chains: Chains, voting: Voting) -> None:
+        self._context, self._chains, self._voting = context, chains, voting
+        self._queues = _Queue(), _Queue()
+        self._tickets = self._time = 0
+        for urgent, queue in enumerate(self._queues):
+            prefix = rows.lane_key(rows.UNCONFIRMED, 2 * context.number + urgent)
+            for key, data in context.store.scan(prefix):
+                self._add(queue, rows.read_ref(key), msgspec.msgpack.decode(data, type=_Unconfirmed))
+        for key, data in context.store.scan(rows.UNSENT):
+            payload, urgent = msgspec.msgpack.decode(data, type=tuple[bytes, bool])
+            self._enqueue(_Waiting(0, payload, *self._stamp(None), 0, False, rows.UNSENT + key), urgent)
+
+    @property
+    def unconfirmed(self) -> int:
+        return sum(queue.lines for queue in self._queues)
+
+    @property
+    def waiting_since(self) -> float:
+        """For a confirmation."""
+        return min(queue.since for queue in self._queues)
+
+    def _entry(self) -> Entry | None:
+        context = self._context
+        return (context.epoch.certificate if context.epoch else context.chain.latest).entry(
+            context.keys.public
+        )
+
+    def check(self, payload: bytes) -> None:
+        check_payload(payload)
+        if (entry := self._entry()) and not entry.may_send(payload):
+            allowed = ", ".join(repr(prefix.decode(errors="replace")) for prefix in entry.prefixes or ())
+            start = payload[:32].decode(errors="replace")
+            raise InputError(
+                f"{entry.name} may not send a payload that starts with {start!r}: "
+                + (f"expected one of the prefixes {allowed}" if allowed else "it may send nothing")
+            )
+
+    def has_room(self, urgent: bool) -> bool:
+        queue, limits = self._queues[urgent], self._context.limits
+        room = min(limits.window_bytes, self._context.share)
+        return len(queue.waiting) + queue.lines < limits.window and queue.waiting_bytes + queue.weight < room
+
+    def broadcast(
+        self, payload: bytes, urgent: bool, time_ns: int | None, expires_ns: int | None, confirm: bool
+    ) -> int:
+        self.check(payload)
+        clock, time = self._stamp(time_ns)
+        lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - clock, 1), _LATEST)
+        self._tickets += 1
+        self._enqueue(_Waiting(self._tickets, payload, clock, time, lifetime, confirm), urgent)
+        return self._tickets
+
+    def _stamp(self, time_ns: int | None) -> tuple[int, int]:
+        """The clock's reading, and a time that is higher than any before it in either lane."""
+        clock = min(max((self._context.world.time_ns() if time_ns is None else time_ns) // 1000, 0), _LATEST)
+        self._time = max(clock, self._time + 1)
+        return clock, self._time
+
+    def _enqueue(self, line: _Waiting, urgent: bool) -> None:
+        queue = self._queues[urgent]
+        queue.waiting.append(line)
+        queue.waiting_bytes += len(line.payload) + _LINE_BYTES
+        lane = self._context.own_lane(urgent)
+        if len(queue.waiting) == 1:
+            lane.stir()
+
+    def begin_epoch(self) -> None:
+        for queue in self._queues:
+            queue.unstarted.clear()
+
+    def resume(self, lane: Lane) -> None:
+        """Go on with the unconfirmed batches of this epoch, whether this folder or a lost one signed them."""
+        context, chains, queue = self._context, self._chains, self._queues[lane.urgent]
+        ref = lane.state.highest
+        for _ in range(context.limits.window):
+            if not ref or ref.epoch != context.running.id or chains.has_passed(lane, ref):
+                break
+            if (record := chains.record(lane, ref)) is None:
+                break
+            self._await(lane, ref, record)
+            ref = record.header.parent
+        queue.unstarted = deque(sorted(ref for ref in queue.unconfirmed if ref.epoch == context.running.id))
+        for ref in queue.unstarted:
+            self._voting.vouching.expect(lane, ref, owed=True)
+
+    def advance(self, lane: Lane) -> None:
+        context, queue = self._context, self._queues[lane.urgent]
+        if not lane.caught_up:
+            return
+        while queue.waiting and context.now >= queue.sign_at and self._sign(lane, queue):
+            queue.sign_at = context.now + context.timing.pace
+        if queue.waiting and context.now < queue.sign_at:
+            lane.wake(queue.sign_at)
+        while queue.unstarted and queue.unstarted[0].slot < self._voting.limit(lane):
+            self._voting.propose(lane, queue.unstarted.popleft())
+
+    def _sign(self, lane: Lane, queue: _Queue) -> bool:
+        context, chains, state, limits = self._context, self._chains, lane.state, self._context.limits
+        taken = self._take(lane, queue)
+        if not taken:
+            return False
+        epoch, parent = context.running.id, state.highest
+        time = 0  # versions rise along a chain, until the next certificate
+        if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
+            time = record.time
+        lines = []
+        for each in taken:
+            time = max(each.time, time + 1)
+            lines.append(Line(each.payload, time, time - each.clock, each.lifetime))
+        self._time = max(self._time, time)
+        size = sum(len(each.payload) for each in taken)
+        filling = 2 * (queue.lines + len(lines)) >= limits.window or (
+            2 * (queue.weight + max(size, LEAST_WEIGHT)) >= min(limits.window_bytes, context.share)
+        )
+        asks = filling or any(each.confirm for each in taken)
+        ref, header, body = make_batch(
+            context.keys, context.group, lane.id, epoch, state.highest_header, lines, asks
+        )
+        record = Record(header, weight_of(body), len(lines), time, signed_here=True)
+        chains.add(lane, ref, record, body)
+        self._await(lane, ref, record)
+        self._voting.vouching.expect(lane, ref, owed=True)
+        queue.unstarted.append(ref)
+        for index, each in enumerate(taken):
+            if each.row:
+                context.store.put(each.row, None)
+            else:
+                context.effects.accepted.append((each.ticket, line_id(ref, index)))
+        return True
+
+    def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
+        """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""
+        context, size = self._context, 0
+        taken: list[_Waiting] = []
+        room = min(MAX_PAYLOAD, context.share - queue.weight)
+        if queue.weight and room < LEAST_WEIGHT:
+            return []
+        while queue.waiting and len(taken) < MAX_LINES:
+            line = queue.waiting[0]
+            cost = len(line.payload) + _LINE_BYTES
+            alone = not taken and (not queue.weight or queue.weight + cost <= context.share)
+            if size + cost > room and not alone:
+                break
+            queue.waiting.popleft()
+            queue.waiting_bytes -= cost
+            try:  # a new certificate may have taken a prefix away
+                self.check(line.payload)
+                if lane.given_up:
+                    raise InputError(
+                        f"the key of {lane.name} has flooded this lane with forks: expected a new key"
+                    )
+            except InputError as error:
+                self._refuse(line, str(error))
+            else:
+                taken.append(line)
+                size += cost
+        return taken
+
+    def _refuse(self, line: _Waiting, reason: str) -> None:
+        if line.row:
+            self._context.store.put(line.row, None)
+            self._context.alarm(f"a broadcast from before the upgrade was not sent again: {reason}")
+        else:
+            self._context.effects.refused.append((line.ticket, reason))
+
+    def _await(self, lane: Lane, ref: Ref, record: Record) -> None:
+        queue, batch = self._queues[lane.urgent], _Unconfirmed(record.count, record.weight)
+        if ref not in queue.unconfirmed:
+            self._context.store.put(rows.ref_key(rows.UNCONFIRMED, lane.id, ref), pack(batch))
+            self._add(queue, ref, batch)
+
+    def _add(self, queue: _Queue, ref: Ref, batch: _Unconfirmed) -> None:
+        queue.unconfirmed[ref] = batch
+        queue.lines += batch.lines
+        queue.weight += batch.weight
+        queue.since = min(queue.since, self._context.now)
+
+    def confirm(self, lane: Lane, stable: Ref) -> None:
+        """Rule 4: a stable batch has been delivered or skipped."""
+        if not lane.own:
+            return
+        context, chains, queue = self._context, self._chains, self._queues[lane.urgent]
+        done = chains.remove_ancestors(lane, stable, queue.unconfirmed)
+        closed = context.running.certificate.closed_before
+        lost = (
+            [ref for ref in queue.unconfirmed if ref.certificate < closed and lane.is_old(ref)]
+            if closed
+            else []
+        )
+        for ref, batch in done + [(ref, queue.unconfirmed.pop(ref)) for ref in lost]:
+            context.store.put(rows.ref_key(rows.UNCONFIRMED, lane.id, ref), None)
+            queue.lines -= batch.lines
+            queue.weight -= batch.weight
+            queue.since = context.now if queue.unconfirmed else math.inf
+            if ref not in lost and chains.has_delivered(lane, ref):
+                context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]
+            else:
+                context.store.put(rows.OWN + ref.hash, None)
+                context.alarm(
+                    f"{batch.lines} broadcasts that an old folder had accepted came too late to be sent"
+                )
+
+    def find_unconfirmed(self, id: str) -> tuple[Lane, Ref] | None:
+        """The batch that has this own broadcast, or None if it has been confirmed."""
+        context, chains = self._context, self._chains
+        try:
+            data, index = context.store.get(rows.OWN + bytes.fromhex(id[:-3])), int(id[-3:], 16)
+        except ValueError:
+            data, index = None, 0
+        if data is not None:
+            number, ref = msgspec.msgpack.decode(data, type=tuple[int, Ref])
+            lane = context.lane(number)
+            record = chains.record(lane, ref)
+            if record and lane.own and line_id(ref, index) == id and index < record.count:
+                tally = self._voting.vouching.tallies.get(lane)
+                if not record.signed_here and (not record.entry or (tally and ref in tally.unsettled)):
+                    self._await(lane, ref, record)
+                return (lane, ref) if ref in self._queues[lane.urgent].unconfirmed else None
+        raise InputError(f"the id is {id[:80]!r}: expected one of this member's that is still in its history")

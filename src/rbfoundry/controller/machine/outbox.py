@@ -1,0 +1,81 @@
+"""A peer, and all that a member knows of its present connection to it or has yet to send over it.
+
+Only short answers wait as bytes. Votes, statuses, handovers and bodies wait as notes of what is owed, and are
+written when the link has room. So a link that takes nothing costs a bounded amount of memory.
+"""
+
+from collections import deque
+
+from msgspec import Raw
+
+from rbfoundry.controller.machine.effects import Traffic
+from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, pack
+
+FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
+MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
+
+
+class Frame:
+    __slots__ = ("parts", "room")
+
+    def __init__(self) -> None:
+        self.parts: list[Raw] = []
+        self.room = FRAME_BYTES
+
+    def add(self, message: bytes, least: int = FRAME_BYTES // MAX_MESSAGES * 2) -> None:
+        """The message uses up at least `least` bytes of the room."""
+        self.parts.append(Raw(message))
+        self.room -= max(len(message), least)
+
+
+class Peer:
+    """Another key of the group, present or former."""
+
+    def __init__(self, key: bytes, number: int, name: str) -> None:
+        self.key, self.number, self.name = key, number, name
+        self.link: Link | None = None
+        self.index = -1  # in the running epoch's roster
+        self.bit = 0  # the same as a mask, or 0 if it is not in that roster
+        self.liar = False
+        self.refused = False
+        self.traffic = Traffic()
+
+
+class Link:
+    def __init__(self, peer: Peer, known: int, busy: dict["Link", None]) -> None:
+        self.peer = peer
+        self.known = known  # the number of the latest certificate that it is known to have
+        self.congested = False
+        self.closing = False  # it is closed once the queue is empty
+        self.queue: deque[bytes] = deque()
+        self.queued_bytes = 0
+        self._busy = busy
+        # What its `Hello` said.
+        self.epoch: EpochId | None = None
+        self.bundle = b""
+        self.status_due = False
+        self.begin_epoch(common=False)
+
+    def begin_epoch(self, common: bool) -> None:
+        self.common = common  # both ends are in the same epoch, so votes, statuses and handovers count
+        self.asks = False  # for the next round
+        # What its statuses and its handover say.
+        self.introduced = self.handed_over = self.started = self.level = False
+        self.down = 0
+        self.told_level = False  # what this member's last status said
+
+    def say(self, message: Message) -> None:
+        data = pack(message)
+        self.queue.append(data)
+        self.queued_bytes += len(data)
+        self.wake()
+
+    def wake(self) -> None:
+        """It has something to send."""
+        self._busy[self] = None
+
+    def fill(self, frame: Frame) -> None:
+        while self.queue and frame.room > 0:
+            data = self.queue.popleft()
+            self.queued_bytes -= len(data)
+            frame.add(data)

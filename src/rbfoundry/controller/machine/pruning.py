@@ -1,0 +1,85 @@
+"""Rules 6, 9 and 10 as they bear on the disk: dropping old batches, and giving up a lane full of forks."""
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.wire import EVERYWHERE, Place
+
+FORK_SHARES = 4
+_AT_ONCE = 64  # batches of one lane in a tick
+
+
+class Pruning:
+    def __init__(self, context: Context, chains: Chains, log: Log) -> None:
+        self._context, self._chains, self._log = context, chains, log
+        self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
+        self._checked_at = 0  # the log's last entry when the disk last had room
+
+    def advance(self, lane: Lane) -> None:
+        context, state = self._context, lane.state
+        certificate = context.running.certificate
+        closed = (certificate.closed_before, 0, 0)
+        if lane.key not in certificate.index and state.old_before < closed:
+            state.old_before = closed
+            lane.changed()
+        if state.fork_bytes >= FORK_SHARES * context.share and not lane.given_up and not lane.tasks:
+            self._bare.pop(lane, None)
+            if self._prune(lane):
+                lane.wake(context.now)
+            else:
+                self._give_up(lane)
+
+    def _give_up(self, lane: Lane) -> None:
+        state = lane.state
+        state.skipped = EVERYWHERE
+        lane.changed()
+        lane.stir()
+        self._log.add_missed(lane, state.fork_bytes // LEAST_WEIGHT)
+        self._context.alarm(
+            f"{lane.name} has flooded a lane with forks, and it delivers nothing more: replace its key"
+        )
+
+    def make_room(self) -> None:
+        """The origin that holds the most loses its oldest batches, so each is sure of an equal share."""
+        context = self._context
+        if self._checked_at == self._log.last:
+            return
+        held: dict[bytes, int] = {}
+        for lane in context.lanes.values():
+            held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
+        excess = sum(held.values()) + self._log.imported_bytes - context.limits.history_bytes
+        if excess > 0:
+            if self._log.imported_bytes:
+                self._log.prune_imported(excess)
+                context.wake(context.now)
+                return
+            fair = context.limits.history_bytes // max(1, sum(map(bool, held.values())))
+            crowded = [lane for lane in context.lanes.values() if held[lane.key] > fair and not lane.tasks]
+            for lane in sorted(crowded, key=lambda lane: (-held[lane.key], -lane.state.kept_bytes)):
+                if self._prune(lane, min(excess, held[lane.key] - fair)):
+                    context.wake(context.now)
+                    return
+        self._checked_at = self._log.last
+
+    def _prune(self, lane: Lane, wanted: float = float("inf")) -> bool:
+        """Drop old batches, lowest first, until `wanted` bytes are free. Returns whether it did."""
+        state, freed = lane.state, 0
+        if self._bare.get(lane) == state.old_before:
+            return False
+        for ref, record in self._chains.lowest(
+            rows.RECORD, lane, int(min(_AT_ONCE, wanted / LEAST_WEIGHT + 1))
+        ):
+            if freed >= wanted or not lane.is_old(ref):
+                break
+            freed += record.weight
+            self._chains.drop(lane, ref, record)
+            self._log.drop(record.entry)
+            if record.fork:
+                stays = LEAST_WEIGHT if self._chains.is_head(lane, ref) else 0
+                state.fork_bytes -= max(0, min(record.weight, self._context.share) - stays)
+        if not freed:
+            self._bare[lane] = state.old_before
+        return bool(freed)

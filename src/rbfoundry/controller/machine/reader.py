@@ -1,0 +1,184 @@
+"""Rule 12's last sentence: turning the log into events, and marking those that may be repeats as `Replayed`.
+
+No member can tell an old copy of its folder from a restart. So a program that gives no position is in *doubt*
+of every batch that it may have had in any earlier run: all up to the highest that its origin had signed when
+it first said `Hello` in this one. The doubt is saved, because the program may come back with a position from
+the middle of the replay.
+"""
+
+import msgspec
+
+from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import Line, line_id, read_body, version
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.log import Lines, Log
+from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
+from rbfoundry.core.errors import InputError
+
+_MOST_BYTES = 1 << 20  # of payloads in one read
+
+
+class Doubt(msgspec.Struct):
+    through: int = 0  # every event up to this number
+    lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
+    bounds: dict[int, Place] = {}
+    keys: int | None = None  # once all origins have said `Hello`: keys with this number or higher are new
+
+
+class Readers:
+    def __init__(self, context: Context, chains: Chains, log: Log, first_start: bool) -> None:
+        self.context, self.chains, self.log = context, chains, log
+        self.first_start = first_start  # until a peer shows that it is not
+        self.bounds: dict[int, Place] = {}  # of this run
+        self.offered = log.last  # the last event that the program may have had
+        self.opened = self.saved = 0  # how many doubts have been written, and how many are on disk
+        self._seen: dict[int, Place] = {}
+        self._doubt = rows.read_note(context.store, "doubt", Doubt, Doubt())
+        self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
+        self._save_at: float | None = None
+        self.settle(context.number)
+
+    def open(self, after: int | None, from_oldest: bool) -> "Reader":
+        log = self.log
+        if after is not None:
+            if not log.has_given_out(after):
+                raise InputError(
+                    f"the position is {after}: expected one that this disk can have given out, "
+                    f"the last of which is {log.position(log.last)}. "
+                    "If the disk is new or an old copy, start without a position"
+                )
+            return Reader(self, log.number(after), self._doubt, blind=False)
+        self._doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
+        self._save_doubt()
+        return Reader(self, 0 if from_oldest else self._handled, self._doubt, blind=True)
+
+    def is_settled(self, lane: int) -> bool:
+        return lane in self.bounds
+
+    def see(self, lane: int, ref: Ref) -> None:
+        """A `Hello` holds this header."""
+        self._seen[lane] = max(self._seen.get(lane, NOWHERE), ref.place)
+
+    def has_seen(self, lane: int, ref: Ref) -> bool:
+        return ref.place <= max(self._seen.get(lane, NOWHERE), self.context.lane(lane).state.reach)
+
+    def settle(self, origin: int) -> None:
+        """The key with this number has said `Hello`."""
+        if not self.is_settled(2 * origin):
+            for id in (2 * origin, 2 * origin + 1):
+                lane = self.context.lanes.get(id)
+                on_disk = max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
+                self.bounds[id] = max(self._seen.pop(id, NOWHERE), on_disk)
+            if self._doubt.lanes and 2 * origin not in self._doubt.bounds:
+                self._save_doubt()
+
+    def deny_first_start(self) -> None:
+        self.first_start = False
+        self._doubt.lanes = True
+        self._save_doubt()
+
+    def _save_doubt(self) -> None:
+        context, doubt = self.context, self._doubt
+        doubt.bounds = self.bounds | doubt.bounds
+        others = (context.peers.get(key) for key in context.chain.latest.keys)
+        if doubt.keys is None and all(peer is None or 2 * peer.number in doubt.bounds for peer in others):
+            doubt.keys = len(context.numbered)
+        rows.write_note(context.store, "doubt", doubt)
+        self.opened += 1
+
+    def handled(self, position: int) -> float:
+        """Returns when it will be saved."""
+        self._handled = self.log.number(position)
+        if self._save_at is None:
+            self._save_at = self.context.now + self.context.timing.save
+        return self._save_at
+
+    def advance(self, closing: bool = False) -> None:
+        context = self.context
+        if self._save_at is None:
+            return
+        if not closing and context.now < self._save_at:
+            context.wake(self._save_at)
+            return
+        self._save_at = None
+        if self._handled != self._saved_handled:
+            self._saved_handled = self._handled
+            rows.write_note(context.store, "handled", self._handled)
+
+
+class Reader:
+    def __init__(self, readers: Readers, done: int, doubt: Doubt, blind: bool) -> None:
+        self._readers, self._log = readers, readers.log
+        self._done, self._doubt, self._blind = done, doubt, blind
+        self._lines: tuple[int, Lines, list[Line]] | None = None  # the entry that it is in the middle of
+        self._newest = (0, 0)
+
+    @property
+    def position(self) -> int:
+        """Of the last event that it has read."""
+        return self._log.position(self._done)
+
+    def read(self, limit: int = 1024) -> list[Event]:
+        """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
+        readers, log = self._readers, self._log
+        if readers.saved < readers.opened or (readers.first_start and not readers.context.heard):
+            return []
+        events: list[Event] = []
+        size, now = 0, readers.context.world.time_ns() / 1e9
+        while self._done < log.durable and len(events) < limit and size < _MOST_BYTES:
+            event = self._next()
+            size += 0 if isinstance(event, Missed) else len(event.payload)
+            events.append(event if isinstance(event, Missed) or not event.expires else as_of(event, now))
+        readers.offered = max(readers.offered, self._done)
+        return events
+
+    def _next(self) -> Event:
+        log, number = self._log, self._done + 1
+        if self._lines is None:
+            last, entry = log.find(number) or (log.durable + 1, None)
+            first = last - entry.count + 1 if entry else last
+            if entry is None or first > number:
+                return self._pruned(min(first - 1, log.durable))
+            if not isinstance(entry, Lines):
+                self._done, event = last, entry.event
+                if isinstance(event, Delivery) and last <= self._doubt.through:
+                    return Replayed(last, event.origin, event.id, event.payload, event.version, event.time)
+                return msgspec.structs.replace(event, position=log.position(last))
+            body = self._readers.chains.body(self._readers.context.lanes[entry.lane], entry.ref)
+            if body is None:
+                return self._pruned(last)
+            lines = read_body(body)
+            self._lines = first, entry, lines
+            times = [(entry.ref.certificate, line.time) for line in lines[: number - first]]
+            self._newest = max([entry.newest, *times])
+        first, entry, lines = self._lines
+        self._done = number
+        if number - first + 1 == len(lines):
+            self._lines = None
+        return self._event(number, entry, number - first, lines[number - first])
+
+    def _pruned(self, last: int) -> Missed:
+        count, self._done = last - self._done, last
+        return Missed(self._log.position(last), None, count)
+
+    def _event(self, number: int, entry: Lines, index: int, line: Line) -> Delivery | Replayed:
+        position, origin = self._log.position(number), self._readers.context.lanes[entry.lane].name
+        id, stamp = line_id(entry.ref, index), (entry.ref.certificate, line.time)
+        late, self._newest = stamp < self._newest, max(stamp, self._newest)
+        clock = line.time - line.ahead
+        expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
+        its_version = version(entry.ref.place, line.time, id)
+        if entry.foreign or number <= self._doubt.through or self._doubts(entry):
+            return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
+        return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
+
+    def _doubts(self, entry: Lines) -> bool:
+        doubt, readers = self._doubt, self._readers
+        if not (doubt.lanes or (self._blind and not readers.first_start)):
+            return False
+        if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
+            return False
+        bound = doubt.bounds.get(entry.lane) or readers.bounds.get(entry.lane)
+        return bound is None or entry.stray or entry.ref.place <= bound

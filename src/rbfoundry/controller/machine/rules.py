@@ -1,0 +1,407 @@
+"""Puts the rules together: which part hears each message, in what order they act, and what each frame holds.
+
+| Rule | Modules |
+|---|---|
+| 1, accept | `origin` |
+| 2, decide | `voting`, `instance` |
+| 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
+| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `serving` |
+| 6 and 9, prune and give up | `pruning` |
+| 7 and 11, change and ask | `epochs`, `bundles` |
+| 8 and 10, hand over and close | `handover` |
+| 12, start | `starting`, `reader` |
+"""
+
+import math
+
+from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificate import Chain, Entry
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.batches import Signer, ref_of
+from rbfoundry.controller.machine.bundles import Bundles
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context, Epoch
+from rbfoundry.controller.machine.delivery import Deliveries
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.epochs import Epochs, Proof, stored_chain
+from rbfoundry.controller.machine.fetching import Fetching
+from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.health import Watch
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.marks import Marks
+from rbfoundry.controller.machine.origin import Origin
+from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, Peer
+from rbfoundry.controller.machine.pruning import Pruning
+from rbfoundry.controller.machine.reader import Readers
+from rbfoundry.controller.machine.serving import Serving
+from rbfoundry.controller.machine.starting import Starting, load_identity
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.voting import Voting
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wire import Hello, Malformed, Message, Ref, Status, pack
+
+_STEPS = 128  # rows that one lane may work through in a tick
+_PASSES = 8  # over the lanes in a tick
+
+
+class Rules:
+    chains_class, voting_class, vouching_class = Chains, Voting, Vouching
+
+    def __init__(
+        self,
+        keys: Signer,
+        given: Chain,
+        bundle: Bundle,
+        store: Store,
+        world: Surroundings,
+        limits: Limits,
+        first_start: bool,
+    ) -> None:
+        chain = stored_chain(store, given)
+        identity = load_identity(store, keys, chain, world, first_start)
+        context = self.context = Context(keys, chain, store, world, limits)
+        self.epochs = Epochs(context, Bundles(context))
+        self.epochs.give(given, bundle)
+        self.log = Log(context, jumps=not first_start)
+        chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
+        self.readers = Readers(context, chains, self.log, first_start)
+        self.deliveries = Deliveries(context, chains, self.log)
+        self.pruning = Pruning(context, chains, self.log)
+        self.fetching, self.serving = Fetching(context, chains), Serving(context, chains)
+        self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
+        self.handovers = Handovers(context, chains, self.deliveries, self.fetching, self._confirm)
+        self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
+        self.origin = Origin(context, chains, self.voting)
+        self.starting = Starting(
+            context, identity, chains, self.fetching, self.vouching, self.handovers, self.readers
+        )
+        self.watch = Watch(context, self.epochs, self.vouching, self.handovers, self.origin, self.log)
+        self.removed = self.epochs.removed  # an epoch without this key has begun, so the runtime should stop
+        self.roster: dict[bytes, Entry] = {}
+        if epoch := self.epochs.open(self.epochs.proof):
+            self._set_epoch(epoch)
+            self.vouching.load()
+            self.voting.load()
+            self.handovers.load()
+        self._grouped: object = None
+        self.regroup()
+
+    def _confirm(self, lane: Lane, stable: Ref) -> None:
+        self.origin.confirm(lane, stable)
+
+    def save(self) -> None:
+        self.voting.save()
+        self.vouching.save()
+        self.log.save()
+        self.context.save_lanes()
+
+    # Epochs and links.
+
+    def _set_epoch(self, epoch: Epoch) -> None:
+        self.context.epoch = epoch
+        for peer in self.context.peers.values():
+            peer.index = epoch.certificate.index.get(peer.key, -1)
+            peer.bit = 1 << peer.index if peer.index >= 0 else 0
+        epoch.peers = [peer for peer in self.context.peers.values() if peer.bit]
+        self.on_links_changed()
+
+    def _change_epoch(self) -> None:
+        """Rule 7. All of it is in one commit."""
+        context, epochs = self.context, self.epochs
+        if epochs.coming is epochs.proof:
+            return
+        if epochs.removed:
+            epochs.commit()
+            self.removed = True
+        elif epoch := epochs.open(epochs.coming):
+            self.voting.end_epoch()
+            self.vouching.end_epoch()
+            self.origin.begin_epoch()
+            epochs.commit()
+            for link in list(context.links):
+                link.begin_epoch(common=False)
+                if link.peer.liar:  # what it has said since was not heard, so it must say it again
+                    self._hang_up(link)
+            for peer in context.peers.values():
+                peer.liar = False
+            self._set_epoch(epoch)
+            self.handovers.begin_epoch()
+            for link in context.links:
+                self._greet(link)
+                self._meet(link)
+            context.stir_all()
+        self.regroup()
+
+    def regroup(self) -> None:
+        """Work out whom to keep links with."""
+        context = self.context
+        if self._grouped == (grouped := (context.chain, context.epoch, self.removed)):
+            return
+        self._grouped, context.effects.regrouped = grouped, True
+        mine = [each.number for each in context.chain if context.keys.public in each.index]
+        first = context.epoch.id[0] if context.epoch else mine[-1]
+        certificates = () if self.removed else context.chain.after(first - 1)
+        self.roster = {entry.key: entry for each in certificates for entry in each.members}
+        self.roster.pop(context.keys.public, None)
+        for link in context.links:
+            if link.peer.key not in self.roster:
+                link.closing = True
+                link.wake()
+
+    def open_link(self, peer: Peer, known: int) -> None:
+        context = self.context
+        link = peer.link = Link(peer, known, context.busy_links)
+        link.closing, peer.refused = peer.key not in self.roster, False
+        context.links[link] = None
+        self._greet(link)
+        self.epochs.bundles.ask(link)
+
+    def close_link(self, link: Link) -> None:
+        link.peer.link = None
+        del self.context.links[link]
+        self.context.busy_links.pop(link, None)
+        for part in (self.voting, self.vouching, self.handovers, self.fetching, self.serving):
+            part.on_disconnect(link)
+        self.on_links_changed()
+
+    def _hang_up(self, link: Link) -> None:
+        self.context.effects.hang_up.append(link.peer.key)
+        self.close_link(link)
+
+    def on_links_changed(self) -> None:
+        context, vouching = self.context, self.vouching
+        vouching.quorum_since = min(vouching.quorum_since, context.now) if context.has_quorum() else math.inf
+        context.stir_all()
+
+    def _greet(self, link: Link) -> None:
+        context, identity = self.context, self.starting.identity
+        proof = self.epochs.proof if context.epoch else Proof()
+        lanes = sorted(context.lanes.values(), key=lambda lane: lane.key not in context.chain.latest.index)
+        highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
+        met = identity.met.get(link.peer.key)
+        link.say(Hello(*proof.epoch, proof.bundle, proof.signatures, highest, identity.folder, met))
+
+    def _on_hello(self, link: Link, hello: Hello) -> None:
+        epoch = hello.certificate, hello.round
+        if link.epoch is not None and epoch <= link.epoch:
+            raise Malformed("a step back in its epochs")
+        self.epochs.on_hello(hello)
+        if link.epoch is None:
+            self.starting.on_hello(link, hello)
+        link.epoch, link.bundle = epoch, hello.bundle
+        if link.common:
+            link.begin_epoch(common=False)
+            for part in (self.voting, self.vouching, self.handovers):
+                part.on_disconnect(link)
+        self._change_epoch()
+        if not link.common and link.peer.link is link:
+            self._meet(link)
+
+    def _meet(self, link: Link) -> None:
+        """One end of the link has changed epoch. If that has brought them together, repeat the state."""
+        epoch = self.context.epoch
+        if epoch and link.epoch == epoch.id and link.peer.bit:
+            if link.bundle == epoch.bundle:
+                link.begin_epoch(common=True)
+                link.status_due = True
+                self.handovers.on_common(link)
+                self.voting.on_common(link)
+            else:
+                self.context.alarm(f"{link.peer.name} runs another bundle in this epoch")
+        self.epochs.repeat(link)
+        self.on_links_changed()
+
+    # Messages.
+
+    def dispatch(self, link: Link, message: Message) -> None:
+        context = self.context
+        match message:
+            case wire.Vote():
+                if link.common:
+                    self.voting.on_vote(link.peer, message)
+            case Status():
+                if link.common:
+                    self.vouching.on_status(link, message)
+                    link.introduced = True
+                    link.started, link.level, link.down = message.started, message.level, message.down
+            case wire.Batch():
+                lane, ref = context.lane(message.header.lane), ref_of(context.group, message.header)
+                if not self.fetching.on_batch(link, lane, ref, message) and link.common:
+                    self.voting.on_pushed(link.peer, lane, ref, message)
+            case wire.Fetch():
+                self.serving.on_fetch(link, message)
+            case wire.Served():
+                self.fetching.on_served(link, message)
+            case wire.Cancel():
+                self.serving.on_cancel(link, message)
+            case Hello():
+                self._on_hello(link, message)
+            case wire.Ready():
+                self.epochs.on_ready(link, message)
+                self._change_epoch()
+            case wire.Certified():
+                link.known = max(link.known, self.epochs.take_certificate(message.certificate))
+                self.regroup()
+            case wire.FetchBundle():
+                self.epochs.bundles.on_fetch(link, message)
+            case wire.BundlePiece():
+                self.epochs.bundles.on_piece(link, message)
+            case _ if link.common:
+                self._dispatch_in_epoch(link, message)
+
+    def _dispatch_in_epoch(self, link: Link, message: Message) -> None:
+        context = self.context
+        match message:
+            case wire.Probe() | wire.Covered():
+                lane, ref = context.lane(message.lane), message.ref
+                part = self.vouching if ref.epoch >= context.running.id else self.handovers
+                if isinstance(message, wire.Covered):
+                    part.on_covered(link, lane, ref)
+                elif part.covers(lane, ref):
+                    link.say(wire.Covered(lane.id, ref))
+            case wire.Again():
+                self.voting.on_again(link, message)
+            case wire.Handover():
+                self.handovers.on_handover(link, message)
+            case wire.More():
+                self.handovers.on_more(link, message)
+            case wire.Ask():
+                self.epochs.on_ask(link, message)
+
+    # A tick.
+
+    def advance(self, beats: bool) -> float:
+        """Apply the rules and write the frames. Returns when that is next due, apart from the heartbeat."""
+        context = self.context
+        context.due = math.inf
+        self.readers.advance()
+        if not self.removed:
+            if beats:
+                self._beat()
+            self._apply_rules()
+        for link in list(context.busy_links):
+            self._write(link)
+        if context.agenda.stirred and not self.removed:
+            return context.now
+        return min([context.due, *(lane.due for lane in context.lanes.values())])
+
+    def _beat(self) -> None:
+        self.vouching.tell_all()
+        self.watch.health()  # for its alarms
+        for lane in self.context.lanes.values():
+            if lane.state.staged_bytes:
+                self.fetching.sweep(lane)
+
+    def _apply_rules(self) -> None:
+        context, stirred = self.context, self.context.agenda.stirred
+        for lane in context.lanes.values():
+            lane.steps = _STEPS
+            if lane.due <= context.now:
+                stirred[lane] = None
+        for _ in range(_PASSES):
+            self._advance_epoch()
+            if not stirred or self.removed:
+                break
+            for lane in sorted(stirred, key=lambda lane: not lane.urgent):
+                del stirred[lane]
+                self._advance_lane(lane)
+        if context.epoch and not self.removed:
+            self._tidy(context.epoch)
+
+    def _advance_epoch(self) -> None:
+        context, epochs = self.context, self.epochs
+        for own in sorted(self.vouching.stuck, reverse=True):
+            epochs.ask(own)
+        epochs.advance(
+            bool(context.epoch) or self.starting.may_join([context.peers[key] for key in self.roster])
+        )
+        before = context.epoch
+        self._change_epoch()
+        if context.epoch is not before:
+            context.wake(context.now)
+        if context.epoch:
+            self.starting.listen()
+
+    def _advance_lane(self, lane: Lane) -> None:
+        lane.due = math.inf
+        self.fetching.advance(lane)
+        if not lane.caught_up:
+            self.starting.fetch(lane)
+        if self.context.epoch is None:
+            return
+        self.deliveries.advance(lane)
+        while lane.newly_held:
+            ref = lane.newly_held.pop()
+            self.voting.on_held(lane, ref)
+            self.vouching.on_held(lane, ref)
+        self.handovers.advance(lane)
+        if not lane.caught_up and self.starting.has_caught_up(lane):
+            lane.caught_up = True
+            if lane.own:
+                self.origin.resume(lane)
+            self.voting.resume(lane)
+        if lane.own:
+            self.origin.advance(lane)
+        self.voting.advance(lane)
+        self.vouching.advance(lane)
+        self.pruning.advance(lane)
+
+    def _tidy(self, epoch: Epoch) -> None:
+        context, handovers = self.context, self.handovers
+        self.pruning.make_room()
+        if (
+            not self.watch.started
+            and context.heard
+            and all(lane.caught_up for lane in context.lanes.values())
+        ):
+            self.watch.started = True
+            self.vouching.tell_all()
+        if handovers.changed:
+            handovers.changed = False
+            for link in context.common_links():
+                if link.told_level != handovers.is_level(link):
+                    link.status_due = True
+                    link.wake()
+        if epoch.certificate.closed_before and self.watch.started:
+            handovers.forget()
+
+    def _write(self, link: Link) -> None:
+        context, frame = self.context, Frame()
+        del context.busy_links[link]
+        if link.queued_bytes > MOST_QUEUED_BYTES or (link.closing and link.congested):
+            self._hang_up(link)
+        if link.congested or link.peer.link is not link:
+            return
+        for certificate in context.chain.after(link.known):
+            if frame.room > 0:
+                frame.add(pack(wire.Certified(certificate.to_bytes())))
+                link.known = certificate.number
+        link.fill(frame)
+        if link.common:
+            self.voting.fill(link, frame, urgent=True)
+            self.handovers.fill(link, frame)
+        if link.status_due and frame.room > 0 and not self.handovers.is_writing(link):
+            link.status_due = False
+            frame.add(pack(self._status(link)))
+        if link.common:
+            self.voting.fill(link, frame, urgent=False)
+        self.serving.fill(link, frame)
+        if frame.parts:
+            data = pack(frame.parts)
+            context.effects.frames.append((link.peer.key, data))
+            link.peer.traffic.frames_sent += 1
+            link.peer.traffic.bytes_sent += len(data)
+        if frame.room <= 0:
+            link.wake()
+            context.wake(context.now)
+        elif link.closing:
+            self._hang_up(link)
+
+    def _status(self, link: Link) -> Status:
+        if not link.common:
+            return Status([], self.watch.started, False, 0)
+        link.told_level = self.handovers.is_level(link)
+        down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
+        return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down)

@@ -1,0 +1,176 @@
+"""Rule 12: every start is the same, because a member cannot know whether its folder is current.
+
+It waits for its peers, and catches up in each lane before it signs or votes there. None of this waiting is
+needed for safety. It makes it rare that a member on an old folder signs or votes twice, which costs a round.
+"""
+
+import math
+
+import msgspec
+
+from rbfoundry.controller.certificate import Chain
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import FOLDER, Signer, ref_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Link, Peer
+from rbfoundry.controller.machine.reader import Readers
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wire import Folder, Hello, Malformed, Ref
+from rbfoundry.core.errors import InputError
+
+
+class Identity(msgspec.Struct):
+    key: bytes
+    folder: Folder
+    secret: bytes  # for the short hashes
+    met: dict[bytes, Folder] = {}  # the first folder that each peer has shown
+
+
+def load_identity(
+    store: Store, keys: Signer, chain: Chain, world: Surroundings, first_start: bool
+) -> Identity:
+    """A member whose key has been replaced may go on with its old folder."""
+    name = chain.name_of(keys.public)
+    if name is None:
+        raise InputError(f"this key is in no epoch of group {chain.latest.name}: expected a member's key")
+    saved = rows.read_note(store, "identity", list[Identity], [])
+    if first_start and (saved or rows.read_note(store, "log", int, 0)):
+        raise InputError(
+            "this is not a first start, because the data folder has been used: leave that option out"
+        )
+    if saved and saved[0].key == keys.public:
+        return saved[0]
+    if saved:
+        keys_of_name = [entry.key for each in chain for entry in each.members if entry.name == name]
+        if saved[0].key not in keys_of_name[: keys_of_name.index(keys.public)]:
+            raise InputError(
+                f"the data folder belongs to another key, of {chain.name_of(saved[0].key)}: "
+                f"expected the folder of {name}, or an empty one"
+            )
+    id = world.random_bytes(16)
+    identity = Identity(keys.public, Folder(id, keys.sign(FOLDER, id)), world.random_bytes(16))
+    if saved:
+        identity.secret, identity.met = saved[0].secret, saved[0].met
+    rows.write_note(store, "identity", [identity])
+    return identity
+
+
+class Starting:
+    def __init__(
+        self,
+        context: Context,
+        identity: Identity,
+        chains: Chains,
+        fetching: Fetching,
+        vouching: Vouching,
+        handovers: Handovers,
+        readers: Readers,
+    ) -> None:
+        self._context, self.identity, self._chains, self._fetching = context, identity, chains, fetching
+        self._vouching, self._handovers, self._readers = vouching, handovers, readers
+        self._patient_until = context.now + context.timing.recovery
+        self._heard_at = math.inf
+        self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
+        self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
+
+    def on_hello(self, link: Link, hello: Hello) -> None:
+        """The first on a connection."""
+        context, readers, peer = self._context, self._readers, link.peer
+        if peer.key not in self.identity.met:
+            self.identity.met[peer.key] = hello.folder
+            rows.write_note(context.store, "identity", [self.identity])
+        met = hello.met
+        differs = readers.first_start and met and met.id != self.identity.folder.id
+        if differs and met and context.world.verify(context.keys.public, FOLDER, met.id, met.signature):
+            readers.deny_first_start()
+            context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
+        for header in hello.highest:
+            lane, ref = context.lane(header.lane), ref_of(context.group, header)
+            if ref.epoch > (hello.certificate, hello.round) and hello.certificate:
+                raise Malformed("a batch of an epoch that has not begun")
+            is_new = not readers.is_settled(lane.id) and not readers.has_seen(lane.id, ref)
+            adopts = lane.own and not lane.caught_up
+            wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
+            if is_new or wanted:
+                self._chains.check_header(lane, ref, header)
+                readers.see(lane.id, ref)
+            if wanted:
+                wants = self._wants.setdefault(lane, {})
+                want = next((each for each in wants.values() if each.ref == ref), None)
+                wants[peer] = want = want or Want(ref, context.now, keeps=lane.own)
+                want.sources[peer] = None
+                lane.stir()
+        readers.settle(peer.number)
+
+    def may_join(self, peers: list[Peer]) -> bool:
+        """Rule 7: whether a member in no epoch has fetched its peers' heads, or waited long enough."""
+        context = self._context
+        if not all(peer.link and peer.link.epoch for peer in peers) and context.now < self._patient_until:
+            context.wake(self._patient_until)
+            return False
+        self._heard_at = min(self._heard_at, context.now)
+        for lane, wants in self._wants.items():
+            if any(not want.tried for want in wants.values()) and context.now < self._patience(lane):
+                context.wake(self._patience(lane))
+                return False
+        return True
+
+    def _patience(self, lane: Lane) -> float:
+        return max(self._heard_at, self._fetching.progressed_at(lane)) + self._context.timing.stall
+
+    def listen(self) -> None:
+        context = self._context
+        epoch = context.running
+        if not context.heard:
+            spoken = epoch.bit | sum(link.peer.bit for link in context.links if link.introduced)
+            if spoken != epoch.quorums.everyone and context.now < self._patient_until:
+                context.wake(self._patient_until)
+            elif epoch.quorums.is_quorum(spoken):
+                context.heard = context.effects.readable = True
+                self._heard_at = context.now
+                context.stir_all()
+
+    def fetch(self, lane: Lane) -> None:
+        """A batch of the member's own key is adopted. The others are only staged, for the handover."""
+        context = self._context
+        for peer, want in list(self._wants.get(lane, {}).items()):
+            if want.tried or (context.epoch and not lane.own):
+                del self._wants[lane][peer]
+            elif not lane.own or (context.epoch and want.ref.epoch <= context.epoch.id):
+                self._fetching.pursue(lane, ("start", peer), [want])
+
+    def has_caught_up(self, lane: Lane) -> bool:
+        context = self._context
+        if not context.heard:
+            return False
+        epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
+        if lane not in self._goals or self._goals[lane][0] is not epoch:
+            slots = max(
+                (
+                    slots
+                    for slots in tally.slots.values()
+                    if epoch.quorums.is_honest(
+                        sum(peer.bit for peer, its in tally.slots.items() if its >= slots)
+                    )
+                ),
+                default=0,
+            )
+            self._goals[lane] = (
+                epoch,
+                slots,
+                [ref for ref in named if self._handovers.may_follow(ref, named[ref])],
+            )
+        _, slots, refs = self._goals[lane]
+        lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
+        if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
+            lane.wake(self._patience(lane))
+            return False
+        del self._goals[lane]
+        self._wants.pop(lane, None)
+        return True

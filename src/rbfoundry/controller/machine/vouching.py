@@ -1,0 +1,401 @@
+"""Rules 3 and 4 for the batches of the current epoch, and what rule 11 needs to know of them.
+
+A vouch covers the batch's ancestors in the epoch, so a member lists only its *tips*: one for each lane,
+unless a folder has been lost or the member has skipped. Peers' tips are seldom the same batch. A member adds
+them up along the parents that it has on disk. If it lacks those, it picks one tip and asks the peers that are
+further on whether they vouch for it.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.delivery import Deliveries
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Link, Peer
+from rbfoundry.controller.machine.wire import MAX_TIPS, Malformed, Probe, Ref, Status, pack
+
+_KEPT_PROBES = 4  # for batches that are no longer anybody's tip
+
+
+class _Saved(msgspec.Struct, array_like=True):
+    tips: list[Ref] = []
+    stable: list[Ref] = []  # those of the tips that are
+    stable_slots: int = 0  # one more than the highest stable slot
+
+
+class Tally:
+    """One lane in one epoch."""
+
+    def __init__(self, saved: _Saved) -> None:
+        self.saved = saved
+        self.version = 1  # of the tips
+        self.unsettled: dict[Ref, float] = {}  # rule 11: what this member needs to see stable, and since when
+        self.settling: set[Ref] = set()  # stable, and on their way to delivery
+        self.settled_at = -math.inf  # when the highest stable slot last rose
+        self.claims: dict[Peer, list[Ref]] = {}  # the peers' tips that may still matter
+        self.slots: dict[Peer, int] = {}  # one more than the slot of each peer's highest tip
+        self.news = 0  # counts the statuses
+        self.heard: dict[Peer, int] = {}  # that count at each peer's last
+        self.answers: dict[Ref, int] = {}  # to probes, as masks
+        self.probed: dict[Ref, int] = {}  # the count at the last probe
+        self.probe_at = math.inf
+        self.turn = 0
+        self.stale = True  # the vouches must be added up again
+        self.counted: dict[Ref, int] = {}  # the last sums
+        self.lacking: list[Ref] = []  # those of an honest set for batches that are not held
+        self.lacking_since = math.inf
+        self.following: Want | None = None
+        self.told_slots = self.told_size = 0  # how far the last status to all went
+        self.owed: deque[tuple[float, int]] = deque()  # how many slots it had signed or delivered, and when
+
+    @property
+    def own_slots(self) -> int:
+        return max((tip.slot + 1 for tip in self.saved.tips), default=0)
+
+    def owe(self, slots: int, now: float, overdue: float) -> None:
+        owed = self.owed
+        if owed and slots <= owed[-1][1]:
+            return
+        if owed and now < owed[-1][0] + overdue / 16:
+            now = owed.pop()[0]
+        owed.append((now, slots))
+        while len(owed) > 1 and owed[1][0] + overdue <= now:
+            owed.popleft()
+
+
+class Vouching:
+    def __init__(
+        self,
+        context: Context,
+        chains: Chains,
+        deliveries: Deliveries,
+        fetching: Fetching,
+        confirm: Callable[[Lane, Ref], None],
+    ) -> None:
+        self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
+        self._confirm = confirm
+        self.tallies: dict[Lane, Tally] = {}
+        self.stuck: set[bool] = set()  # for rule 11: whether own lanes are, and whether others' are
+        self.quorum_since = math.inf
+        self._said: dict[Link, dict[Lane, int]] = {}  # the versions of the tips that each link has had
+        self._unsaved: dict[Lane, None] = {}
+
+    def load(self) -> None:
+        context = self._context
+        saved = {int.from_bytes(key): data for key, data in context.store.scan(rows.TIPS)}
+        for lane in context.lanes.values():
+            tally = self.tally(lane)
+            if lane.id in saved:
+                tally.saved = msgspec.msgpack.decode(saved[lane.id], type=_Saved)
+            mine = [tip for tip in tally.saved.tips if self._chains.has_delivered(lane, tip)]
+            if mine:
+                tally.owe(max(mine).slot + 1, -math.inf, context.timing.overdue)
+            if context.running.quorums.uniform:
+                mine += [ref for ref, _ in self._chains.heads(lane) if ref.epoch == context.running.id]
+            for ref in mine:
+                if ref not in tally.saved.stable:
+                    self.expect(lane, ref)
+
+    def save(self) -> None:
+        for lane in self._unsaved:
+            self._context.store.put(rows.lane_key(rows.TIPS, lane.id), pack(self.tallies[lane].saved))
+        self._unsaved.clear()
+
+    def end_epoch(self) -> None:
+        rows.clear(self._context.store, rows.TIPS)
+        self.tallies, self.stuck, self._said, self._unsaved = {}, set(), {}, {}
+        self.quorum_since = math.inf
+
+    def tally(self, lane: Lane) -> Tally:
+        if (tally := self.tallies.get(lane)) is None:
+            tally = self.tallies[lane] = Tally(_Saved())
+        return tally
+
+    # What this member does.
+
+    def expect(self, lane: Lane, ref: Ref, owed: bool = False) -> None:
+        """The batch is stuck unless it becomes stable. `owed` says that it was signed or delivered here."""
+        tally, context = self.tally(lane), self._context
+        if owed:
+            tally.owe(ref.slot + 1, context.now, context.timing.overdue)
+        if ref not in tally.unsettled and not (
+            ref.slot < tally.saved.stable_slots and self._chains.has_delivered(lane, ref)
+        ):
+            tally.unsettled[ref] = context.now
+            lane.stir()
+
+    def on_decided(self, lane: Lane, ref: Ref) -> None:
+        """Rule 2: the protocol has decided a batch that may now be delivered."""
+        if not self._chains.has_passed(lane, ref):
+            self.expect(lane, ref, owed=True)
+            self.vouch(lane, ref)
+            self._deliveries.deliver(lane, ref)
+
+    def covers(self, lane: Lane, ref: Ref) -> bool:
+        """Whether this member vouches for the batch. It has vouched for all that it has delivered."""
+        tips = self.tally(lane).saved.tips
+        if any(self._chains.descends(lane, tip, ref) for tip in tips):
+            return True
+        return self._chains.has_delivered(lane, ref)
+
+    def vouch(self, lane: Lane, ref: Ref) -> None:
+        context, chains, tally = self._context, self._chains, self.tally(lane)
+        if self.covers(lane, ref):
+            return
+        saved, before = tally.saved, tally.own_slots
+        tips = sorted([ref, *(tip for tip in saved.tips if not chains.descends(lane, ref, tip))])
+        if len(tips) > MAX_TIPS and not lane.given_up:  # a status cannot list them, but a handover can
+            self.stuck.add(lane.own)
+        saved.tips = tips[-MAX_TIPS:]
+        self._note_tips(lane, tally)
+        record = chains.record(lane, ref)
+        step = max(1, context.limits.slots // 2)
+        if (ref.slot + 1) // step > tally.told_slots // step or (
+            record and record.header.size - tally.told_size >= context.share // 4
+        ):
+            self.tell_all()
+        elif not lane.own and (link := context.peers[lane.key].link):
+            for _ in range(min(ref.slot + 1 - before, step) or 1):
+                if record and record.header.asks:
+                    link.status_due = True
+                    link.wake()
+                record = record and record.header.parent and chains.record(lane, record.header.parent)
+
+    def _note_tips(self, lane: Lane, tally: Tally) -> None:
+        saved = tally.saved
+        saved.stable = [tip for tip in saved.stable if tip in saved.tips]
+        tally.version += 1
+        tally.stale = True
+        self._unsaved[lane] = None
+        lane.stir()
+
+    def tell_all(self) -> None:
+        for link in self._context.links:
+            link.status_due = True
+            link.wake()
+        for lane, tally in self.tallies.items():
+            if tally.saved.tips and tally.told_slots != tally.own_slots:
+                record = self._chains.record(lane, tally.saved.tips[-1])
+                tally.told_slots, tally.told_size = tally.own_slots, record.header.size if record else 0
+                lane.stir()
+
+    def news_for(self, link: Link) -> list[tuple[int, list[tuple[int, bytes]]]]:
+        said, news = self._said.setdefault(link, {}), []
+        for lane, tally in self.tallies.items():
+            if tally.saved.tips and said.get(lane) != tally.version:
+                said[lane] = tally.version
+                news.append((lane.id, [(tip.slot, tip.hash) for tip in tally.saved.tips]))
+        return news
+
+    # What the peers say.
+
+    def on_disconnect(self, link: Link) -> None:
+        self._said.pop(link, None)
+
+    def on_status(self, link: Link, status: Status) -> None:
+        context, peer = self._context, link.peer
+        epoch = context.running
+        if not link.introduced:  # it may have lost its folder
+            for tally in self.tallies.values():
+                tally.slots.pop(peer, None)
+        for id, tips in status.tips:
+            lane = context.lane(id)
+            if lane.key not in epoch.certificate.index:
+                raise Malformed("a vouch in a lane that the epoch lacks")
+            tally = self.tally(lane)
+            tally.claims[peer] = [Ref(*epoch.id, slot, hash) for slot, hash in tips]
+            tally.slots[peer] = max((slot + 1 for slot, _ in tips), default=0)
+            tally.news += 1
+            tally.heard[peer], tally.stale = tally.news, True
+            lane.stir()
+
+    def on_covered(self, link: Link, lane: Lane, ref: Ref) -> None:
+        tally = self.tallies.get(lane)
+        if tally and ref in tally.answers:
+            tally.answers[ref] |= link.peer.bit
+            tally.stale = True
+            lane.stir()
+
+    def on_held(self, lane: Lane, ref: Ref) -> None:
+        if (tally := self.tallies.get(lane)) and ref in tally.counted:
+            tally.stale = True
+
+    # Adding up.
+
+    def advance(self, lane: Lane) -> None:
+        if (tally := self.tallies.get(lane)) is None:
+            return
+        want = tally.following
+        if want and want.job is None and (want.tried or self._may_vouch(lane, want.ref)):
+            if self._may_vouch(lane, want.ref) or lane.is_old(want.ref):
+                self.vouch(lane, want.ref)
+                tally.following, tally.stale = None, True
+            elif others := [ref for ref in tally.lacking if ref != want.ref]:
+                lower = [ref for ref in others if ref < want.ref and others[0] < want.ref]
+                self._follow(tally, (lower or others)[0], want.due if lower else self._context.now)
+        if tally.stale:
+            tally.stale = False
+            self._count(lane, tally)
+        if tally.lacking and tally.following is None:
+            self._follow(tally, tally.lacking[0], self._context.now + self._context.timing.lag)
+        if want := tally.following:
+            want.sources |= dict.fromkeys(
+                peer for peer, slots in tally.slots.items() if slots > want.ref.slot
+            )
+            self._fetching.pursue(lane, "follow", [want])
+        self._probe(lane, tally)
+        self._watch(lane, tally)
+
+    def _follow(self, tally: Tally, ref: Ref, due: float) -> None:
+        tally.following = Want(ref, due)
+
+    def _may_vouch(self, lane: Lane, ref: Ref) -> bool:
+        return self._chains.holds(lane, ref) or self._chains.has_passed(lane, ref)
+
+    def _is_settled(self, lane: Lane, tally: Tally, ref: Ref) -> bool:
+        """Whether more vouches for the batch can change nothing here."""
+        saved = tally.saved
+        if ref.slot >= saved.stable_slots or ref in tally.unsettled:
+            return False
+        return ref in saved.stable if ref in saved.tips else self._chains.has_delivered(lane, ref)
+
+    def _count(self, lane: Lane, tally: Tally) -> None:
+        context, chains, saved = self._context, self._chains, tally.saved
+        epoch = context.running
+        quorums, me = epoch.quorums, epoch.bit
+        sums = dict(tally.answers)
+        for peer, claims in list(tally.claims.items()):
+            claims[:] = [ref for ref in claims if not self._is_settled(lane, tally, ref)]
+            for ref in claims:
+                sums[ref] = sums.get(ref, 0) | peer.bit
+            if not claims:
+                del tally.claims[peer]
+        tally.counted, tally.lacking = {}, []
+        if sums or quorums.is_quorum(me):
+            for tip in saved.tips:
+                sums[tip] = sums.get(tip, 0) | me
+        reach = dict.fromkeys(sums, 2 * context.limits.slots)  # how much further back each sum may be carried
+        while sums:
+            ref = max(sums)
+            mask = tally.counted[ref] = sums.pop(ref)
+            if ref in tally.settling or self._is_settled(lane, tally, ref):
+                continue
+            if not mask & me and (ref in tally.unsettled or quorums.is_honest(mask)):
+                if quorums.is_honest(mask) and self._may_vouch(lane, ref):
+                    self.vouch(lane, ref)
+                if ref in saved.tips or self.covers(lane, ref):
+                    mask |= me
+                elif quorums.is_honest(mask):
+                    tally.lacking.append(ref)
+            if mask & me and quorums.is_quorum(mask):
+                self.on_stable(lane, ref)
+            elif ref.slot and reach[ref] and (record := chains.record(lane, ref)) and record.header.parent:
+                parent = record.header.parent
+                sums[parent] = sums.get(parent, 0) | mask
+                reach[parent] = max(reach.get(parent, 0), reach[ref] - 1)
+        tally.lacking_since = min(tally.lacking_since, context.now) if tally.lacking else math.inf
+
+    def on_stable(self, lane: Lane, ref: Ref) -> None:
+        """Rule 4."""
+        tally = self.tally(lane)
+        tally.settling.add(ref)
+        self._deliveries.deliver(lane, ref, when_stable=lambda: self._settle(lane, tally, ref))
+
+    def _settle(self, lane: Lane, tally: Tally, ref: Ref) -> None:
+        context, chains, saved = self._context, self._chains, tally.saved
+        self._confirm(lane, ref)
+        if self.tallies.get(lane) is not tally:
+            return
+        tally.settling.discard(ref)
+        tally.owe(ref.slot + 1, context.now, context.timing.overdue)
+        if ref.slot >= saved.stable_slots:
+            saved.stable_slots, tally.settled_at = ref.slot + 1, context.now
+        chains.remove_ancestors(lane, ref, tally.unsettled)
+        if ref in saved.tips:
+            saved.stable.append(ref)
+        if len(saved.tips) > 1:
+            saved.tips = [tip for tip in saved.tips if tip == ref or not chains.descends(lane, ref, tip)]
+            self._note_tips(lane, tally)
+        self._unsaved[lane] = None
+
+    # Asking.
+
+    def _probe(self, lane: Lane, tally: Tally) -> None:
+        """Ask about one batch at a time, in turn, and ask a peer again only after news from it."""
+        context, counted = self._context, tally.counted
+        open_claims = [
+            [
+                ref
+                for ref in claims
+                if not self._chains.record(lane, ref) or ref.slot < tally.saved.stable_slots
+            ]
+            for claims in tally.claims.values()
+        ]
+        mine = [tip for tip in tally.saved.tips if tip not in tally.saved.stable]
+        mine += [next(iter(tally.unsettled))] if tally.unsettled else []
+        questions = []
+        for refs in (mine, *open_claims):
+            for ref in refs:
+                known, asked = counted.get(ref, 0), tally.probed.get(ref, 0)
+                links = [
+                    peer.link
+                    for peer, slots in tally.slots.items()
+                    if slots > ref.slot + 1
+                    and not known & peer.bit
+                    and tally.heard[peer] > asked
+                    and peer.link
+                ]
+                if links:
+                    questions.append((ref, links))
+                    break
+        if not questions:
+            tally.probe_at = math.inf
+            return
+        tally.probe_at = min(
+            tally.probe_at, context.now + (context.timing.retry if tally.turn else context.timing.lag)
+        )
+        if context.now >= tally.probe_at:
+            tally.turn, tally.probe_at = tally.turn + 1, context.now + context.timing.retry
+            self.probe(lane, *questions[tally.turn % len(questions)])
+        lane.wake(tally.probe_at)
+
+    def ask_about(self, lane: Lane, ref: Ref) -> None:
+        """Many broadcasts share a batch, so it asks once."""
+        if ref not in self.tally(lane).answers:
+            self.probe(lane, ref, self._context.common_links())
+
+    def probe(self, lane: Lane, ref: Ref, links: list[Link]) -> None:
+        tally = self.tally(lane)
+        wanted = {
+            *tally.saved.tips,
+            *tally.unsettled,
+            *(ref for refs in tally.claims.values() for ref in refs),
+        }
+        for spare in [each for each in tally.answers if each not in wanted][:-_KEPT_PROBES]:
+            del tally.answers[spare], tally.probed[spare]
+        tally.answers.setdefault(ref, 0)
+        tally.probed[ref] = tally.news
+        for link in links:
+            if link.common:
+                link.say(Probe(lane.id, ref))
+
+    def _watch(self, lane: Lane, tally: Tally) -> None:
+        """Rule 11. A batch that waits behind others which keep becoming stable is not stuck."""
+        if not tally.unsettled or lane.own in self.stuck:
+            return
+        context, stable_slots = self._context, tally.saved.stable_slots
+        ref, since = next(iter(tally.unsettled.items()))
+        if ref.slot >= stable_slots:
+            since = max(since, tally.settled_at)
+        due = max(since, self.quorum_since) + context.timing.stuck
+        if context.now >= due:
+            self.stuck.add(lane.own)
+        else:
+            lane.wake(due)
