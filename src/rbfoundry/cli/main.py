@@ -35,7 +35,8 @@ _SECTIONS = {
     },
     "Controllers": {
         "live": "Run a protocol on real processes, with faults injected.",
-        "keys": "Make a group's file and its pairwise keys.",
+        "keys": "Sign a group's first epoch or its next, and make its members' keys.",
+        "enrol": "Make a member's key on its own device.",
         "bundle": "Prove a protocol and sign it for controllers.",
         "node": "Run one controller of a group.",
         "live-host": "Run nodes for `live --host` on this machine.",

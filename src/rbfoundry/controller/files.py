@@ -1,5 +1,6 @@
 """Reads and writes the small JSON files that a controller starts from. Knows nothing of their meaning."""
 
+import json
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,10 +26,19 @@ def read_bytes(path: Path, what: str) -> bytes:
     return data
 
 
+def read_text(path: Path, what: str) -> str:
+    """An editor may have saved it with a byte order mark, or as UTF-16."""
+    data = read_bytes(path, what)
+    try:
+        return data.decode(json.detect_encoding(data))
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: expected {what}: {error}") from None
+
+
 def read_json(path: Path, kind: type[Content], what: str) -> Content:
     try:
-        return msgspec.json.decode(read_bytes(path, what).decode("utf-8-sig"), type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return msgspec.json.decode(read_text(path, what), type=kind)
+    except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"{path}: expected {what}: {error}") from None
 
 
@@ -53,8 +63,12 @@ def read_current(path: Path, kind: type[Content], what: str, current: int) -> Co
     return read_json(path, kind, what)
 
 
+def pretty(content: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
+
+
 def write_json(path: Path, content: object, *, secret: bool = False) -> None:
-    write_new(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", secret=secret)
+    write_new(path, pretty(content), secret=secret)
 
 
 def write_new(path: Path, data: bytes, *, secret: bool = False) -> None:

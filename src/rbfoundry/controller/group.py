@@ -1,7 +1,7 @@
 """A group file: the certificates, and the addresses as one member spells them. Knows no sockets."""
 
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -11,27 +11,27 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
-from rbfoundry.controller.files import read_current, write_json
-from rbfoundry.controller.keyring import FolderKeyring, Keyring
+from rbfoundry.controller.changes import check_change
+from rbfoundry.controller.files import read_current, write_json, write_new
+from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
+from rbfoundry.controller.signing_keys import to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 
 __all__ = ["MAX_NAME", "Group", "Keys", "Member", "make_group", "save_group", "split_address"]
 
 GROUP_FORMAT = 2
+GROUP_FILE = "group.json"
 
 
-class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     address: str
-    key: str | None = None  # the public key, in hex, as `rbfoundry enrol` prints it
 
     def __post_init__(self) -> None:
         check_name(self.name)
         split_address(self.address)
-        if self.key is not None:
-            key_from_hex(self.key, f"{self.name}'s")
 
 
 class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -53,11 +53,6 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             ("faults", self.faults, signed.faults),
             ("foundry", self.foundry, signed.foundry and signed.foundry.hex()),
             ("members", self.names, list(signed.names)),
-            (
-                "members",
-                [one.key or key.hex() for one, key in zip(self.members, signed.keys, strict=False)],
-                [key.hex() for key in signed.keys],
-            ),
         ):
             if stated != true:
                 raise InputError(
@@ -110,7 +105,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             name=last.name,
             epoch=last.number,
             faults=last.faults,
-            members=tuple(Member(one.name, one.address, one.key.hex()) for one in last.members),
+            members=tuple(Member(one.name, one.address) for one in last.members),
             foundry=last.foundry.hex() if last.foundry else None,
             certificates=tuple(certificates),
         )
@@ -120,7 +115,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     @classmethod
     def load(cls, path: Path) -> "Group":
         group = read_current(path, cls, "a group file", GROUP_FORMAT)
-        vars(group)["_keyring"] = FolderKeyring(path.parent)
+        vars(group)["_keyring"] = Keyring.beside(path, group.names)
         return group
 
 
@@ -135,28 +130,37 @@ def make_group(
     bundle: Bundle | None = None,
     share: int | None = None,
     prefixes: Mapping[str, Sequence[bytes] | None] | None = None,
+    enrolled: Mapping[str, bytes] | None = None,
+    new_keys: Collection[str] = (),
     close: bool = False,
+    operator: Ed25519PrivateKey | None = None,
 ) -> tuple[Group, list[Keys]]:
-    """A group, and the keys of its members in order, except those that are kept on their devices.
+    """A group, and its members' keys in order, except those that are only on their devices.
 
-    With `after` it is the epoch that follows that one, and members that stay keep their keys and prefixes.
+    With `after` it is the epoch that follows that one, unless the change is unsafe or one has been signed.
+    Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
+    `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
-    if after and not keyring:
-        raise InputError("the operator's key is not at hand: expected a group from make_group or Group.load")
-    operator = keyring.operator() if keyring else Ed25519PrivateKey.generate()
+    prefixes, enrolled = prefixes or {}, enrolled or {}
+    if unknown := {*prefixes, *enrolled, *new_keys} - {member.name for member in members}:
+        raise InputError(f"{min(unknown)[:80]!r} is not in the group: expected the name of a member")
+    if last is None:
+        signer = operator or Ed25519PrivateKey.generate()
+    elif keyring is None or public_key(signer := keyring.operator()) != last.operator:
+        raise InputError(
+            f"only the operator's key that epoch {last.number} of group {last.name} names can sign the next "
+            f"epoch: expected the one whose public half is {last.operator.hex()}"
+        )
     before = {one.name: one for one in last.members} if last else {}
     entries, keys = [], []
     for member in members:
         old, made = before.get(member.name), None
-        if member.key:
-            key = bytes.fromhex(member.key)
-        elif old:
-            key = old.key
-        else:
+        key = enrolled.get(member.name, old.key if old and member.name not in new_keys else None)
+        if key is None:
             made = Keys.generate(member.name)
             key = made.public
-        allowed = (prefixes or {}).get(member.name, old.prefixes if old else None)
+        allowed = prefixes.get(member.name, old.prefixes if old else None)
         entries.append(Entry(member.name, key, member.address, None if allowed is None else tuple(allowed)))
         if own := made or (keyring and keyring.keys_of(entries[-1])):
             keys.append(own)
@@ -165,26 +169,30 @@ def make_group(
         name=name,
         number=last.number + 1 if last else epoch,
         previous=last.digest if last else b"",
-        operator=public_key(operator),
+        operator=public_key(operator or signer),
         members=tuple(entries),
         faults=tuple(faults),
         foundry=None if foundry is None else key_from_hex(foundry, "the foundry's"),
         bundle=bundle.digest if bundle else None,
-        share=share or (last.share if last else DEFAULT_SHARE),
+        share=share if share is not None else last.share if last else DEFAULT_SHARE,
         closed_before=0 if not last else last.number if close else last.closed_before,
-    ).signed(operator)
+    ).signed(signer)
+    if last:
+        check_change(last, certificate)
     if bundle:
         bundle.check(certificate)
-    group = Group.of([*(after.certificates if after else ()), certificate], Keyring(operator, keys))
+    group = Group.of([*(after.certificates if after else ()), certificate], Keyring(operator or signer, keys))
     if keyring:
-        keyring.record(certificate)
+        keyring.record(group.chain)
     return group, keys
 
 
-def save_group(folder: Path, group: Group, keys: Sequence[Keys]) -> None:
-    """Write `group.json` and one `NAME.keys` for each member."""
+def save_group(folder: Path, group: Group, keys: Sequence[Keys], *, with_operator: bool = True) -> None:
+    """Write one `NAME.keys` for each member, the operator's key, and last of all `group.json`."""
     if folder.exists() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty: expected a new or empty folder, so that no key is lost")
-    write_json(folder / "group.json", group)
     for own in keys:
         write_json(folder / f"{own.member}.keys", own, secret=True)
+    if with_operator and group.keyring:
+        write_new(folder / OPERATOR_KEY, to_pem(group.keyring.operator()), secret=True)
+    write_json(folder / GROUP_FILE, group)

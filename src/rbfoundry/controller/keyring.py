@@ -1,47 +1,113 @@
 """The secrets that an operator has at hand when it signs a certificate, and its record of what it signed."""
 
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.certificate import Certificate, Entry
+from rbfoundry.controller.certificate import Certificate, Chain, Entry
+from rbfoundry.controller.files import read_json
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.signing_keys import read_signing_key
 from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import locked, make_folder, write_file
 
 OPERATOR_KEY = "operator.key"
 
 
+class AlreadySigned(InputError):
+    """A second certificate with one number could split the group."""
+
+
+class Record:
+    """The latest chain that a key has signed for each group. It lies beside the key, in FILE.signed."""
+
+    def __init__(self, key_file: Path) -> None:
+        self.folder = key_file.with_name(key_file.name + ".signed")
+
+    def _path(self, certificate: Certificate) -> Path:
+        return self.folder / f"{certificate.name}-{certificate.group.hex()}.json"
+
+    def chain_of(self, certificate: Certificate) -> Chain | None:
+        """Of that certificate's group."""
+        if not (path := self._path(certificate)).exists():
+            return None
+        return Chain(read_json(path, tuple[Certificate, ...], "a record of signed certificates"))
+
+    @contextmanager
+    def adding(self, chain: Chain, *, discard: bool = False) -> Iterator[None]:
+        """Write the chain's files inside this. It is recorded only if that succeeds.
+
+        Raises `AlreadySigned` first if it contradicts the record, unless told to `discard` what that says.
+        """
+        try:
+            make_folder(self.folder)
+            with locked(self.folder):
+                signed = None if discard else self.chain_of(chain.latest)
+                is_news = signed is None or _check_extends(chain, signed)
+                yield
+                if is_news:
+                    write_file(self._path(chain.latest), msgspec.json.encode(tuple(chain)))
+        except BlockingIOError:
+            raise InputError(f"another run is writing {self.folder}: try again when it has finished") from None
+        except OSError as error:
+            raise InputError(f"cannot write {error.filename or self.folder}: {error.strerror}") from None
+
+
+def _check_extends(chain: Chain, signed: Chain) -> bool:
+    """Returns whether `chain` is the longer."""
+    for mine, theirs in zip(chain, signed, strict=False):
+        if mine.digest != theirs.digest:
+            raise AlreadySigned(
+                f"another epoch {theirs.number} of group {theirs.name} has been signed already, and two "
+                f"could split the group. Make the epoch that follows epoch {signed.latest.number} instead"
+            )
+    return chain.latest.number > signed.latest.number
+
+
 class Keyring:
-    """Secrets in memory, for a program that makes its groups itself."""
+    """Secrets in memory. `key_files` may name a file for each member, which is read when it is needed."""
 
-    def __init__(self, operator: Ed25519PrivateKey, keys: list[Keys]) -> None:
+    def __init__(
+        self,
+        operator: Ed25519PrivateKey | Path,
+        keys: Iterable[Keys] = (),
+        key_files: Mapping[str, Iterable[Path]] | None = None,
+    ) -> None:
         self._operator, self._keys = operator, {own.public: own for own in keys}
-        self._signed: set[int] = set()
+        self._key_files = key_files or {}
+        self._signed: Chain | None = None
+
+    @classmethod
+    def beside(cls, group_file: Path, names: Iterable[str], operator: Path | None = None) -> "Keyring":
+        """What `rbfoundry keys` has written with that group file."""
+        files = {name: [group_file.with_name(f"{name}.keys")] for name in names}
+        return cls(operator or group_file.with_name(OPERATOR_KEY), key_files=files)
 
     def operator(self) -> Ed25519PrivateKey:
-        return self._operator
+        if not isinstance(self._operator, Path):
+            return self._operator
+        if not self._operator.exists():
+            raise InputError(
+                f"{self._operator} does not exist: expected the operator's key, which alone can sign the "
+                "group's next epoch. If you keep it elsewhere, name it with `rbfoundry keys --operator FILE`"
+            )
+        return read_signing_key(self._operator)
 
     def keys_of(self, member: Entry) -> Keys | None:
-        return self._keys.get(member.key)
+        """None if the key is only on the member's device."""
+        files = (Keys.load(path) for path in self._key_files.get(member.name, ()) if path.exists())
+        return self._keys.get(member.key) or next((own for own in files if own.public == member.key), None)
 
-    def record(self, certificate: Certificate) -> None:
-        """Raises `InputError` if another certificate with that number has been signed."""
-        if certificate.number in self._signed:
-            raise InputError(f"epoch {certificate.number} has been signed already: make the one after it")
-        self._signed.add(certificate.number)
+    def record(self, chain: Chain) -> None:
+        if isinstance(self._operator, Path):
+            with Record(self._operator).adding(chain):
+                return
+        if self._signed is None or _check_extends(chain, self._signed):
+            self._signed = chain
 
-
-class FolderKeyring(Keyring):
-    """The secrets that lie beside a group file. None is read until it is needed."""
-
-    def __init__(self, folder: Path) -> None:
-        self._folder, self._signed = folder, set()
-
-    def operator(self) -> Ed25519PrivateKey:
-        return read_signing_key(self._folder / OPERATOR_KEY)
-
-    def keys_of(self, member: Entry) -> Keys | None:
-        path = self._folder / f"{member.name}.keys"
-        keys = Keys.load(path) if path.exists() else None
-        return keys if keys and keys.public == member.key else None
+    def in_memory(self) -> "Keyring":
+        """The same secrets, for a caller that keeps the `Record` itself."""
+        return Keyring(self.operator(), self._keys.values(), self._key_files)

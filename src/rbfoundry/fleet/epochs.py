@@ -7,19 +7,24 @@ It carries the reason for it until a run has reported it, so such a run loses no
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
-import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
-from rbfoundry.controller.bundle import Bundle, load_bundle, public_path, save_bundle, signing_key
-from rbfoundry.controller.files import write_json
-from rbfoundry.controller.group import Group as Roster
-from rbfoundry.controller.group import Keys
+from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
+from rbfoundry.controller.files import pretty, write_json
+from rbfoundry.controller.group import GROUP_FILE, Group, Keys
+from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
+from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.signing_keys import public_path, read_signing_key, signing_key
+from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, new_folder
 
-BUNDLE, GROUP_FILE, KEYS = "protocol.bundle", "group.json", "member.keys"
+Roster = Group | EarlierGroup
+
+BUNDLE, KEYS = "protocol.bundle", "member.keys"
 _NEWS = ".unreported"
 
 _templates = Environment(  # Only names from `file_name` go into these.
@@ -27,8 +32,19 @@ _templates = Environment(  # Only names from `file_name` go into these.
 )
 
 
+class Signer(NamedTuple):
+    """One key signs a rollout's bundles and its certificates."""
+
+    key: Ed25519PrivateKey
+    record: Record
+
+    @property
+    def public(self) -> str:
+        return public_key(self.key).hex()
+
+
 @contextmanager
-def opened(folder: Path, key_file: Path | None) -> Iterator[Ed25519PrivateKey]:
+def opened(folder: Path, key_file: Path | None) -> Iterator[Signer]:
     """Keeps other runs out of `folder`, and yields the key that signs for it."""
     with ExitStack() as stack:
         try:
@@ -41,24 +57,20 @@ def opened(folder: Path, key_file: Path | None) -> Iterator[Ed25519PrivateKey]:
         yield _key_for(folder, key_file)
 
 
-def _key_for(folder: Path, key_file: Path | None) -> Ed25519PrivateKey:
+def _key_for(folder: Path, key_file: Path | None) -> Signer:
     path, groups = key_file or folder / "foundry.key", groups_in(folder)
     if not path.exists():
         if groups:
             raise InputError(f"{path} does not exist: name the key that signed {folder} with --key")
         if key_file is None:  # A run that was cut short may have left this half, which no group trusts.
             public_path(path).unlink(missing_ok=True)
-    key, signers = signing_key(path), set()
+    signer, signers = Signer(signing_key(path), Record(path)), set()
     for name in groups:
         with suppress(InputError):  # That group will be blocked.
             signers.add(roster_of(epochs_of(folder, name)[-1]).foundry)
-    if signers and public_hex(key) not in signers:
+    if signers and signer.public not in signers:
         raise InputError(f"{folder} was signed with another key than {path}: name that one with --key")
-    return key
-
-
-def public_hex(key: Ed25519PrivateKey) -> str:
-    return key.public_key().public_bytes_raw().hex()
+    return signer
 
 
 def groups_in(folder: Path) -> list[str]:
@@ -69,7 +81,11 @@ def groups_in(folder: Path) -> list[str]:
 def epochs_of(folder: Path, name: str) -> list[Path]:
     """Oldest first."""
     epochs = [path for path in (folder / name).glob("epoch-*") if path.name[6:].isdecimal()]
-    return sorted(epochs, key=lambda path: int(path.name[6:]))
+    return sorted(epochs, key=number_of)
+
+
+def number_of(epoch: Path) -> int:
+    return int(epoch.name[6:])
 
 
 def in_service(folder: Path, name: str) -> list[Path]:
@@ -96,11 +112,31 @@ def mark_reported(epoch: Path) -> None:
 
 
 def roster_of(epoch: Path) -> Roster:
-    return Roster.load(_a_home_in(epoch) / GROUP_FILE)
+    return load_any_group(_a_home_in(epoch) / GROUP_FILE)
 
 
 def bundle_of(epoch: Path, roster: Roster) -> Bundle:
     return load_bundle(_a_home_in(epoch) / BUNDLE, roster)
+
+
+def continued(folder: Path, group: Roster, signer: Signer) -> Roster:
+    """The group with every epoch that the key has signed for it, and with the secrets that the folder has.
+
+    A group that came from another rollout brings the key of that one, as GROUP/operator.key.
+    """
+    if not isinstance(group, Group):
+        return group
+    chain = group.chain.extended(signer.record.chain_of(group.certificate) or ())
+    key, other = signer.key, folder / group.name / OPERATOR_KEY
+    if chain.latest.operator != public_key(key):
+        if not other.exists():
+            raise InputError(
+                f"only another key can sign its next epoch; name that one with --key, or copy it to {other}"
+            )
+        key = read_signing_key(other)
+    signed = [epoch for epoch in epochs_of(folder, group.name) if number_of(epoch) >= chain.first.number]
+    files = {name: [epoch / name / KEYS for epoch in reversed(signed)] for name in chain.latest.names}
+    return Group.of(chain, Keyring(key, key_files=files))
 
 
 def _a_home_in(epoch: Path) -> Path:
@@ -109,25 +145,26 @@ def _a_home_in(epoch: Path) -> Path:
     return files[0].parent
 
 
-def write_epoch(
-    folder: Path, roster: Roster, keys: list[Keys], bundle: Bundle, key: Ed25519PrivateKey, news: str
-) -> Path:
-    epoch = folder / roster.name / f"epoch-{roster.epoch}"
-    with new_folder(epoch) as draft:  # It syncs all at the end, which is quicker than file by file.
-        save_bundle(draft / BUNDLE, bundle, key)
-        write_json(draft / GROUP_FILE, roster)
+def write_epoch(folder: Path, group: Group, keys: list[Keys], bundle: Bundle, signer: Signer, news: str) -> Path:
+    """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has."""
+    epoch = folder / group.name / f"epoch-{group.epoch}"
+    # The new folder is synced at the end, which is quicker than file by file.
+    with signer.record.adding(group.chain), new_folder(epoch) as draft:
+        save_bundle(draft / BUNDLE, bundle, signer.key)
+        write_json(draft / GROUP_FILE, group)
         shared = {file: file.read_bytes() for file in draft.iterdir()}
         (draft / _NEWS).write_text(news, encoding="utf-8")
-        for own in keys:
-            home = draft / own.member
+        for member in group.names:
+            home = draft / member
             home.mkdir(0o700)
             for path, data in shared.items():
                 (home / path.name).write_bytes(data)
                 path.unlink(missing_ok=True)
-            (home / KEYS).touch(0o600)
-            (home / KEYS).write_bytes(msgspec.json.encode(own))
             (home / "start").touch(0o755)
-            for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{roster.name}.service")):
-                text = _templates.get_template(f"{template}.j2").render(group=roster.name, member=own.member)
+            for template, file in (("start", "start"), ("unit", f"rbfoundry-node-{group.name}.service")):
+                text = _templates.get_template(f"{template}.j2").render(group=group.name, member=member)
                 (home / file).write_text(text)
+        for own in keys:
+            (draft / own.member / KEYS).touch(0o600)
+            (draft / own.member / KEYS).write_bytes(pretty(own))
     return epoch

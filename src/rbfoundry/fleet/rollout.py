@@ -9,17 +9,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.group import Group as Roster
-from rbfoundry.controller.group import Keys, bound_to, check_change, make_group
+from rbfoundry.controller.changes import UnsafeChange, check_change
+from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.group import Keys, make_group
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.explain.answers import live_result
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.solve import Result
 
@@ -47,10 +48,19 @@ class Change(NamedTuple):
     why: str = ""
 
 
-class _Plan(NamedTuple):
-    """An epoch that is ready to be signed."""
+class Orders(NamedTuple):
+    """What the operator asks of one group, whether or not it has changed."""
 
-    roster: Roster
+    renew: bool  # move it to its cheapest protocol
+    upgrade: bool  # if its files are an earlier release's
+    close: bool  # the epochs before its latest
+    new_keys: frozenset[str]  # for these controllers
+
+
+class _Plan(NamedTuple):
+    """An epoch that is ready to be written."""
+
+    roster: Certified
     keys: list[Keys]
     bundle: Bundle
     why: str
@@ -66,16 +76,23 @@ class Rollout:
     def __init__(
         self,
         folder: Path,
-        key: Ed25519PrivateKey,
+        signer: Signer,
         prove: Callable[[str, tuple[Model, ...]], Bundle],
         trust: Callable[[str], Trust],
     ) -> None:
-        self._folder, self._key, self._prove, self._trust = folder, key, prove, trust
-        self._foundry = epochs.public_hex(key)
+        self._folder, self._signer, self._prove, self._trust = folder, signer, prove, trust
         self._told: list[Path] = []
 
-    def write(self, results: Sequence[Result], renew: Collection[str] = ()) -> list[Change]:
-        """`renew` names groups that get a new epoch whether or not they have changed.
+    def write(
+        self,
+        results: Sequence[Result],
+        renew: Collection[str] = (),
+        *,
+        upgrade: bool = False,
+        close: Collection[str] = (),
+        new_keys: Collection[tuple[str, str]] = (),
+    ) -> list[Change]:
+        """`renew` and `close` name groups, and `new_keys` a group and a controller each. See `Orders`.
 
         Later runs report the same epochs as `new` or `changed`, until `mark_reported` is called.
         """
@@ -91,7 +108,9 @@ class Rollout:
                     raise InputError(f"another group would also have the folder {name}; rename one")
                 if shared := [member.address for member in group.roster if addresses[member.address] > 1]:
                     raise InputError(f"two controllers have the address {shared[0]}; give each its own port")
-                decided = self._decide(result, name in map(file_name, renew))
+                rekeyed = frozenset(file_name(one) for owner, one in new_keys if file_name(owner) == name)
+                orders = Orders(name in map(file_name, renew), upgrade, name in map(file_name, close), rekeyed)
+                decided = self._decide(result, orders)
                 if isinstance(decided, _Plan):
                     plans[group] = decided
                 else:
@@ -112,7 +131,7 @@ class Rollout:
                 for address, user in taken[group]
             ]
             news = _joined([plan.why, *notes])
-            epochs.write_epoch(self._folder, plan.roster, plan.keys, plan.bundle, self._key, news)
+            epochs.write_epoch(self._folder, plan.roster, plan.keys, plan.bundle, self._signer, news)
             changes[group] = self._standing(group)
         gone = [name for name in epochs.groups_in(self._folder) if name not in names]
         unlisted = [
@@ -120,6 +139,13 @@ class Rollout:
             for name in gone
         ]
         return [changes[result.group] for result in results] + unlisted
+
+    def deployed(self, change: Change) -> Bundle | None:
+        """What the group's latest epoch runs, which need not be the cheapest protocol known."""
+        with suppress(InputError):  # Its group has been told so.
+            if change.folder:
+                return epochs.bundle_of(change.folder, epochs.roster_of(change.folder))
+        return None
 
     def mark_reported(self) -> None:
         """Call it once the changes have been printed and saved."""
@@ -153,33 +179,68 @@ class Rollout:
                     return _DOUBTED
         return ""
 
-    def _decide(self, result: Result, renew: bool) -> Change | _Plan:
-        group, winner, before, why = result.group, result.winner, None, ""
-        name = file_name(group.name)
-        if running := epochs.in_service(self._folder, name):
-            before, bundle = self._read(running[-1], renew)
-            trusts = {self._trust(proof.key) for proof in bundle.proofs}
-            why = _joined([*self._differences(group, before, bundle, trusts), "it was renewed" * renew])
-            if not why:
-                hints = ["this ledger has no proof of its protocol, so it was proved again"] * (
-                    "unknown" in trusts
-                )
-                if winner and winner.messages < bundle.proofs[0].messages:
-                    hints.append(f"--renew would move it to {winner.messages} messages")
-                elif winner and {one.key for one in winner.proofs} != {one.key for one in bundle.proofs}:
-                    hints.append(f"it keeps its earlier protocol, with the key {bundle.proofs[0].key[:12]}")
-                if not before.signers:
-                    hints.append("its broadcasts are not signed, as in release 0.4.0, until you --renew it")
-                return self._standing(group, *hints)
-            _require_continuity(running, group)
+    def _decide(self, result: Result, orders: Orders) -> Change | _Plan:
+        group, winner = result.group, result.winner
+        running = epochs.in_service(self._folder, file_name(group.name))
+        if not running:
+            if orders.close:
+                raise InputError("it has no epoch to close")
+            return self._plan(group, None, self._winning_bundle(result, ""), orders, [])
+        written, bundle = self._read(running[-1], orders.renew)
+        before = epochs.continued(self._folder, written, self._signer)
+        trusts = {self._trust(proof.key) for proof in bundle.proofs}
+        reasons = [*self._differences(group, before, bundle, trusts), *["it was renewed"] * orders.renew]
+        if before.epoch > written.epoch:
+            reasons.insert(0, f"this key has signed its epoch {before.epoch}, which the folder lacks")
+        others = list(_ordered(before, orders, is_changing=bool(reasons)))
+        if reasons or (others and trusts != {"verified"}):
+            bundle = self._winning_bundle(result, _joined([*reasons, *others]))
+        if reasons or others:
+            plan = self._plan(group, before, bundle, orders, [*reasons, *others])
+            _require_continuity(running, plan.roster)
+            return plan
+        hints = ["this ledger has no proof of its protocol, so it was proved again"] * ("unknown" in trusts)
+        if winner and winner.messages < bundle.proofs[0].messages:
+            hints.append(f"--renew would move it to {winner.messages} messages")
+        elif winner and {one.key for one in winner.proofs} != {one.key for one in bundle.proofs}:
+            hints.append(f"it keeps its earlier protocol, with the key {bundle.proofs[0].key[:12]}")
+        if not isinstance(before, Certified):
+            hints.append("its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all")
+        return self._standing(group, *hints)
+
+    def _winning_bundle(self, result: Result, why: str) -> Bundle:
+        group, winner = result.group, result.winner
         if winner is None or live_result(winner) != "confirmed":
             lack = f"its live run is {live_result(winner)}" if winner else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
-        old = before.names if before else []
+        return self._prove(winner.source, tuple(Model.parse(len(group.roster), one) for one in group.faults))
+
+    def _plan(
+        self, group: Group, before: Roster | None, bundle: Bundle, orders: Orders, reasons: list[str]
+    ) -> _Plan:
+        name, old = file_name(group.name), before.names if before else []
         members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
-        roster, keys = make_group(name, members, group.faults, foundry=self._foundry, after=before)
-        bundle = self._prove(winner.source, tuple(roster.models))
-        return _Plan(bound_to(bundle.protocol_for(roster.models), roster), keys, bundle, why)
+        try:
+            roster, keys = make_group(
+                name,
+                members,
+                group.faults,
+                epoch=before.epoch + 1 if before else 1,
+                foundry=self._signer.public,
+                after=before if isinstance(before, Certified) else None,
+                bundle=bundle,
+                new_keys=orders.new_keys,
+                close=orders.close,
+                operator=self._signer.key,
+            )
+        except UnsafeChange as error:
+            raise InputError(
+                f"{error}. If controllers were only renamed, restore the names. "
+                f"Or move {self._folder / name} away to start a new group, and empty every controller's data folder"
+            ) from None
+        if lacking := sorted(set(roster.names) - {own.member for own in keys}):
+            reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
+        return _Plan(roster, keys, bundle, _joined(reasons))
 
     def _read(self, epoch: Path, renew: bool) -> tuple[Roster, Bundle]:
         roster = epochs.roster_of(epoch)
@@ -188,7 +249,7 @@ class Rollout:
                 f"{epoch} holds epoch {roster.epoch} of the group {roster.name}, and running controllers "
                 "keep their group's name and its epochs' numbers; restore the names"
             )
-        if roster.foundry != self._foundry and not renew:
+        if roster.foundry != self._signer.public and not renew:
             raise InputError(
                 f"{epoch} was signed with another key; "
                 "name that one with --key, or move to this one with --renew"
@@ -271,26 +332,32 @@ class Rollout:
             yield from ((address, name) for name in sorted(users.get(address, set()) - {roster.name}))
 
 
-def _require_continuity(running: list[Path], group: Group) -> None:
+def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]:
+    """The reasons for a new epoch that need no other protocol."""
+    if orders.new_keys:
+        yield f"{', '.join(sorted(orders.new_keys))} got a new key, and must be restarted"
+    if isinstance(before, Certified):
+        if orders.close:
+            yield f"the epochs before {before.epoch} were closed"
+    elif orders.close:
+        raise InputError("its files are for rbfoundry 0.5.0 or earlier, so it has no epoch to close")
+    elif is_changing or orders.upgrade or orders.new_keys:
+        yield f"it leaves rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}"
+
+
+def _require_continuity(running: list[Path], roster: Certified) -> None:
     """The controllers may come to the new epoch from any of those that they may be running."""
-    for epoch in reversed(running):
-        before = epochs.roster_of(epoch)
-        try:
-            check_change(before, [member.name for member in group.roster], group.faults)
-        except InputError as error:
-            if epoch != running[-1]:
-                raise _MustFollow(
-                    f"a run that was cut short wrote {running[-1]}, which the controllers need before "
-                    "their next change. Copy it out, and then run again"
-                ) from None
-            step = "If controllers were only renamed, restore the names"
-            with suppress(InputError):
-                check_change(before, [member.name for member in group.roster], before.faults)
-                step = f"For that, put the model back and pass --renew {before.name}"
-            raise InputError(
-                f"{error}. {step}. "
-                f"Or move {epoch.parent} away to start a new group, and empty every controller's data folder"
-            ) from None
+    numbers = [epochs.number_of(epoch) for epoch in running[:-1]]
+    try:
+        for certificate in filter(None, map(roster.chain.get, numbers)):
+            check_change(certificate, roster.certificate)
+    except UnsafeChange:
+        raise _MustFollow(
+            f"a run that was cut short wrote {running[-1]}, which the controllers need before "
+            "their next change. Copy it out, and then run again"
+        ) from None
+    if roster.certificate.closed_before > epochs.number_of(running[0]):
+        raise _MustFollow(f"copy out {running[-1]}, and close only when all controllers are up in it")
 
 
 def _givers_first(plans: dict[Group, _Plan], taken: dict[Group, list[tuple[str, str]]]) -> Iterator[Group]:

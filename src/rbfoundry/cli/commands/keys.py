@@ -1,16 +1,25 @@
-"""`rbfoundry keys`: make a group file and its members' pairwise keys, for a first epoch or the next."""
+"""`rbfoundry keys`: sign a group's first certificate or its next, and make the keys that members lack."""
 
+import os
+from collections.abc import Iterable
+from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 
 import click
 
-from rbfoundry.cli.options import FILE, FOLDER
-from rbfoundry.cli.terminal import printable
+from rbfoundry.cli.options import FILE, FOLDER, file_option
+from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import load_bundle
-from rbfoundry.controller.files import read_bytes
-from rbfoundry.controller.group import Group, Member, bound_to, make_group, save_group
+from rbfoundry.controller.certificate import DEFAULT_SHARE, Entry
+from rbfoundry.controller.changes import check_servable
+from rbfoundry.controller.files import read_text
+from rbfoundry.controller.group import Group, Keys, Member, make_group, save_group
+from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
+from rbfoundry.controller.keys import key_from_hex
+from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
-from rbfoundry.language.theorems import impossible_together
 
 
 @click.command()
@@ -23,7 +32,31 @@ from rbfoundry.language.theorems import impossible_together
 @click.option("--name", help="The group's name.  [default: group]")
 @click.option("--after", metavar="GROUP.json", type=FILE, help="Make the epoch that follows this one.")
 @click.option("--remove", metavar="NAME", multiple=True, help="With --after: leave this member out.")
-@click.option("--bundle", metavar="FILE", type=FILE, help="Members refuse any other protocol in this epoch.")
+@file_option("--bundle", help="Members run this protocol, and fetch it from each other.")
+@click.option(
+    "--key", "enrolled", metavar="NAME=KEY", multiple=True, help="A member's own key, as `enrol` prints it."
+)
+@click.option(
+    "--new-key", "new_keys", metavar="NAME", multiple=True, help="Replace this member's lost or stolen key."
+)
+@click.option(
+    "--prefix",
+    "prefixes",
+    metavar="NAME=PREFIX",
+    multiple=True,
+    help="This member may broadcast only what starts with one of its prefixes. NAME= lifts the limit.",
+)
+@click.option("--listener", "listeners", metavar="NAME", multiple=True, help="It may broadcast nothing.")
+@click.option(
+    "--share",
+    metavar="MIB",
+    type=click.IntRange(4, 4096),
+    help=f"How much of each lane a member can always catch up on.  [default: {DEFAULT_SHARE >> 20}]",
+)
+@click.option("--close", is_flag=True, help="Close the epochs before --after. All members must be up in it.")
+@file_option("--operator", help=f"The operator's key, if it is not to be FOLDER/{OPERATOR_KEY}.")
+@file_option("--new-operator", help="With --after: only this key may sign later epochs.")
+@click.option("--discard", is_flag=True, help="The epochs that were signed after --after reached no member.")
 def command(
     folder: Path,
     members: tuple[str, ...],
@@ -33,45 +66,139 @@ def command(
     after: Path | None,
     remove: tuple[str, ...],
     bundle: Path | None,
+    enrolled: tuple[str, ...],
+    new_keys: tuple[str, ...],
+    prefixes: tuple[str, ...],
+    listeners: tuple[str, ...],
+    share: int | None,
+    close: bool,
+    operator: Path | None,
+    new_operator: Path | None,
+    discard: bool,
 ) -> None:
-    """Make a group's file and its pairwise keys.
+    """Sign a group's first epoch or its next, and make its members' keys.
 
-    Writes FOLDER/group.json, which every member gets, and FOLDER/NAME.keys, which only NAME may see. With
-    --after, what is not given is taken over, members listed are added or moved, and every key is replaced.
+    Writes FOLDER/group.json, which every member gets, FOLDER/NAME.keys, which only NAME may see, and
+    FOLDER/operator.key, which no member may see. With --after, what is not given is taken over, members listed
+    are added or moved, and members keep their keys. A key that --operator or --new-operator names is made on
+    first use.
     """
-    last = Group.load(after) if after else None
-    roster = {member.name: member for member in last.members} if last else {}
-    for gone in remove:
-        if roster.pop(gone, None) is None:
-            raise InputError(f"--remove {gone[:80]!r}: expected a member of the group given with --after")
-    listed = [text.partition("=")[0] for text in members]
-    for text, member in zip(members, listed, strict=True):
-        if "=" not in text or listed.count(member) > 1:
-            raise InputError(f"the member is {text[:80]!r}: expected NAME=HOST:PORT, and each name once")
-        roster[member] = Member(member, text.partition("=")[2])
+    last = load_any_group(after) if after else None
+    if not isinstance(last, Group) and (close or new_operator or discard):
+        raise InputError("--close, --new-operator and --discard need --after with a group file of this release")
     if last and name not in (None, last.name):
         raise InputError(f"--name is {name!r}: a group keeps its name, which is {last.name}")
     if not faults and not last:
         raise InputError("--fault is missing: expected the group's fault model, such as byzantine:1")
-    trusted = last.foundry if last else None
-    if foundry:
-        trusted = read_bytes(foundry, "the foundry's public key").decode("ascii", "replace").strip()
-        if trusted.startswith("-----"):
-            raise InputError(f"{foundry} is a private key: expected the .pub file beside it")
+    name, faults = last.name if last else name or "group", faults or (last.faults if last else ())
+    roster, allowed = _roster(last, members, remove), _prefixes(prefixes, listeners)
+    own_keys = {member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()}
+    trusted = _foundry_key(foundry) if foundry else last.foundry if last else None
+    protocol = load_bundle(bundle, SimpleNamespace(name=name, foundry=trusted)) if bundle else None
+    previous, record, next_key = None, None, operator
+    if after and isinstance(last, Group):
+        if share is not None and share << 20 != last.certificate.share:
+            raise InputError(f"--share is {share}: the first epoch has fixed the group's share")
+        key_file, next_key = operator or after.with_name(OPERATOR_KEY), new_operator
+        previous = Group.of(last.chain, Keyring.beside(after, last.names, key_file).in_memory())
+        record = Record(key_file)
     group, keys = make_group(
-        last.name if last else name or "group",
-        list(roster.values()),
-        faults or (last.faults if last else ()),
+        name,
+        roster,
+        faults,
+        epoch=last.epoch + 1 if last else 1,
         foundry=trusted,
-        after=last,
+        after=previous,
+        bundle=protocol,
+        share=share and share << 20,
+        prefixes=allowed,
+        enrolled=own_keys,
+        new_keys=new_keys,
+        close=close,
+        operator=signing_key(next_key) if next_key else None,
     )
-    if reason := impossible_together(group.models):
-        raise InputError(f"no protocol can serve this group: {reason}")
-    if bundle:
-        group = bound_to(load_bundle(bundle, group).protocol_for(group.models), group)
-    save_group(folder, group, keys)
+    check_servable(group.certificate)
+    try:
+        with record.adding(group.chain, discard=discard) if record else nullcontext():
+            save_group(folder, group, keys, with_operator=not (operator or new_operator))
+    except AlreadySigned as error:
+        raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
+    _report(folder, group, keys, last, new_operator or operator or folder / OPERATOR_KEY)
+
+
+def _pairs(texts: Iterable[str], form: str) -> list[tuple[str, str]]:
+    if bad := [text for text in texts if "=" not in text]:
+        raise InputError(f"the argument is {bad[0][:80]!r}: expected {form}")
+    return [(name, value) for name, _, value in (text.partition("=") for text in texts)]
+
+
+def _once(texts: Iterable[str], form: str) -> dict[str, str]:
+    found: dict[str, str] = {}
+    for name, value in _pairs(texts, form):
+        if name in found:
+            raise InputError(f"{name[:80]!r} is listed twice: expected {form}, and each name once")
+        found[name] = value
+    return found
+
+
+def _roster(last: Group | EarlierGroup | None, listed: Iterable[str], remove: Iterable[str]) -> list[Member]:
+    addresses = {member.name: member.address for member in last.members} if last else {}
+    added = _once(listed, "NAME=HOST:PORT")
+    for gone in remove:
+        if addresses.pop(gone, None) is None:
+            raise InputError(f"--remove {gone[:80]!r}: expected a member of the group given with --after")
+        if gone in added:
+            raise InputError(f"{gone} is both removed and listed: to replace it, pass --new-key {gone}")
+    return [Member(name, address) for name, address in (addresses | added).items()]
+
+
+def _prefixes(texts: Iterable[str], listeners: Iterable[str]) -> dict[str, list[bytes] | None]:
+    given: dict[str, list[bytes]] = {}
+    for name, prefix in _pairs(texts, "NAME=PREFIX"):
+        given.setdefault(name, []).append(os.fsencode(prefix))
+    for name, prefixes in given.items():
+        if name in listeners or (b"" in prefixes and len(prefixes) > 1):
+            raise InputError(f"the options for {name[:80]!r} contradict: expected prefixes, none or no limit")
+    silent: dict[str, list[bytes] | None] = {name: [] for name in listeners}
+    return silent | {name: None if b"" in prefixes else prefixes for name, prefixes in given.items()}
+
+
+def _foundry_key(path: Path) -> str:
+    text = read_text(path, "the foundry's public key").strip()
+    if text.startswith("-----"):
+        raise InputError(f"{path} is a private key: expected the .pub file beside it")
+    return key_from_hex(text, "the foundry's").hex()
+
+
+def _report(
+    folder: Path, group: Group, keys: list[Keys], last: Group | EarlierGroup | None, operator: Path
+) -> None:
     click.echo(
         printable(
             f"Wrote epoch {group.epoch} of {group.name} to {folder}: group.json and {len(keys)} key files."
         )
     )
+    kept = last.certificate.index if isinstance(last, Group) else {}
+    files = {own.member: f"{own.member}.keys" for own in keys}
+    table(
+        ("Member", "Address", "Key", "Key file", "May broadcast"),
+        (
+            (
+                one.name,
+                one.address,
+                f"{one.key.hex()[:12]} ({'kept' if one.key in kept else 'new'})",
+                files.get(one.name, "on its device"),
+                _rights(one),
+            )
+            for one in group.certificate.members
+        ),
+    )
+    paragraph(f"Only {operator} can sign the next epoch. Back it up, and give it to no member.")
+    if isinstance(last, EarlierGroup):
+        paragraph(f"Epoch {last.epoch} is from rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}.")
+
+
+def _rights(member: Entry) -> str:
+    if member.prefixes is None:
+        return "anything"
+    return ", ".join(repr(prefix.decode(errors="replace")) for prefix in member.prefixes) or "nothing"

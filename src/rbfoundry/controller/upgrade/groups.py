@@ -1,0 +1,43 @@
+"""Reads the group files of releases 0.1.0 to 0.5.0, which had no certificates, so that a first can follow."""
+
+from pathlib import Path
+
+import msgspec
+
+from rbfoundry.controller.files import format_of, read_json
+from rbfoundry.controller.group import Group
+from rbfoundry.core.model import Model
+
+UPGRADE_STEPS = (
+    "wait until all members are up with nothing unconfirmed, stop them all, and start each with this release "
+    "and its new files on its old data folder"
+)
+
+
+class EarlierMember(msgspec.Struct, frozen=True):
+    """Its address may be one that is refused today."""
+
+    name: str
+    address: str
+
+
+class EarlierGroup(msgspec.Struct, frozen=True):
+    name: str
+    epoch: int
+    faults: tuple[str, ...]
+    members: tuple[EarlierMember, ...]
+    foundry: str | None = None
+
+    @property
+    def names(self) -> list[str]:
+        return [member.name for member in self.members]
+
+    @property
+    def models(self) -> list[Model]:
+        return [Model.parse(len(self.members), fault) for fault in self.faults]
+
+
+def load_any_group(path: Path) -> Group | EarlierGroup:
+    if format_of(path, "a group file") == 1:
+        return read_json(path, EarlierGroup, "a group file")
+    return Group.load(path)

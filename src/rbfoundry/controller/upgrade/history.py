@@ -1,0 +1,82 @@
+"""What an earlier release's data folder holds, whichever format it has."""
+
+import struct
+import zlib
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
+
+_REDO_HEADER = struct.Struct("!QII")  # the round, the record's length and its checksum
+_REDO_HALF = 1 << 20
+
+
+class Damaged(Exception):
+    """The folder does not hold what was written to it."""
+
+
+class Broadcast(NamedTuple):
+    entry: int  # its number in the log
+    origin: str
+    id: str
+    version: str
+    time: int  # in nanoseconds
+    payload: bytes
+    is_new: bool  # to a program that gives its position
+    late: bool
+
+
+class Gap(NamedTuple):
+    """Broadcasts that the member had skipped."""
+
+    entry: int
+    origin: str | None
+    missed: int
+
+
+class Blank(NamedTuple):
+    """A number that was spent on a repeat, and that no program saw."""
+
+    entry: int
+
+
+class History(NamedTuple):
+    owner: tuple[str, str] | None  # the group and the member; None if it never ran
+    entries: Callable[[], Iterator[Broadcast | Gap | Blank]]  # in order, without those that were pruned
+    last: int  # the number of the last entry
+    handled: int  # the program has finished with the entries up to this one
+    offsets: list[tuple[int, int]]  # after which entry the positions lie how far above the entries' numbers
+    undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
+    unconfirmed: list[tuple[bytes, bool]]  # the member's own payloads, and whether each is urgent
+
+
+def version_of(time: int, full_id: bytes) -> str:
+    return f"{time:016x}{full_id.hex()}"
+
+
+def redo_records(database: Path, round_: int, *, strict: bool) -> Iterator[bytes]:
+    """The commits of one round that the database lacks. A round begins in either half of the redo file.
+
+    Each record was synced before the next was written, so a bad one that a good one follows is damaged, not
+    torn. Only a round that no payload can have guessed may be read with `strict`, which checks that.
+    """
+    path, name = Path(f"{database}-redo"), round_.to_bytes(8)
+    data = path.read_bytes() if path.exists() else b""
+    start = offset = 0 if data.startswith(name) else _REDO_HALF
+    while record := _record_at(data, offset, round_):
+        offset += _REDO_HEADER.size + len(record)
+        yield record
+    offset = 0 if offset == start else offset
+    while strict and (offset := data.find(name, offset + 1)) > 0:
+        if _record_at(data, offset, round_):
+            raise Damaged("a record of its redo file is bad")
+
+
+def _record_at(data: bytes, offset: int, round_: int) -> bytes:
+    """Empty if there is no sound record of that round."""
+    if offset + _REDO_HEADER.size > len(data):
+        return b""
+    written_in, length, checksum = _REDO_HEADER.unpack_from(data, offset)
+    record = data[offset + _REDO_HEADER.size : offset + _REDO_HEADER.size + length]
+    return record if written_in == round_ and zlib.crc32(record) == checksum else b""

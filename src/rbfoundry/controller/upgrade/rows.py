@@ -1,0 +1,129 @@
+"""Reads data folders of formats 3 and 4 (releases 0.4.0 and 0.5.0), which were ordered maps of rows.
+
+An entry of the log pointed to a slot of a stream. The slot's value held a small payload itself, or the digest
+of a large one that was stored in parts. A value in the third lane wrapped a slot of an earlier epoch.
+"""
+
+import sqlite3
+import struct
+import zlib
+from collections import Counter
+from collections.abc import Iterator
+from hashlib import sha256
+from heapq import merge
+from pathlib import Path
+from typing import Any
+
+from msgspec.msgpack import decode
+
+from rbfoundry.controller.upgrade.history import (
+    TAG_BYTES,
+    Blank,
+    Broadcast,
+    Damaged,
+    Gap,
+    History,
+    redo_records,
+    version_of,
+)
+
+_NOTE, _STREAM, _VALUE, _PART, _ENTRY, _PENDING, _ROUND = b"n", b"s", b"v", b"b", b"l", b"p", b"\0"
+_LARGE = _VALUE + _PART + _PENDING  # these are in the table "large"
+_NEW, _UNSURE, _REPLAYED, _MISSED, _BLANK = range(5)
+_URGENT, _WRAPPED = 1, 2  # lanes
+_STREAM_ID = struct.Struct("!IQB")  # epoch, generation and lane; the origin's name follows
+_VALUE_HEADER_BYTES = 9
+_PART_BYTES = 16 << 10
+
+
+class _Rows:
+    """The database with its redo file laid over it."""
+
+    def __init__(self, db: sqlite3.Connection, path: Path, version: int) -> None:
+        self._db, self._columns = db, "key, value, sum" if version > 3 else "key, value, NULL"
+        self._has_sums = version > 3
+        self._redone: dict[bytes, bytes | None] = {}
+        named = self.get(_ROUND)
+        for round_ in (int.from_bytes(named), int.from_bytes(named) + 1) if named else ():
+            for record in redo_records(path, round_, strict=True):
+                self._redone |= decode(record, type=dict[bytes, bytes | None])
+
+    def _select(self, start: bytes, stop: bytes) -> Iterator[tuple[bytes, bytes]]:
+        table = "large" if start[0] in _LARGE else "small"
+        query = f"SELECT {self._columns} FROM {table} WHERE key >= ? AND key < ? ORDER BY key"
+        return ((key, value) for key, value, _ in self._db.execute(query, (start, stop)))
+
+    def check(self) -> None:
+        """Every row, since one whose key is damaged would go unseen."""
+        for table in ("small", "large") if self._has_sums else ():
+            for key, value, checksum in self._db.execute(f"SELECT {self._columns} FROM {table}"):
+                if zlib.crc32(value, zlib.crc32(key)) != checksum:
+                    raise Damaged("a row does not match its checksum")
+
+    def get(self, key: bytes) -> bytes | None:
+        if key in self._redone:
+            return self._redone[key]
+        return next((value for _, value in self._select(key, key + b"\0")), None)
+
+    def scan(self, table: bytes) -> Iterator[tuple[bytes, bytes]]:
+        stored = (row for row in self._select(table, bytes([table[0] + 1])) if row[0] not in self._redone)
+        redone = sorted((key, value) for key, value in self._redone.items() if key[:1] == table and value)
+        return ((key[1:], value) for key, value in merge(stored, redone))
+
+    def note(self, name: str, default: Any) -> Any:
+        data = self.get(_NOTE + name.encode())
+        return default if data is None else decode(data)
+
+
+def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
+    rows = _Rows(db, path, version)
+    rows.check()
+    owner, undelivered = rows.note("epoch", None), Counter[str | None]()
+    for stream, data in rows.scan(_STREAM):
+        _, _, delivered, taken, *_ = decode(data)
+        undelivered[_origin(stream)] += taken - delivered
+    return History(
+        owner=(owner[0], owner[1]) if owner else None,
+        entries=lambda: _entries(rows),
+        last=rows.note("position", 0),
+        handled=rows.note("bookmark", [0])[0],
+        offsets=[(entry, offset) for entry, offset in rows.note("offsets", [])],
+        undelivered=+undelivered,
+        unconfirmed=[(decode(data)[1], key[0] == _URGENT) for key, data in rows.scan(_PENDING)],
+    )
+
+
+def _origin(stream: bytes) -> str | None:
+    """None for the lane whose values wrap those of any origin."""
+    return None if _STREAM_ID.unpack_from(stream)[2] == _WRAPPED else stream[_STREAM_ID.size :].decode()
+
+
+def _entries(rows: _Rows) -> Iterator[Broadcast | Gap | Blank]:
+    replayed, unsure = rows.note("replayed", 0), rows.note("unsure", 0)
+    for key, data in rows.scan(_ENTRY):
+        entry, (kind, stream, slot, full_id, late) = int.from_bytes(key), decode(data)
+        if kind == _BLANK:
+            yield Blank(entry)
+        elif kind == _MISSED:
+            yield Gap(entry, _origin(stream), slot)
+        else:
+            origin, time, payload = _content(rows, stream, slot)
+            shown_id = full_id if _STREAM_ID.unpack_from(stream)[0] else full_id[:TAG_BYTES]
+            is_new = entry > replayed and (kind == _NEW or (kind == _UNSURE and entry > unsure))
+            yield Broadcast(entry, origin, shown_id.hex(), version_of(time, full_id), time, payload, is_new, late)
+
+
+def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes]:
+    """The origin, the time and the payload."""
+    place = stream + b"\0" + slot.to_bytes(8)
+    _, time, payload, size, *_ = decode((rows.get(_VALUE + place) or b"")[_VALUE_HEADER_BYTES:])
+    if size:
+        digest, numbers = payload, range(-(-size // _PART_BYTES))
+        payload = b"".join(rows.get(_PART + place + digest + bytes([number])) or b"" for number in numbers)
+        if sha256(payload).digest() != digest:
+            raise Damaged("a payload does not match its digest")
+    while (origin := _origin(stream)) is None:
+        stream, _, value, large, *_ = decode(payload)
+        _, time, body, *_ = decode(value)
+        payload = large or body
+    return origin, time, payload
