@@ -39,6 +39,9 @@ _SECTIONS = {
         "enrol": "Make a member's key on its own device.",
         "bundle": "Prove a protocol and sign it for controllers.",
         "node": "Run one controller of a group.",
+        "send": "Broadcast through a running controller.",
+        "receive": "Print a running controller's events.",
+        "health": "Show a running controller's view of its group.",
         "live-host": "Run nodes for `live --host` on this machine.",
     },
     "Run a cluster": {
