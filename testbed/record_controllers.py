@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import time
 from contextlib import ExitStack, chdir
 from pathlib import Path
 
@@ -23,7 +24,13 @@ from testbed.ports import reserved_ports
 
 ROOT = Path(__file__).parents[1]
 FIXTURES = ROOT / "tests/data/controllers"
-RELEASES = {"429ed82": "0.1.0", "c3cf6a9": "0.2.0", "7a4463d": "0.3.0", "4f8a40f": "0.4.0", "b61f0fd": "0.5.0"}
+RELEASES = {
+    "429ed82": "0.1.0",
+    "c3cf6a9": "0.2.0",
+    "7a4463d": "0.3.0",
+    "4f8a40f": "0.4.0",
+    "b61f0fd": "0.5.0",
+}
 LOGGED = "delivery", "replayed", "missed"
 INVENTORY = "Group,Controller,Failure kind,Budget,IP address\n" + "".join(
     f"{group},{group[0]}{host},1 crash,30,127.9.{network}.{host}\n"
@@ -82,15 +89,23 @@ class Node:
 
 def _spread(nodes, origin, text):
     nodes[origin].say(text)
-    for name, node in nodes.items():
-        wanted = {"confirmed"} if name == origin else set()
-        wanted.add(text)
-        node.until(lambda event, left=wanted: left.discard(event.get("text", event["event"])) or not left)
+    for node in nodes.values():
+        node.until(lambda event: event.get("text") == text)
 
 
 def record_group(release, stack, ports):
     model = "--fault", "byzantine:1"
-    release.run("bundle", DATA / "protocols/bracha.rbp", "--n", 4, *model, "--key", "foundry.key", "--out", "bracha.bundle")
+    release.run(
+        "bundle",
+        DATA / "protocols/bracha.rbp",
+        "--n",
+        4,
+        *model,
+        "--key",
+        "foundry.key",
+        "--out",
+        "bracha.bundle",
+    )
     members = [f"{name}=127.0.0.1:{port}" for name, port in zip("abcd", ports, strict=True)]
     release.run("keys", "now", *members, *model, "--foundry", "foundry.key.pub")
     nodes = {name: Node(stack, release, name, name, "--first-start") for name in "abcd"}
@@ -110,6 +125,7 @@ def record_group(release, stack, ports):
     nodes["d"].until(lambda event: event.get("text", "").startswith("file 11"))
     for origin, text in ("d", "d is back"), ("c", "small " * 100), ("a", "breaker7=open again"):
         _spread(nodes, origin, text)
+    time.sleep(2)  # Releases before 0.4.0 do not say when a broadcast is confirmed.
     for name, number in ("b", signal.SIGKILL), ("c", signal.SIGTERM), ("d", signal.SIGTERM):
         nodes[name].stop(number)
     for text in "unconfirmed", "large unconfirmed " * 100, "ALARM unconfirmed":
@@ -130,7 +146,18 @@ def record_group(release, stack, ports):
 def record_rollout(release):
     """North has two epochs, and South has one."""
     Path("fleet.csv").write_text(INVENTORY)
-    command = "fleet", "fleet.csv", "--rollout", "rollout", "--data", "ledger", "--out", "report", "--workers", 2
+    command = (
+        "fleet",
+        "fleet.csv",
+        "--rollout",
+        "rollout",
+        "--data",
+        "ledger",
+        "--out",
+        "report",
+        "--workers",
+        2,
+    )
     release.run(*command)
     release.run(*command, "--renew", "North")
     shutil.rmtree("ledger")

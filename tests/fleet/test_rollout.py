@@ -5,16 +5,19 @@ import shutil
 import signal
 import subprocess
 import sys
+import tarfile
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.controller.bundle import Bundle, Proof, load_bundle, signing_key
+from rbfoundry.controller.bundle import Bundle, Proof, load_bundle
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.keyring import Record
+from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
@@ -22,10 +25,9 @@ from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 from rbfoundry.fleet.rollout import Rollout, trust_in
 from rbfoundry.fleet.solve import Result
 from testbed.known import source
+from testbed.record_controllers import FIXTURES
 from testbed.rollout import all_to_all, exchange, fleet, start
 from tests.web.staged import found
-
-KEY = Ed25519PrivateKey.generate()
 
 
 def rows(group, network, size=4, kind="1 crash", budget=30):
@@ -56,13 +58,14 @@ def roll(tmp_path):
         one = found(text, models[0].n, models[0].fault)
         return Bundle(text, models[0].n, (Proof(models[0].fault, one.key, one.messages, one.steps),))
 
-    def roll(lines, name="ring", live="confirmed", trust=(), key=KEY, renew=(), is_reported=True):
+    def roll(lines, name="ring", live="confirmed", trust=(), key="company.key", is_reported=True, **orders):
         """`trust` gives the ledger's word on known protocols, for four nodes and one crash."""
         groups = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
         results = [result(group, name, live) for group in groups]
         words = {found(source(one), 4, "crash:1").key: word for one, word in dict(trust).items()}
-        rollout = Rollout(tmp_path / "out", key, prove, lambda asked: words.get(asked, "verified"))
-        changes = rollout.write(results, renew)
+        signer = epochs.Signer(signing_key(tmp_path / key), Record(tmp_path / key))
+        rollout = Rollout(tmp_path / "out", signer, prove, lambda asked: words.get(asked, "verified"))
+        changes = rollout.write(results, **orders)
         if is_reported:
             rollout.mark_reported()
         return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in changes}
@@ -83,11 +86,12 @@ def test_a_folder_holds_its_own_keys_and_no_others(tmp_path, roll):
         group, keys = Group.load(home / "group.json"), Keys.load(home / "member.keys")
         assert keys.member == home.name
         assert (home / "member.keys").stat().st_mode & 0o077 == 0
-        assert load_bundle(home / "protocol.bundle", group).protocol_for(group.models)
+        assert group.entry_of(keys).name == home.name
+        assert load_bundle(home / "protocol.bundle", group).digest == group.certificate.bundle
         own = b"".join(files(home).values())
         for other in set(homes) - {home}:
-            theirs = json.loads((other / "member.keys").read_text())["pairs"]
-            assert not any(key.encode() in own for peer, key in theirs.items() if peer != home.name)
+            assert json.loads((other / "member.keys").read_text())["secret"].encode() not in own
+        assert b"PRIVATE" not in own
 
 
 def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
@@ -128,7 +132,7 @@ def test_reasons_for_a_new_epoch(roll, lines, options, why):
         (rows("North", 3), {"live": "inconclusive"}, "its live run is inconclusive"),
         (NORTH[:2], {}, "n3, n4 would leave at once"),
         ([line.replace(",N", ",N0") for line in NORTH], {}, "n1, n2, n3, n4 would leave at once"),
-        (NORTH, {"key": Ed25519PrivateKey.generate()}, "signed with another key"),
+        (NORTH, {"key": "other.key"}, "signed with another key"),
     ],
 )
 def test_a_group_that_cannot_move_keeps_its_folders(roll, lines, options, why):
@@ -150,13 +154,61 @@ def test_a_group_that_gets_no_epoch_is_still_told_of_a_withdrawal(roll):
     assert all(why.endswith("its protocol was disputed or withdrawn") for _, _, why in got.values())
 
 
-def test_a_group_whose_epoch_is_not_signed_is_told_to_renew(tmp_path, roll):
+def group_at(tmp_path, home):
+    return Group.load(tmp_path / "out" / home / "group.json")
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_an_earlier_releases_rollout_opens_whole_and_is_upgraded_on_request(tmp_path, roll, release):
+    with tarfile.open(FIXTURES / f"{release}.tar.xz") as archive:
+        archive.extractall(tmp_path / "old", filter="data")
+    (tmp_path / "old/rollout").rename(tmp_path / "out")
+    with epochs.opened(tmp_path / "out", None):
+        before, roll = files(tmp_path / "out"), partial(roll, key="out/foundry.key")
+    got = roll(NORTH + SOUTH)
+    assert [got[name][:2] for name in got] == [("unchanged", "epoch-2"), ("unchanged", "epoch-1")]
+    assert all("--upgrade" in why for _, _, why in got.values())
+    assert roll(NORTH + SOUTH, close=["North"])["North"][0] == "blocked"
+    assert files(tmp_path / "out") == before
+    state, folder, why = roll(NORTH + SOUTH[:3])["South"]
+    assert (state, folder, why.startswith("removed s4; "), "stop them all" in why) == (
+        "changed",
+        "epoch-2",
+        True,
+        True,
+    )
+    got = roll(NORTH + SOUTH[:3], "eager", upgrade=True)
+    assert [got[name][:2] for name in got] == [("changed", "epoch-3"), ("unchanged", "epoch-2")]
+    bundles = [(tmp_path / f"out/north/epoch-{number}/n1/protocol.bundle").read_bytes() for number in (2, 3)]
+    assert bundles[0] == bundles[1]
+    assert roll(NORTH[:3] + SOUTH[:3])["North"] == ("changed", "epoch-4", "removed n4")
+    assert [each.number for each in group_at(tmp_path, "north/epoch-4/n1").chain] == [3, 4]
+    assert before.items() <= files(tmp_path / "out").items()
+
+
+def test_a_key_is_replaced_and_its_epoch_closed_under_the_same_protocol(tmp_path, roll):
+    roll(NORTH + SOUTH, "eager")
+    got = roll(NORTH + SOUTH, new_keys=[("NORTH", "N2")])
+    assert (got["North"][:2], got["South"][0]) == (("changed", "epoch-2"), "unchanged")
+    assert roll(NORTH, close=["North"])["North"] == ("changed", "epoch-3", "the epochs before 2 were closed")
+    first, second, third = group_at(tmp_path, "north/epoch-3/n1").chain
+    assert [old == new for old, new in zip(first.keys, second.keys, strict=True)] == [True, False, True, True]
+    assert (third.closed_before, third.bundle, third.keys) == (2, first.bundle, second.keys)
+    assert (
+        tuple(Keys.load(path).public for path in sorted(tmp_path.glob("out/north/epoch-3/*/*.keys")))
+        == third.keys
+    )
+    for wrong in ["N9"], ["N1", "N2"]:
+        assert roll(NORTH, new_keys=[("North", name) for name in wrong])["North"][:2] == (
+            "blocked",
+            "epoch-3",
+        )
+
+
+def test_no_epoch_is_closed_behind_one_that_was_never_reported(roll):
     roll(NORTH)
-    for path in tmp_path.glob("out/north/epoch-1/*/group.json"):
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"signers": {}}))
-    state, _, why = roll(NORTH)["North"]
-    assert (state, "--renew" in why) == ("unchanged", True)
-    assert "--renew north" in roll(rows("North", 1, size=5, kind="1 liar"))["North"][2]
+    roll(NORTH[:3], is_reported=False)
+    assert roll(NORTH[:3], close=["North"])["North"][:2] == ("blocked", "epoch-2")
 
 
 @pytest.mark.parametrize(
@@ -275,8 +327,8 @@ def test_a_folder_that_was_renamed_is_not_continued(tmp_path, roll):
 
 def test_a_folder_keeps_to_its_one_signing_key(tmp_path, roll):
     out, company, other = tmp_path / "out", tmp_path / "company.key", tmp_path / "other.key"
-    with epochs.opened(out, company) as key:
-        roll(NORTH, key=key)
+    with epochs.opened(out, company):
+        roll(NORTH)
         with pytest.raises(InputError, match="another run"), epochs.opened(out, company):
             pass
     signing_key(other)
@@ -287,16 +339,19 @@ def test_a_folder_keeps_to_its_one_signing_key(tmp_path, roll):
     assert files(tmp_path) == before
 
 
-def test_renewing_moves_a_group_to_the_key_of_the_others(roll):
-    roll(NORTH, key=Ed25519PrivateKey.generate())
+def test_renewing_moves_a_group_to_the_key_of_the_others(tmp_path, roll):
+    roll(NORTH, key="other.key")
+    assert "north/operator.key" in roll(NORTH, renew=["North"])["North"][2]
+    (tmp_path / "other.key").rename(tmp_path / "out/north/operator.key")
     assert roll(NORTH, renew=["North"])["North"][:2] == ("changed", "epoch-2")
+    (tmp_path / "out/north/operator.key").unlink()
     assert roll(NORTH)["North"][0] == "unchanged"
 
 
 def test_half_a_key_from_a_first_run_stops_no_other(tmp_path):
     (tmp_path / "foundry.key.pub").write_text("00" * 32)
-    with epochs.opened(tmp_path, None) as key:
-        assert (tmp_path / "foundry.key.pub").read_text().strip() == epochs.public_hex(key)
+    with epochs.opened(tmp_path, None) as signer:
+        assert (tmp_path / "foundry.key.pub").read_text().strip() == signer.public
 
 
 @pytest.mark.parametrize(
@@ -402,9 +457,28 @@ def test_systemd_accepts_every_unit(tmp_path, roll):
     assert "rbfoundry" not in run.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the folder is a rollout's only state, so an old copy looks current")
 def test_a_folder_that_was_put_back_writes_no_second_epoch_of_one_number(roll, tmp_path):
     roll(NORTH)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup")
+    roll(rows("North", 1, size=5))
+    running = group_at(tmp_path, "north/epoch-2/n5")
+    shutil.rmtree(tmp_path / "out")
+    (tmp_path / "backup").rename(tmp_path / "out")
+    state, folder, why = roll(rows("North", 1, size=6))["North"]
+    assert (state, folder, "the key of n5 is not here" in why) == ("changed", "epoch-3", True)
+    chain = running.chain.extended(group_at(tmp_path, "north/epoch-3/n5").certificates)
+    assert chain.latest.keys[:5] == running.certificate.keys
+    assert not (tmp_path / "out/north/epoch-3/n5/member.keys").exists()
+
+
+def test_one_controllers_folder_puts_right_a_backup_that_held_the_key(roll, tmp_path):
+    roll = partial(roll, key="out/foundry.key")
+    roll(NORTH)
+    shutil.copytree(tmp_path / "out", tmp_path / "backup")
     roll(NORTH, renew=["North"])
-    shutil.rmtree(tmp_path / "out/north/epoch-2")
-    assert roll(NORTH, renew=["North"])["North"][1] != "epoch-2"
+    running = group_at(tmp_path, "north/epoch-2/n1")
+    shutil.copytree(tmp_path / "out/north/epoch-2/n1", tmp_path / "backup/north/epoch-2/n1")
+    shutil.rmtree(tmp_path / "out")
+    (tmp_path / "backup").rename(tmp_path / "out")
+    assert roll(NORTH[:3])["North"] == ("changed", "epoch-3", "removed n4")
+    assert running.chain.extended(group_at(tmp_path, "north/epoch-3/n2").certificates).latest.number == 3

@@ -51,7 +51,9 @@ class Record:
                 if is_news:
                     write_file(self._path(chain.latest), msgspec.json.encode(tuple(chain)))
         except BlockingIOError:
-            raise InputError(f"another run is writing {self.folder}: try again when it has finished") from None
+            raise InputError(
+                f"another run is writing {self.folder}: try again when it has finished"
+            ) from None
         except OSError as error:
             raise InputError(f"cannot write {error.filename or self.folder}: {error.strerror}") from None
 

@@ -145,7 +145,9 @@ def _a_home_in(epoch: Path) -> Path:
     return files[0].parent
 
 
-def write_epoch(folder: Path, group: Group, keys: list[Keys], bundle: Bundle, signer: Signer, news: str) -> Path:
+def write_epoch(
+    folder: Path, group: Group, keys: list[Keys], bundle: Bundle, signer: Signer, news: str
+) -> Path:
     """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has."""
     epoch = folder / group.name / f"epoch-{group.epoch}"
     # The new folder is synced at the end, which is quicker than file by file.

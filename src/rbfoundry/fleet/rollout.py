@@ -109,7 +109,9 @@ class Rollout:
                 if shared := [member.address for member in group.roster if addresses[member.address] > 1]:
                     raise InputError(f"two controllers have the address {shared[0]}; give each its own port")
                 rekeyed = frozenset(file_name(one) for owner, one in new_keys if file_name(owner) == name)
-                orders = Orders(name in map(file_name, renew), upgrade, name in map(file_name, close), rekeyed)
+                orders = Orders(
+                    name in map(file_name, renew), upgrade, name in map(file_name, close), rekeyed
+                )
                 decided = self._decide(result, orders)
                 if isinstance(decided, _Plan):
                     plans[group] = decided
@@ -205,7 +207,9 @@ class Rollout:
         elif winner and {one.key for one in winner.proofs} != {one.key for one in bundle.proofs}:
             hints.append(f"it keeps its earlier protocol, with the key {bundle.proofs[0].key[:12]}")
         if not isinstance(before, Certified):
-            hints.append("its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all")
+            hints.append(
+                "its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all"
+            )
         return self._standing(group, *hints)
 
     def _winning_bundle(self, result: Result, why: str) -> Bundle:

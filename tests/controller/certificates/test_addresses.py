@@ -33,7 +33,14 @@ def test_what_is_an_address(text, host, port):
     "text",
     [
         *("127.000.000.010:1", "127.0.0.010:1", "127.1:1", "2130706433:1", "0x7f.0.0.1:1", "0x7f000001:1"),
-        *("127.0.0.256:1", "127.0.0.1.:1", "[127.0.0.1]:1", "[::ffff:127.0.0.010]:1", "[::1:1", "[::1%a/b]:1"),
+        *(
+            "127.0.0.256:1",
+            "127.0.0.1.:1",
+            "[127.0.0.1]:1",
+            "[::ffff:127.0.0.010]:1",
+            "[::1:1",
+            "[::1%a/b]:1",
+        ),
         *("a..b:1", "-a:1", "é:1", "a b:1", "a:1\n", ":1", "a", "a:", "a:65536", "a:07", "a:+1", "a:\u0661"),
         "x" * 64 + ":1",
     ],
@@ -44,7 +51,9 @@ def test_what_is_not(text):
 
 
 @settings(derandomize=True, max_examples=500)
-@given(st.lists(st.sampled_from(["0", "1", "10", "010", "127", "0x1", "0X1f", "256", "a", "ff", ""]), max_size=5))
+@given(
+    st.lists(st.sampled_from(["0", "1", "10", "010", "127", "0x1", "0X1f", "256", "a", "ff", ""]), max_size=5)
+)
 def test_the_c_library_reads_no_other_host(parts):
     text = ".".join(parts)
     try:

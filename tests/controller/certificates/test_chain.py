@@ -92,7 +92,7 @@ FIRST, SECOND = _two()
 
 def test_a_certificates_bytes_never_change():
     """Stored certificates are checked again in every later release."""
-    assert SECOND.digest.hex() == "DIGEST"
+    assert SECOND.digest.hex() == "7d4bce859f5848cb8acf86da53c22fe0f66d9fa4b3cecf74cd7ad10598476e29"
 
 
 @settings(derandomize=True, max_examples=1000)

@@ -59,7 +59,10 @@ def test_a_program_gets_every_key_in_each_epoch_and_signs_each_number_once():
     with pytest.raises(InputError, match="signed already"):
         make_group("test", members("abce"), ["crash:1"], after=first)
     save_group(Path("two"), second, later)
-    assert make_group("test", second.members, second.faults, after=Group.load(Path("two/group.json")))[1] == later
+    assert (
+        make_group("test", second.members, second.faults, after=Group.load(Path("two/group.json")))[1]
+        == later
+    )
     with pytest.raises(InputError, match="signed already"):
         make_group("test", members("abc"), ["crash:1"], after=Group.load(Path("two/group.json")))
 
@@ -76,7 +79,9 @@ def test_a_group_that_is_sent_to_another_process_carries_no_secret():
 def test_in_every_group_that_is_served_a_quorum_less_its_faults_cannot_be_all_liars(n):
     """A pair runs as crash:1. Without liars or uniformity, the member that delivers is enough by itself."""
     kinds = product(range(3), range(4), (False, True))
-    models = [Model(n, liars, crashes, uniform) for liars, crashes, uniform in kinds if 0 < liars + crashes < n]
+    models = [
+        Model(n, liars, crashes, uniform) for liars, crashes, uniform in kinds if 0 < liars + crashes < n
+    ]
     served = 0
     for some in (*combinations(models, 1), *combinations(models, 2)):
         try:

@@ -117,13 +117,18 @@ def test_a_stolen_key_is_replaced_and_never_comes_back():
 
 
 def test_prefixes_the_share_and_closing_are_taken_over():
-    provision("--prefix", "a=ALARM", "--prefix", "a=set x=", "--listener", "b", "--prefix", "c=é", "--share", 8)
+    provision(
+        "--prefix", "a=ALARM", "--prefix", "a=set x=", "--listener", "b", "--prefix", "c=é", "--share", 8
+    )
     follow("two", "one", "--prefix", "c=")
     follow("three", "two", "--close")
     follow("four", "three")
     chain = group_in("four").chain
     assert [(each.closed_before, each.share) for each in chain] == [(0, 8 << 20)] * 2 + [(2, 8 << 20)] * 2
-    rights = [[one.may_send(text) for text in (b"ALARM 1", b"set x=1", b"set y", b"")] for one in chain.latest.members]
+    rights = [
+        [one.may_send(text) for text in (b"ALARM 1", b"set x=1", b"set y", b"")]
+        for one in chain.latest.members
+    ]
     assert rights == [[True, True, False, False], [False] * 4, [True] * 4, [True] * 4]
     assert chain.first.members[2].prefixes == ("é".encode(),)
 

@@ -30,7 +30,9 @@ def command(name: str, keys_file: Path, data: Path | None, resend: bool) -> None
     keys = _key_at(keys_file, name)
     if data:
         done = upgrade_folder(data, name, resend=resend)
-        click.echo(printable(f"Converted {data}: {done}." if done else f"{data} needs no conversion."), err=True)
+        click.echo(
+            printable(f"Converted {data}: {done}." if done else f"{data} needs no conversion."), err=True
+        )
     click.echo(f"{name}={keys.public.hex()}")
 
 

@@ -85,14 +85,18 @@ def command(
     """
     last = load_any_group(after) if after else None
     if not isinstance(last, Group) and (close or new_operator or discard):
-        raise InputError("--close, --new-operator and --discard need --after with a group file of this release")
+        raise InputError(
+            "--close, --new-operator and --discard need --after with a group file of this release"
+        )
     if last and name not in (None, last.name):
         raise InputError(f"--name is {name!r}: a group keeps its name, which is {last.name}")
     if not faults and not last:
         raise InputError("--fault is missing: expected the group's fault model, such as byzantine:1")
     name, faults = last.name if last else name or "group", faults or (last.faults if last else ())
     roster, allowed = _roster(last, members, remove), _prefixes(prefixes, listeners)
-    own_keys = {member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()}
+    own_keys = {
+        member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()
+    }
     trusted = _foundry_key(foundry) if foundry else last.foundry if last else None
     protocol = load_bundle(bundle, SimpleNamespace(name=name, foundry=trusted)) if bundle else None
     previous, record, next_key = None, None, operator

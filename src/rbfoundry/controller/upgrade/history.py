@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
+
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
 _REDO_HEADER = struct.Struct("!QII")  # the round, the record's length and its checksum
@@ -49,6 +51,38 @@ class History(NamedTuple):
     offsets: list[tuple[int, int]]  # after which entry the positions lie how far above the entries' numbers
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
     unconfirmed: list[tuple[bytes, bool]]  # the member's own payloads, and whether each is urgent
+
+
+def events_of(history: History) -> Iterator[Event]:
+    """As the earlier release would give them to a program with a position. No peer has the rest any more."""
+    reached = 0
+    for entry in history.entries():
+        yield from _pruned(history, reached, entry.entry - 1)
+        reached, position = entry.entry, position_of(history, entry.entry)
+        if isinstance(entry, Gap):
+            yield Missed(position, entry.origin, entry.missed)
+        elif isinstance(entry, Broadcast):
+            named, time = (position, entry.origin, entry.id, entry.payload), entry.time / 1e9
+            if entry.is_new:
+                yield Delivery(*named, entry.late, entry.version, time)
+            else:
+                yield Replayed(*named, entry.version, time)
+    yield from _pruned(history, reached, history.last)
+    for entry_number, (origin, count) in enumerate(history.undelivered.items(), history.last + 1):
+        yield Missed(position_of(history, entry_number), origin, count)
+
+
+def _pruned(history: History, after: int, last: int) -> Iterator[Missed]:
+    """One event for each run of consecutive positions."""
+    for stop in (
+        (*(entry for entry, _ in history.offsets if after < entry < last), last) if after < last else ()
+    ):
+        yield Missed(position_of(history, stop), None, stop - after)
+        after = stop
+
+
+def position_of(history: History, entry: int) -> int:
+    return entry + next((offset for last, offset in reversed(history.offsets) if entry > last), 0)
 
 
 def version_of(time: int, full_id: bytes) -> str:

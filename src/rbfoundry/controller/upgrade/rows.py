@@ -110,7 +110,9 @@ def _entries(rows: _Rows) -> Iterator[Broadcast | Gap | Blank]:
             origin, time, payload = _content(rows, stream, slot)
             shown_id = full_id if _STREAM_ID.unpack_from(stream)[0] else full_id[:TAG_BYTES]
             is_new = entry > replayed and (kind == _NEW or (kind == _UNSURE and entry > unsure))
-            yield Broadcast(entry, origin, shown_id.hex(), version_of(time, full_id), time, payload, is_new, late)
+            yield Broadcast(
+                entry, origin, shown_id.hex(), version_of(time, full_id), time, payload, is_new, late
+            )
 
 
 def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes]:

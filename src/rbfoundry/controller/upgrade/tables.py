@@ -23,15 +23,21 @@ _LAST_TIME = (1 << 63) - 1
 
 
 def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
-    notes: dict[str, Any] = {key: msgspec.msgpack.decode(data) for key, data in db.execute("SELECT * FROM notes")}
-    records = [msgspec.msgpack.decode(data) for data in redo_records(path, notes.get("round", 0), strict=False)]
+    notes: dict[str, Any] = {
+        key: msgspec.msgpack.decode(data) for key, data in db.execute("SELECT * FROM notes")
+    }
+    records = [
+        msgspec.msgpack.decode(data) for data in redo_records(path, notes.get("round", 0), strict=False)
+    ]
     redone = [row for rows, _ in records for row in rows]
     outgoing = chain(db.execute("SELECT * FROM outgoing"), *(rows for _, rows in records))
     (last,) = db.execute("SELECT coalesce(max(position), 0) FROM log").fetchone()
     held = db.execute("SELECT origin FROM held JOIN streams ON stream = row") if version > 1 else ()
 
     def entries() -> Iterator[Broadcast | Gap | Blank]:
-        for entry, _, _, kind, origin, tag, payload in chain(db.execute("SELECT * FROM log ORDER BY 1"), redone):
+        for entry, _, _, kind, origin, tag, payload in chain(
+            db.execute("SELECT * FROM log ORDER BY 1"), redone
+        ):
             if kind == _REPEAT:
                 yield Blank(entry)
             elif kind == _MISSED:

@@ -1,0 +1,137 @@
+"""Converts an earlier release's data folder. Its history becomes the first part of today's event log.
+
+The new database is built in a draft, and one rename puts it in the old one's place. Until then the earlier
+release can still run on the folder, so a conversion that is refused or cut short loses nothing.
+"""
+
+import os
+import shutil
+import sqlite3
+import struct
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from rbfoundry.controller.disk import DATABASE, FORMAT, Disk, format_of
+from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine.log import Import
+from rbfoundry.controller.machine.origin import leave_unsent
+from rbfoundry.controller.upgrade.history import Damaged, History, events_of, position_of
+from rbfoundry.controller.upgrade.rows import read_rows
+from rbfoundry.controller.upgrade.tables import read_tables
+from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import locked, move, sync_path
+
+_DRAFT = "upgrade-draft"
+_COMMIT_BYTES = 4 << 20
+_EVENT_BYTES = 256  # what an event is taken to cost besides its payload
+# Rows without checksums can be damaged into any shape.
+_BAD_ROWS = Damaged, msgspec.DecodeError, struct.error, ValueError, TypeError, LookupError
+
+
+class Converted(NamedTuple):
+    events: int
+    resent: int
+
+    def __str__(self) -> str:
+        return f"it has {self.events:,} events, and {self.resent:,} broadcasts to send again"
+
+
+def upgrade_folder(
+    folder: Path, member: str, group: str | None = None, *, resend: bool = False
+) -> Converted | None:
+    """None if the folder has no history of an earlier release. Raises InputError if it cannot be converted."""
+    try:
+        with locked(folder):
+            path = folder / DATABASE
+            version = format_of(path) if path.exists() else None
+            if version is None or version >= FORMAT:
+                return None
+            return _convert(folder, member, group, resend)
+    except InputError:
+        raise
+    except (OSError, sqlite3.OperationalError) as error:
+        if isinstance(error, BlockingIOError) or "locked" in str(error):
+            raise InputError(f"{folder}: another controller is running on this folder") from None
+        raise InputError(
+            f"{folder}: cannot convert it, which takes as much free space as it holds: {error}"
+        ) from None
+    except (*_BAD_ROWS, sqlite3.DatabaseError) as error:
+        raise InputError(
+            f"{folder} is damaged, and has not been converted ({error}). Restore it from a copy, or move it "
+            "aside and start on an empty folder, without the history from before the upgrade"
+        ) from None
+
+
+def _convert(folder: Path, member: str, group: str | None, resend: bool) -> Converted:
+    path, draft = folder / DATABASE, folder / _DRAFT
+    with closing(sqlite3.connect(path, timeout=0)) as db:
+        db.execute("PRAGMA locking_mode = EXCLUSIVE")
+        history = _read(db, path)
+        _check(history, folder, member, group, resend)
+        shutil.rmtree(draft, ignore_errors=True)
+        try:
+            done = _write(history, draft)
+            # Any page that stayed in the old log would be laid over the new database.
+            db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        except BaseException:
+            shutil.rmtree(draft, ignore_errors=True)
+            raise
+    for name in f"{DATABASE}-wal", f"{DATABASE}-shm", "scratch.db":
+        (folder / name).unlink(missing_ok=True)
+    sync_path(folder)
+    _take_owner(draft / DATABASE, path.stat())
+    move(draft / DATABASE, path)
+    shutil.rmtree(draft)
+    return done
+
+
+def _read(db: sqlite3.Connection, path: Path) -> History:
+    (version,) = db.execute("PRAGMA user_version").fetchone()  # The file's header may lack it after a crash.
+    if version == 0 and not db.execute("SELECT * FROM sqlite_master").fetchone():
+        return History(None, lambda: iter(()), 0, 0, [], {}, [])
+    return (read_tables if version < 3 else read_rows)(db, path, version)
+
+
+def _check(history: History, folder: Path, member: str, group: str | None, resend: bool) -> None:
+    if history.owner and history.owner != (group or history.owner[0], member):
+        raise InputError(
+            f"{folder} belongs to {history.owner[1]} of group {history.owner[0]}: expected the folder of "
+            f"{member}{f' of group {group}' if group else ''}"
+        )
+    if history.unconfirmed and not resend:
+        raise InputError(
+            f"{folder} is from rbfoundry 0.5.0 or earlier, and {len(history.unconfirmed):,} of its broadcasts "
+            "are unconfirmed. Run the group with that release until they are confirmed, or send them again "
+            f"under new ids: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
+        )
+
+
+def _write(history: History, draft: Path) -> Converted:
+    count = size = 0
+    with closing(Disk(draft)) as disk:
+        log, last = Import(disk), position_of(history, history.last)
+        for event in events_of(history):
+            log.add(event)
+            count, last = count + 1, max(last, event.position)
+            size += _EVENT_BYTES + (0 if isinstance(event, Missed) else len(event.payload))
+            if size > _COMMIT_BYTES:
+                disk.commit()
+                size = 0
+        # Nothing shows any more that the folder is no old copy, so the program may have had any event.
+        log.finish(position_of(history, history.handled), last, last)
+        for payload, urgent in history.unconfirmed:
+            leave_unsent(disk, payload, urgent)
+        disk.commit()
+        disk.sync()
+    Disk(draft).close()  # A start moves all that the other files hold into the database.
+    return Converted(count, len(history.unconfirmed))
+
+
+def _take_owner(path: Path, old: os.stat_result) -> None:
+    """A folder that root converts must stay its service's."""
+    if os.geteuid() == 0:
+        os.chown(path, old.st_uid, old.st_gid)
+    sync_path(path)
