@@ -2,8 +2,8 @@
 
 Usage: python -m testbed.record_controllers [COMMIT...]
 
-In each group, a, c and d broadcast through a change of epoch, and c sends enough to make b and d prune. Then d
-starts again on an empty folder. In the end b is killed, c and d are stopped, and a accepts broadcasts that
+In each group, a, c and d broadcast through a change of epoch, and c sends enough to make b and d prune. Then
+d starts again on an empty folder. In the end b is killed, c and d are stopped, and a accepts broadcasts that
 nobody is left to confirm. `events.json` has what that release prints for each folder with `--after 0`.
 """
 

@@ -239,8 +239,8 @@ class Rollout:
             )
         except UnsafeChange as error:
             raise InputError(
-                f"{error}. If controllers were only renamed, restore the names. "
-                f"Or move {self._folder / name} away to start a new group, and empty every controller's data folder"
+                f"{error}. If controllers were only renamed, restore the names. Or move "
+                f"{self._folder / name} away to start a new group, and empty every controller's data folder"
             ) from None
         if lacking := sorted(set(roster.names) - {own.member for own in keys}):
             reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
@@ -339,7 +339,7 @@ class Rollout:
 def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]:
     """The reasons for a new epoch that need no other protocol."""
     if orders.new_keys:
-        yield f"{', '.join(sorted(orders.new_keys))} got a new key, and must be restarted"
+        yield f"{', '.join(sorted(orders.new_keys))} got a new key, and must start on an empty data folder"
     if isinstance(before, Certified):
         if orders.close:
             yield f"the epochs before {before.epoch} were closed"

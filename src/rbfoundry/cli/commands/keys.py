@@ -79,9 +79,9 @@ def command(
     """Sign a group's first epoch or its next, and make its members' keys.
 
     Writes FOLDER/group.json, which every member gets, FOLDER/NAME.keys, which only NAME may see, and
-    FOLDER/operator.key, which no member may see. With --after, what is not given is taken over, members listed
-    are added or moved, and members keep their keys. A key that --operator or --new-operator names is made on
-    first use.
+    FOLDER/operator.key, which no member may see. With --after, what is not given is taken over, members
+    listed are added or moved, and members keep their keys. A key that --operator or --new-operator names is
+    made on first use.
     """
     last = load_any_group(after) if after else None
     if not isinstance(last, Group) and (close or new_operator or discard):

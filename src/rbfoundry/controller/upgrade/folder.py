@@ -29,6 +29,7 @@ _COMMIT_BYTES = 4 << 20
 _EVENT_BYTES = 256  # what an event is taken to cost besides its payload
 # Rows without checksums can be damaged into any shape.
 _BAD_ROWS = Damaged, msgspec.DecodeError, struct.error, ValueError, TypeError, LookupError
+_BAD_DATABASE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 
 
 class Converted(NamedTuple):
@@ -42,7 +43,7 @@ class Converted(NamedTuple):
 def upgrade_folder(
     folder: Path, member: str, group: str | None = None, *, resend: bool = False
 ) -> Converted | None:
-    """None if the folder has no history of an earlier release. Raises InputError if it cannot be converted."""
+    """None if no earlier release wrote the folder. Raises InputError if it cannot be converted."""
     try:
         with locked(folder):
             path = folder / DATABASE
@@ -52,16 +53,17 @@ def upgrade_folder(
             return _convert(folder, member, group, resend)
     except InputError:
         raise
-    except (OSError, sqlite3.OperationalError) as error:
-        if isinstance(error, BlockingIOError) or "locked" in str(error):
+    except (OSError, sqlite3.DatabaseError, *_BAD_ROWS) as error:
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if isinstance(error, BlockingIOError) or code == sqlite3.SQLITE_BUSY:
             raise InputError(f"{folder}: another controller is running on this folder") from None
+        if isinstance(error, _BAD_ROWS) or code in _BAD_DATABASE:
+            raise InputError(
+                f"{folder} is damaged, and has not been converted ({error}). Restore it from a copy, or move "
+                "it aside and start on an empty folder, without the history from before the upgrade"
+            ) from None
         raise InputError(
             f"{folder}: cannot convert it, which takes as much free space as it holds: {error}"
-        ) from None
-    except (*_BAD_ROWS, sqlite3.DatabaseError) as error:
-        raise InputError(
-            f"{folder} is damaged, and has not been converted ({error}). Restore it from a copy, or move it "
-            "aside and start on an empty folder, without the history from before the upgrade"
         ) from None
 
 
@@ -103,9 +105,9 @@ def _check(history: History, folder: Path, member: str, group: str | None, resen
         )
     if history.unconfirmed and not resend:
         raise InputError(
-            f"{folder} is from rbfoundry 0.5.0 or earlier, and {len(history.unconfirmed):,} of its broadcasts "
-            "are unconfirmed. Run the group with that release until they are confirmed, or send them again "
-            f"under new ids: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
+            f"{folder} is from rbfoundry 0.5.0 or earlier, and {len(history.unconfirmed):,} of its "
+            "broadcasts are unconfirmed. Run the group with that release until they are confirmed, or send "
+            f"them again under new ids: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
         )
 
 
