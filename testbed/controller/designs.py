@@ -4,6 +4,7 @@ from collections.abc import Callable
 from itertools import combinations
 from typing import NamedTuple
 
+from rbfoundry.core.model import Model
 from testbed.known import DATA, source
 from testbed.records import RECORDS
 
@@ -77,6 +78,10 @@ class Design(NamedTuple):
     plan: Callable[[int], tuple[tuple[int, ...], str]] | None = None  # an origin's ranks and text, if fixed
     uniform: bool = False  # of placements
     weight: float = 0  # large groups cost more, so they are drawn less often
+
+    @property
+    def models(self):
+        return [Model.parse(self.n, fault) for fault in self.faults]
 
 
 def _thresholds(n, faults, *sources, weight):

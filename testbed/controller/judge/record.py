@@ -1,7 +1,7 @@
 """What happened in a run: what programs sent and got back, what was signed, and what crossed the links.
 
 It is plain data, and knows nothing of the machine. A member is one key, labelled `a`, and `a2` once the name
-`a` has passed to a second key. Times are the simulator's true seconds, and clocks are members' nanoseconds.
+`a` has passed to a second key. Times are the simulator's true seconds, and clocks are members' microseconds.
 """
 
 from dataclasses import dataclass, field
@@ -29,7 +29,6 @@ class Terms(NamedTuple):
     plans: dict  # for each origin, its protocol and the members by rank
     prefixes: dict  # only for the origins that are restricted
     closed_before: int = 0
-    overrun: bool = False  # it has more liars than it allows
 
 
 class Batch(NamedTuple):
@@ -108,7 +107,6 @@ class Program:
     lives: list[Life] = field(default_factory=list)
     sent: list[Sent] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
-    highest_clock: int = 0
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
 
     def losses(self):
@@ -207,6 +205,10 @@ class Record:
     def is_closed(self, batch):
         return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())
 
+    def is_overrun(self, terms):
+        """Whether it has more liars than it allows. One that turns later can still lie in its name."""
+        return not terms.faults.allow(self.liars & set(terms.roster))
+
     def is_unproven(self, number):
         """Whether the protocol of a certificate may have met more than it was proven for.
 
@@ -214,7 +216,7 @@ class Record:
         """
         terms = self.certificates[number]
         programs = (self.programs[member] for member in terms.roster if member in self.programs)
-        return terms.overrun or any(each.lost_between(terms.at, self.now) for each in programs)
+        return self.is_overrun(terms) or any(each.lost_between(terms.at, self.now) for each in programs)
 
     def tell(self, line):
         return f"line {line.index} of {self.batches[line.batch]}"

@@ -136,8 +136,7 @@ def versions_rise(record):
     for member, program in record.honest():
         for each in program.sent:
             event = versions.get(each.line)
-            # A clock that has gone back leaves the times to rise by a nanosecond a line.
-            if event and not each.clock <= event.time <= program.highest_clock + len(program.sent):
+            if event and event.time != each.clock:
                 raise Violation("time", f"{record.tell(each.line)} does not carry the clock of {member}")
             if event and event.expires != each.expires:
                 raise Violation(
@@ -149,7 +148,7 @@ def expiry(record):
     """A line is `expired` once the reader's clock has passed its expiry, and never before."""
     for member, event, _ in record.lines():
         if event.kind == EXPIRED:
-            if event.expires is None or event.expires > record.programs[member].highest_clock:
+            if event.expires is None or event.expires > event.clock:
                 raise Violation("expiry", f"{record.tell(event.line)} expired too early at {member}")
         elif event.expires is not None and event.expires < event.clock:
             raise Violation("expiry", f"{member} got {record.tell(event.line)} as fresh after its expiry")

@@ -36,7 +36,7 @@ def _survives(record, line, at):
         terms for terms in record.certificates.values() if terms.number >= first.number and terms.at <= rest
     ]
     alike = all((terms.roster, terms.faults) == (first.roster, first.faults) for terms in passed)
-    return alike and first.faults.quorums_survive(first.roster) and not any(terms.overrun for terms in passed)
+    return alike and first.faults.quorums_survive(first.roster) and not record.is_overrun(first)
 
 
 def _old_before(record, batches):

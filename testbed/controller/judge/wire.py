@@ -11,63 +11,70 @@ def _by_batch(record):
     return votes
 
 
-def _holds(rule, rank, ranks, votes):
-    """Whether these votes can fulfil a rule at that rank.
+class _Instance:
+    """The votes for one batch, as far as they have been sent."""
 
-    Its own votes cross no link. They are taken for granted, once it has heard of the batch at all.
-    """
-    if not rule.at >> rank & 1 or (rank and all(vote.receiver != ranks[rank] for vote in votes)):
-        return False
-    for kind, count, senders in rule.tests:
-        heard = {
-            ranks.index(vote.sender) for vote in votes if vote.type == kind and vote.receiver == ranks[rank]
-        }
-        if sum(senders >> each & 1 for each in heard | {rank}) < count:
+    def __init__(self, record, batch):
+        terms = record.certificates.get(batch.place[0])
+        self.protocol, members = terms.plans.get(batch.origin, (None, ())) if terms else (None, ())
+        self.ranks = {member: rank for rank, member in enumerate(members)}
+        self._heard = {0: {}}  # for each rank that knows of the batch: the senders, by type
+
+    def add(self, vote):
+        if vote.sender in self.ranks and vote.receiver in self.ranks:
+            heard = self._heard.setdefault(self.ranks[vote.receiver], {})
+            heard[vote.type] = heard.get(vote.type, 0) | 1 << self.ranks[vote.sender]
+
+    def _holds(self, rule, rank):
+        """A member's own votes cross no link, and are taken for granted."""
+        if not rule.at >> rank & 1 or rank not in self._heard or (rank and not rule.tests):
             return False
-    return bool(rule.tests) or rank == 0
+        heard = self._heard[rank]
+        return all(
+            ((heard.get(kind, 0) | 1 << rank) & senders).bit_count() >= count
+            for kind, count, senders in rule.tests
+        )
 
+    def allowing(self, vote):
+        """A rule that lets this vote be sent, if there is one."""
+        if vote.sender in self.ranks and vote.receiver in self.ranks:
+            rank, to = self.ranks[vote.sender], self.ranks[vote.receiver]
+            for rule in self.protocol.rules:
+                sends = rule.action is not Action.DELIVER and rule.type == vote.type
+                if sends and self._holds(rule, rank) and rule.targets(rank) >> to & 1:
+                    return rule
+        return None
 
-def _plan(record, batch):
-    terms = record.certificates.get(batch.place[0])
-    return terms.plans.get(batch.origin) if terms else None
+    def decides(self, member):
+        rules = (rule for rule in self.protocol.rules if rule.action is Action.DELIVER)
+        return any(self._holds(rule, self.ranks[member]) for rule in rules)
+
+    def relays(self, kind):
+        return any(rule.action is Action.RELAY and rule.type == kind for rule in self.protocol.rules)
 
 
 def votes_follow_the_plan(record):
     """A member sends a vote only as a rule of the origin's plan allows, and keeps its locks over restarts."""
-    locks = {}
-    for hash, votes in _by_batch(record).items():
-        batch = record.batches.get(hash)
-        honest = [vote for vote in votes if vote.sender not in record.liars]
-        if honest and (batch is None or _plan(record, batch) is None):
-            raise Violation("votes", f"{honest[0].sender} voted for what no member of that epoch has signed")
-        if not honest:
+    instances, locks = {}, {}
+    for vote in record.votes:
+        batch, honest = record.batches.get(vote.batch), vote.sender not in record.liars
+        if batch is None:
+            if honest:
+                raise Violation("votes", f"{vote.sender} voted for what nobody has signed")
             continue
-        protocol, ranks = _plan(record, batch)
-        votes = [vote for vote in votes if vote.sender in ranks]
-        for vote in honest:
-            if vote.sender not in ranks or vote.receiver not in ranks:
+        instance = instances.get(vote.batch) or instances.setdefault(vote.batch, _Instance(record, batch))
+        if honest:
+            if not instance.allowing(vote):
                 raise Violation(
-                    "votes", f"{vote.sender} sent {vote.receiver} a vote outside the epoch of {batch}"
+                    "votes", f"no rule lets {vote.sender} send {vote.type} for {batch} to {vote.receiver}"
                 )
-            rank, to = ranks.index(vote.sender), ranks.index(vote.receiver)
-            earlier = [each for each in votes if each.at <= vote.at]
-            rules = [
-                rule
-                for rule in protocol.rules
-                if rule.action is not Action.DELIVER
-                and rule.type == vote.type
-                and rule.targets(rank) >> to & 1
-            ]
-            name = protocol.types[vote.type]
-            if not any(_holds(rule, rank, ranks, earlier) for rule in rules):
+            first = locks.setdefault((vote.sender, batch.origin, batch.urgent, batch.place, vote.type), vote)
+            broken = first.batch != vote.batch and not instance.relays(vote.type)
+            if broken and not record.programs[vote.sender].lost_between(first.at, vote.at):
                 raise Violation(
-                    "votes", f"no rule lets {vote.sender} send {name} for {batch} to {vote.receiver}"
+                    "votes", f"{vote.sender} sent {vote.type} for {batch}, and for another batch there"
                 )
-            first = locks.setdefault((vote.sender, batch.lane, batch.place, vote.type), vote)
-            relayed = any(rule.action is Action.RELAY and rule.type == vote.type for rule in protocol.rules)
-            forgot = record.programs[vote.sender].lost_between(*sorted((first.at, vote.at)))
-            if first.batch != hash and not relayed and not forgot:
-                raise Violation("votes", f"{vote.sender} sent {name} for {batch} and for another batch there")
+        instance.add(vote)
 
 
 def only_what_is_decided(record):
@@ -82,11 +89,11 @@ def only_what_is_decided(record):
             continue
         if batch.hash in decided or record.is_unproven(batch.place[0]):
             continue
-        protocol, ranks = _plan(record, batch)
-        heard = [vote for vote in votes.get(batch.hash, ()) if vote.at <= event.at and vote.sender in ranks]
-        rules = [rule for rule in protocol.rules if rule.action is Action.DELIVER]
-        truthful = [rank for rank, each in enumerate(ranks) if each not in record.liars]
-        if not any(_holds(rule, rank, ranks, heard) for rule in rules for rank in truthful):
+        instance = _Instance(record, batch)
+        for vote in votes.get(batch.hash, ()):
+            if vote.at <= event.at:
+                instance.add(vote)
+        if not any(instance.decides(each) for each in instance.ranks.keys() - record.liars):
             raise Violation("decided", f"{member} got {batch}, which the protocol let nobody decide")
         decided.add(batch.hash)
         if chosen.setdefault((batch.lane, batch.place), batch) != batch:

@@ -25,7 +25,7 @@ PROTOCOL = parse(MAJORITY, Model.parse(3, "crash:1,uniform"))
 
 
 class Story:
-    """Three members run `crash:1,uniform`, and a share is two batches."""
+    """Three members run a majority vote under a uniform model. A share is two batches."""
 
     def __init__(self):
         self.record = Record(share=1024)
@@ -41,13 +41,13 @@ class Story:
     def certify(self, roster, uniform=True, **terms):
         number, now = len(self.record.certificates) + 1, self.tick()
         plans = {origin: (PROTOCOL, (origin, *roster.replace(origin, ""))) for origin in roster}
-        faults = Faults(((0, 1),), uniform=uniform)
+        faults = Faults(((1, 0),), uniform=uniform)
         self.record.certificates[number] = Terms(number, now, tuple(roster), faults, plans, {})._replace(
             **terms
         )
         for member in roster:
             program = self.record.programs.setdefault(member, Program(member, [Life(now, first_start=True)]))
-            program.entered[number, 0], program.highest_clock = now, 1000
+            program.entered[number, 0] = now
 
     def restart(self, member, **life):
         self.record.programs[member].lives.append(Life(self.tick(), **life))
@@ -62,7 +62,7 @@ class Story:
             hash, now, origin, False, (number, 0, slot), parent and parent.hash, 1, 512
         )
         roster = record.certificates[number].roster
-        voters = roster if voters is None else voters
+        voters = origin + "".join(roster).replace(origin, "") if voters is None else voters
         record.votes += [Vote(now, each, to, hash, 0) for each in voters for to in roster if to != each]
         record.vouches[hash] = dict.fromkeys(roster, now)
         program = record.programs[origin]

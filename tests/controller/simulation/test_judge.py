@@ -348,7 +348,7 @@ def a_member_breaks_its_lock(s):
 @ends_in("votes")
 def a_vote_that_no_rule_allows(s):
     s.give("abc", batch := s.sign("a"))
-    s.record.votes.append(Vote(0, "b", "c", batch.hash, 0))
+    s.record.votes.insert(0, Vote(0, "b", "c", batch.hash, 0))
 
 
 @ends_in("health")

@@ -1,0 +1,364 @@
+"""A seeded run: a random group, a random selection of kinds of trouble, and then peace and judgement.
+
+Each seed switches most kinds of trouble off, so that those which are left come often enough to meet.
+"""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+from string import ascii_lowercase
+
+from rbfoundry.controller.certificate import DEFAULT_SHARE
+from rbfoundry.controller.config import Limits, Timing
+from rbfoundry.controller.machine import wire
+from testbed.controller.designs import DESIGNS
+from testbed.controller.lies import LIES, change_manners
+from testbed.controller.network import Throttle
+from testbed.controller.reach import reached
+from testbed.controller.world import World
+
+GAPS = {0: 3, 0.001: 3, 0.003: 3, 0.02: 4, 0.3: 2, 3.1: 1.5, 11: 0.4}  # between steps, with their weights
+TRAPS = (
+    lambda message: type(message) is wire.Vote,
+    lambda message: type(message) is wire.Vote and message.type > 0,
+    lambda message: type(message) is wire.Status and bool(message.tips),
+    lambda message: type(message) is wire.Handover,
+    lambda message: type(message) in (wire.Batch, wire.Fetch),
+    lambda message: type(message) in (wire.Ready, wire.Hello),
+)
+
+
+def _limits(random):
+    """Small ones, so that a few lines reach them."""
+
+    def tight(usual, *small):
+        return random.choice(small) if random.random() < 0.3 else usual
+
+    usual = Limits()
+    return Limits(
+        history_bytes=random.choice((1, 1, 8192, usual.history_bytes)),
+        window=tight(usual.window, 1, 4),
+        slots=tight(usual.slots, 1, 2, 4),
+        vote_bytes=tight(usual.vote_bytes, 1, 2000),
+        payload_bytes=tight(usual.payload_bytes, 1, 4000),
+        inline_bytes=tight(usual.inline_bytes, 1, 100),
+        piece_bytes=tight(usual.piece_bytes, 500),
+        progress_bytes=random.choice((200, usual.progress_bytes)),
+        heads=tight(usual.heads, 1, 2),
+        rounds=tight(usual.rounds, 2),
+        timing=Timing(grant=40),
+    )
+
+
+class Fate:
+    def __init__(self, seed, **options):
+        self.random = random = Random(f"fate {seed}")
+        share = random.choice((1024, 1024, 2048, 2048, 4096, DEFAULT_SHARE))
+        self.world = world = World(seed, share, _limits(random), **options)
+        world.note(f"seed {seed}, a share of {share} bytes, {world.limits}")
+        world.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.005), (0.001, 0.001, 0.04)))
+        world.network.redial_seconds = random.choice((0.002, 0.05, 0.5))
+        self._backups, self._senders = {}, set()  # most lines come from the senders
+        self._troubles = {
+            step: weight for step, (weight, often) in TROUBLES.items() if random.random() < often
+        }
+        self._lies = {lie: weight for lie, weight in LIES.items() if random.random() < 0.5} or LIES
+
+    def run(self):
+        world, random = self.world, self.random
+        design = self._draw(DESIGNS, lambda name: DESIGNS[name].weight)
+        self._certify(design, ascii_lowercase[: DESIGNS[design].n])
+        self._senders = set(random.sample(ascii_lowercase[: DESIGNS[design].n], min(DESIGNS[design].n, 2)))
+        world.start(world.roster)
+        world.run(random.choice((0, 0.6, 0.6, 0.6)))
+        if Fate.lie in self._troubles:
+            self.corrupt()
+        for _ in range(random.randint(6, 24)):
+            self._draw(self._troubles, self._troubles.get)(self)
+            world.run(self._draw(GAPS, GAPS.get))
+        self.rest()
+        if random.random() < 0.3:
+            self._go_on()
+        return reached(world)
+
+    def _go_on(self):
+        """A group at rest stays so, and takes new lines."""
+        world = self.world
+        running = self._running()
+        for label in running[:3]:
+            world.send(label)
+        world.run(self.random.choice((0, 12)))
+        world.settle(running)
+
+    def _draw(self, choices, weight):
+        choices = list(choices)
+        return self.random.choices(choices, [weight(each) for each in choices])[0]
+
+    def _running(self, removed_too=False):
+        world = self.world
+        return [
+            label for label in (world.members if removed_too else world.honest) if world[label].is_running
+        ]
+
+    def _any(self, labels):
+        return self.random.choice(labels) if labels else None
+
+    def _split(self):
+        """One member or a few, and all or some of the rest."""
+        random, labels = self.random, list(self.world.network.endpoints) or list(self.world.roster)
+        random.shuffle(labels)
+        some = random.choice((1, 1, 2))
+        return labels[:some], labels[some : some + random.choice((1, 2, 32, 32))] or None
+
+    # Programs.
+
+    def send(self):
+        world, random = self.world, self.random
+        running = self._running(removed_too=True)
+        if not (label := self._any([each for each in running if each in self._senders] * 3 + running)):
+            return
+        size = random.choice((0, 0, 0, 0, 0, 700, 1500))
+        options = {
+            "urgent": random.random() < 0.15,
+            "lifetime": random.choice((None, None, None, None, 0.002, 5)),
+            "confirm": random.random() < 0.5,
+        }
+        for _ in range(random.choice((1, 1, 1, 2, 3))):
+            if world[label].is_running:
+                world[label].send(world.payload(size, random.choice((b"p",) * 9 + (b"q",))), **options)
+                world.run(random.choice((0, 0.006)))
+
+    def turn_history_over(self):
+        world = self.world
+        label = self._any([each for each in self._running() if each in self._senders])
+        for _ in range(3):
+            if label and world[label].is_running:
+                world[label].send(world.payload(min(world.record.share * 2 // 3, 2500)), confirm=True)
+                world.run(0.03)
+
+    def pause_reader(self):
+        if label := self._any(self._running()):
+            program = self.world[label].program
+            program.paused = not program.paused
+            self.world.note(f"{label}'s program {'pauses' if program.paused else 'reads on'}")
+            program.read()
+            self.world[label].wake()
+
+    def look(self):
+        for label in self._running():
+            self.world[label].health()
+        if self.world.unrecovered and self.world.all_are_up():
+            self.world.note("all are up")
+            self.world.unrecovered.clear()
+
+    # Devices.
+
+    def crash(self):
+        world, random = self.world, self.random
+        running = self._running(removed_too=True)
+        for label in running if random.random() < 0.1 else random.sample(running, min(1, len(running))):
+            how = random.random()
+            if how < 0.4:
+                world[label].crash_in = random.randint(1, 4)
+            elif how < 0.8:
+                world[label].crash(random.random() < 0.5, random.random() < 0.5)
+            else:
+                world[label].stop()
+
+    def start(self):
+        world, random = self.world, self.random
+        stopped = [label for label in world.honest if not world[label].is_running]
+        for label in stopped if random.random() < 0.3 else random.sample(stopped, min(1, len(stopped))):
+            if random.random() < 0.3:
+                world.give_files([label])
+            world.start([label], gives_position=random.random() < 0.7)
+
+    def lose_folder(self):
+        world, random = self.world, self.random
+        used = [
+            label
+            for label in world.honest
+            if world[label].program.facts.lives and world.allows(crashers=[label])
+        ]
+        if not (
+            label := self._any(
+                [each for each in used if each in self._senders | set(self._backups)] * 3 + used
+            )
+        ):
+            return
+        if random.random() < 0.35:
+            self._backups[label] = world[label].backup()
+            return
+        world.lose_folder(label, self._backups.get(label) if random.random() < 0.7 else None)
+        if random.random() < 0.7:
+            world.start([label], gives_position=random.random() < 0.7)
+
+    def set_clock(self):
+        if label := self._any(self.world.honest):
+            self.world[label].clock_error = self.random.choice((0, -2, 2, -3600, 3600, 3e8, -1e9))
+            self.world.note(f"{label}'s clock is off by {self.world[label].clock_error} s")
+
+    def slow_disk(self):
+        if label := self._any(self.world.honest):
+            self.world[label].sync_seconds = self.random.choice((0, 0.002, 0.002, 0.03, 0.7))
+            self.world.note(f"{label}'s syncs take {self.world[label].sync_seconds} s")
+
+    # Links.
+
+    def cut(self):
+        self.world.cut(*self._split())
+
+    def stall(self):
+        some, others = self._split()
+        if others and self.random.random() < 0.5:
+            some, others = others, some
+        self.world.hold(some, others, self.random.choice((None, None, *TRAPS)))
+
+    def reset(self):
+        self.world.reset(*self._split())
+
+    def throttle(self):
+        some, others = self._split()
+        for one in others or ():
+            self.world.throttle([one], some, Throttle(self.random.choice((500, 5000, 100_000))))
+
+    def mend(self):
+        self.world.mend(*(self._split() if self.random.random() < 0.6 else ()))
+
+    # Liars.
+
+    def corrupt(self):
+        """Within the model, or else past it, so that the operator must change the group before any peace."""
+        world, random = self.world, self.random
+        overruns = Fate.overrun in self._troubles and random.random() < 0.5
+        allowed = [label for label in world.honest if overruns or world.allows(liars=[label])]
+        removed = [label for label in world.members if label not in world.roster and label not in world.liars]
+        if len(world.honest) > 1 and (label := self._any(allowed + removed)):
+            liar = world.corrupt(label)
+            if random.random() < 0.6:
+                change_manners(liar, world)
+            world.run(0.6 if random.random() < 0.8 else 0)
+
+    def overrun(self):
+        self.corrupt()
+
+    def lie(self):
+        world = self.world
+        if not world.liars or self.random.random() < 0.1:
+            self.corrupt()
+        if liar := self._any([each for each in world.liars.values() if each.links]):
+            lie = self._draw(self._lies, self._lies.get)
+            world.note(f"{liar.label} lies: {lie.__name__.replace('_', ' ')}")
+            lie(liar, world)
+
+    # The operator.
+
+    def _certify(self, design, roster, **terms):
+        world, random = self.world, self.random
+        known = set(world.members)
+        restricted = random.random() < 0.2
+        prefixes = {label: (b"p", b"z") for label in roster if restricted and random.random() < 0.7}
+        source = self._any(DESIGNS[design].sources) if design else None
+        world.certify(
+            design, roster, prefixes=prefixes, shuffles=random.random() < 0.5, source=source, **terms
+        )
+        for label in roster:
+            if label not in known and random.random() < 0.2:
+                world[label].limits = replace(world.limits, history_bytes=Limits().history_bytes)
+
+    def _fresh_label(self, roster):
+        """A name that has left comes back with a new key, or a new one joins."""
+        names = [name for name in ascii_lowercase if all(label[0] != name for label in roster)]
+        name = self.random.choice(names[:2])
+        keys = sum(label[0] == name for label in self.world.members)
+        return f"{name}{keys + 1}" if keys else name
+
+    def _next_group(self):
+        world, random = self.world, self.random
+        if random.random() < 0.5:
+            design = next(name for name, each in DESIGNS.items() if each is world.design)
+        else:
+            design = self._draw(
+                DESIGNS, lambda name: DESIGNS[name].weight * (abs(DESIGNS[name].n - world.design.n) < 3)
+            )
+        roster = list(world.roster)
+        while random.random() < 0.35 and roster:
+            roster.remove(random.choice([label for label in roster if label in world.liars] * 3 + roster))
+        roster = random.sample(roster, min(len(roster), DESIGNS[design].n))
+        while len(roster) < DESIGNS[design].n:
+            roster.append(self._fresh_label(roster))
+        return design, roster if random.random() < 0.3 else sorted(roster)
+
+    def change(self):
+        """To any group that keeps an honest member, and whose model allows the faults that it inherits."""
+        world, random = self.world, self.random
+        for _ in range(1000):
+            design, roster = self._next_group()
+            stays = [label for label in roster if label in world.honest]
+            if stays and world.allows(faults=world.faults_of(DESIGNS[design], roster), roster=roster):
+                break
+        else:
+            design, roster = "pair", world.honest[:1]
+            roster.append(self._fresh_label(roster))
+        self._certify(design, roster)
+        stays = [label for label in world.honest if world[label].program.facts.lives]
+        world.give_files(random.sample(stays, min(len(stays), random.choice((1, 1, 2)))))
+        if random.random() < 0.8:
+            world.start([label for label in world.honest if not world[label].program.facts.lives])
+
+    def close(self):
+        """As soon as the manual allows it."""
+        world = self.world
+        if not world.allows():
+            return
+        if world.terms.number == 1:
+            self.change()
+        if self.random.random() < 0.7:
+            world.mend()
+            world.start([label for label in world.honest if not world[label].is_running])
+        for wait in (0.01, 0.02, 0.6, 3, 3):
+            world.run(wait)
+            if world.all_are_up():
+                world.unrecovered.clear()
+                self._certify(None, world.roster, close=True)
+                world.give_files([self._any(world.honest)])
+                return
+
+    def rest(self):
+        world, random = self.world, self.random
+        if not world.allows():
+            self.change()
+        dead = []
+        for label in random.sample(world.honest, len(world.honest))[1:]:
+            if random.random() < 0.4 and world.allows(crashers=[*dead, label]):
+                dead.append(label)
+        world.rest(dead)
+
+
+# Each step's weight, and the share of the seeds that have it.
+TROUBLES = {
+    Fate.send: (8, 1),
+    Fate.start: (2.5, 1),
+    Fate.mend: (1.5, 1),
+    Fate.look: (0.7, 1),
+    Fate.turn_history_over: (2, 0.4),
+    Fate.pause_reader: (1, 0.15),
+    Fate.crash: (3, 0.6),
+    Fate.lose_folder: (3, 0.4),
+    Fate.set_clock: (1, 0.2),
+    Fate.slow_disk: (2, 0.3),
+    Fate.cut: (2, 0.4),
+    Fate.stall: (3, 0.5),
+    Fate.reset: (2, 0.3),
+    Fate.throttle: (1, 0.2),
+    Fate.lie: (9, 0.6),
+    Fate.overrun: (1, 0.15),
+    Fate.change: (2, 0.6),
+    Fate.close: (1, 0.25),
+    Fate.rest: (0.7, 0.2),
+}
+
+
+def simulate(seed, **options) -> Counter:
+    """Returns the states that the run has reached. Raises `Violation` if a promise is broken."""
+    return Fate(seed, **options).run()

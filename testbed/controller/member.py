@@ -1,0 +1,261 @@
+"""One device: the real machine with its folder, files, clocks and program, driven as in the runtime."""
+
+from math import inf
+from typing import NamedTuple
+
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.store import MemoryStore
+from testbed.controller.judge import record as facts
+from testbed.controller.program import Program
+from testbed.controller.signing import Key, verify
+
+TRUE_TIME = 1_800_000_000  # when a run begins, in seconds since 1970
+
+
+class Backup(NamedTuple):
+    at: float
+    store: MemoryStore
+
+
+class Member:
+    def __init__(self, label, world, limits, files):
+        """`files` is the chain and the bundle that the operator has put on the device."""
+        self.label, self.key, self.links = label, Key(label), {}
+        self.limits, self.files = limits, files
+        self.store, self.machine = MemoryStore(), None
+        self.program = Program(label, world, self.clock)
+        self.clock_error = 0  # seconds
+        self.sync_seconds = 0
+        self.crash_in = None  # commits, of which the last is cut short
+        self.alarms = []
+        self._world, self._timeline, self._network = world, world.timeline, world.network
+        self._kept_until = None
+        self._uptime_offset = 0
+        self._wake_at, self._syncing = inf, False
+        self._signed, self._met = [], []  # of the commit that is being synced
+        self._hellos = []  # since the last commit
+
+    def clock(self):
+        return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6)
+
+    @property
+    def is_running(self):
+        return self.machine is not None
+
+    def start(self, gives_position=True, first_start=False):
+        world, timeline = self._world, self._timeline
+        world.note(f"{self.label} starts{' anew' * first_start}{' with no position' * (not gives_position)}")
+        offset = self._uptime_offset = world.random.choice((0, 1000)) - int(timeline.now)
+        surroundings = Surroundings(
+            lambda: timeline.now + offset, lambda: self.clock() * 1000, world.machine_random.randbytes, verify
+        )
+        self.machine = Machine(
+            self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
+        )
+        life = facts.Life(timeline.now, first_start=first_start, kept_until=self._kept_until)
+        self._kept_until, self._wake_at, self._syncing, self._hellos = None, inf, False, []
+        self.program.attach(self.machine, life, gives_position)
+        self.program.read()
+        self._network.join(self)
+        self.wake()
+
+    def crash(self, keeps_unsynced=False, drains=False):
+        self._world.note(
+            f"{self.label} crashes{', and its last commit survives' * (keeps_unsynced and self._syncing)}"
+        )
+        if keeps_unsynced and self._syncing:
+            self._record_signatures()
+        self._end(self.store.copy(keeps_unsynced), drains)
+
+    def stop(self):
+        self._world.note(f"{self.label} stops")
+        if self._syncing:
+            self._synced(self.machine, None)
+        if self.is_running:
+            self.machine.close()
+            self._signed += self._take_signatures()
+            self.store.sync()
+            self._record_signatures()
+            self._end(self.store.copy(), drains=True)
+
+    def _end(self, store, drains):
+        self.store, self.machine, self.crash_in = store, None, None
+        self.key.signed, self._signed, self._met = [], [], []
+        self.program.facts.lives[-1].ended_at = self._timeline.now
+        self._network.leave(self, drains)
+
+    def backup(self):
+        self._world.note(f"{self.label}'s folder is copied")
+        return Backup(self._timeline.now, self.store.copy())
+
+    def lose_folder(self, backup=None):
+        if self.is_running:
+            self.crash()
+        self._world.note(
+            f"{self.label}'s folder is " + (f"put back to {backup.at:.3f}" if backup else "lost")
+        )
+        self.store = backup.store.copy() if backup else MemoryStore()
+        self._kept_until = min(
+            backup.at if backup else -1, inf if self._kept_until is None else self._kept_until
+        )
+
+    def give_files(self, files):
+        self._world.note(f"{self.label} is given certificate {files[0].latest.number}")
+        self.files = files
+        if self.is_running:
+            self.machine.reconfigure(*files)
+            self.wake()
+
+    def send(self, payload, urgent=False, lifetime=None, confirm=False):
+        self._world.note(f"{self.label} is given {payload[:16]}, {len(payload)} bytes{', urgent' * urgent}")
+        self.program.send(payload, urgent, lifetime, confirm)
+        self.wake()
+
+    def health(self):
+        """Also writes it in the record."""
+        health, record = self.machine.health(), self._world.record
+        labels = {label[0]: label for label in record.certificates[health.epoch].roster}
+        states = {labels[name]: state for name, state in health.members.items() if name in labels}
+        warnings = tuple(health.warnings)
+        fact = facts.Health(
+            self._timeline.now, self.label, states, health.unconfirmed, health.faults_left, warnings
+        )
+        record.healths.append(fact)
+        return fact
+
+    # What the network calls.
+
+    def admits(self, peer):
+        return peer.key.public in self.machine.peers
+
+    def newest_certificate(self):
+        return self.machine.chain.latest.number
+
+    def certificates_after(self, number):
+        return self.machine.chain.after(number)
+
+    def take_certificates(self, certificates):
+        for certificate in certificates:
+            self.machine.take_certificate(certificate.to_bytes())
+            self.wake()
+
+    def connected(self, peer, known):
+        self.machine.connect(peer.key.public, known)
+        self.wake()
+
+    def disconnected(self, peer):
+        self.machine.disconnect(peer.key.public)
+        self.wake()
+
+    def congested(self, peer, congested):
+        self.machine.set_congested(peer.key.public, congested)
+        self.wake()
+
+    def receive(self, peer, frame, messages):
+        self.machine.receive(peer.key.public, frame)
+        for message in messages:
+            if type(message) is wire.Hello:
+                self._hellos.append(peer.label)
+        self.wake()
+
+    # The runtime's loop.
+
+    def wake(self, at=None):
+        """Input that arrives at one time shares a tick."""
+        at = self._timeline.now if at is None else at
+        if at < self._wake_at:
+            self._wake_at = at
+            self._timeline.at(at, self._step, self.machine, at)
+
+    def _step(self, machine, at):
+        if machine is not self.machine or at != self._wake_at:
+            return
+        self._wake_at = inf
+        was_syncing = self._syncing
+        if machine.tick():
+            if was_syncing:
+                raise facts.Violation("syncs", f"{self.label} has committed while a sync was under way")
+            self._committed(machine)
+            return
+        if not was_syncing:
+            self._met, self._hellos = self._hellos, []
+            self._record_hellos()
+        self._perform(machine)
+
+    def _committed(self, machine):
+        self._syncing = True
+        self._signed += self._take_signatures()
+        self._met, self._hellos = self._hellos, []
+        if self.sync_seconds or self.crash_in is not None:
+            self._perform(machine)  # nothing that depends on the commit may leave yet
+            if machine is not self.machine:
+                return
+        if self.crash_in is not None:
+            self.crash_in -= 1
+            if self.crash_in <= 0:
+                random = self._world.random.random
+                self.crash(keeps_unsynced=random() < 0.5, drains=random() < 0.5)
+                return
+        if self.sync_seconds:
+            self._timeline.after(self.sync_seconds, self._synced, machine, machine.epoch)
+        else:
+            self._synced(machine, machine.epoch)
+
+    def _synced(self, machine, epoch):
+        if machine is not self.machine:
+            return
+        self._syncing = False
+        self.store.sync()
+        self._record_signatures()
+        self._record_hellos()
+        epoch = epoch or machine.epoch
+        entered = self.program.facts.entered
+        if epoch[0] and epoch not in entered:
+            entered[epoch] = self._timeline.now
+            self._world.note(f"{self.label} enters epoch {epoch[0]}.{epoch[1]}")
+        machine.synced()
+        self._perform(machine, epoch[0])
+
+    def _take_signatures(self):
+        signed, self.key.signed = self.key.signed, []
+        return [(ref, header, self._timeline.now) for ref, header in signed]
+
+    def _record_signatures(self):
+        """What was signed and never reached the disk is unknown to the judge, so it must not be seen."""
+        for signed in self._signed:
+            self._world.tap.signed(self.label, *signed)
+        self._signed = []
+
+    def _record_hellos(self):
+        for peer in self._met:
+            self.program.facts.lives[-1].met.setdefault(peer, self._timeline.now)
+        self._met = []
+
+    def _perform(self, machine, number=None):
+        effects, labels = machine.effects(), self._world.labels
+        for key, frame in effects.frames:
+            if pipe := self.links.get(labels[key]):
+                self._network.send(pipe, frame)
+        for key in effects.hang_up:
+            if pipe := self.links.get(labels[key]):
+                self._network.hang_up(pipe)
+                machine.disconnect(key)
+                self.wake()
+        for alarm in effects.alarms:
+            self.alarms.append(alarm)
+            self._world.note(f"{self.label}: alarm: {alarm}")
+        self.program.take_answers(effects)
+        if effects.readable:
+            self.program.read(number)
+        if effects.regrouped:
+            self._network.redial()
+            if machine.removed and not self._syncing:
+                self._world.note(f"{self.label} learns that it is removed")
+                self._end(self.store.copy(), drains=True)
+                return
+        if self.program.is_waiting and self.program.offer():
+            self.wake()
+        if (deadline := machine.deadline) < inf:
+            self.wake(max(deadline - self._uptime_offset + 1e-9, self._timeline.now))

@@ -1,0 +1,115 @@
+"""The program beside one member. It sends, reads, saves its position, and writes all that in the record."""
+
+from collections import deque
+
+from rbfoundry.controller import events
+from rbfoundry.core.errors import InputError
+from testbed.controller.judge import record as facts
+
+_KINDS = {events.Delivery: facts.DELIVERY, events.Replayed: facts.REPLAYED, events.Expired: facts.EXPIRED}
+
+
+def line_of(id):
+    return facts.Line(bytes.fromhex(id[:64]), int(id[64:], 16))
+
+
+def _microseconds(seconds):
+    return None if seconds is None else round(seconds * 1e6)
+
+
+class Program:
+    def __init__(self, label, world, clock):
+        """`clock` gives the member's time in microseconds."""
+        self.facts = world.record.programs[label] = facts.Program(label[0])
+        self.position = None
+        self.paused = False
+        self._label, self._world, self._clock = label, world, clock
+        self._machine = self._reader = self._read_in = None
+        self._waiting, self._tickets, self._accepted = deque(), {}, {}
+
+    def attach(self, machine, life, gives_position):
+        self.facts.lives.append(life)
+        self._machine, self._read_in = machine, None
+        self._waiting.clear()
+        self._tickets.clear()
+        life.after = self.position if gives_position else None
+        try:
+            self._reader = machine.open_reader(life.after)
+        except InputError:
+            self._world.note(f"{self._label} refuses position {life.after}")
+            life.after, life.refused, self.position = None, True, None
+            self._reader = machine.open_reader(None)
+
+    def send(self, payload, urgent, lifetime, confirm):
+        self._waiting.append((payload, urgent, lifetime, confirm))
+        self.offer()
+
+    @property
+    def is_waiting(self):
+        return bool(self._waiting)
+
+    def offer(self):
+        """Hand over what waits, in each lane that has room. Returns whether there was any."""
+        full, waiting, before = set(), self._waiting, len(self._waiting)
+        for _ in range(before):
+            line = waiting.popleft()
+            if line[1] in full or not self._machine.has_room(line[1]):
+                full.add(line[1])
+                waiting.append(line)
+            else:
+                self._broadcast(*line)
+        return len(waiting) < before
+
+    def _broadcast(self, payload, urgent, lifetime, confirm):
+        clock, machine = self._clock(), self._machine
+        expires = lifetime and clock + _microseconds(lifetime)
+        life = len(self.facts.lives) - 1
+        sent = facts.Sent(self._world.now, life, payload, urgent, clock, expires, machine.epoch[0])
+        self.facts.sent.append(sent)
+        try:
+            machine.check(payload)
+        except InputError:
+            sent.refused = True
+            return
+        expires_ns = expires and expires * 1000
+        ticket = machine.broadcast(
+            payload, urgent, time_ns=clock * 1000, expires_ns=expires_ns, confirm=confirm
+        )
+        self._tickets[ticket] = sent
+
+    def take_answers(self, effects):
+        now = self._world.now
+        for ticket, id in effects.accepted:
+            sent = self._accepted[id] = self._tickets.pop(ticket)
+            sent.line, sent.accepted_at = line_of(id), now
+        for ticket, _ in effects.refused:
+            self._tickets.pop(ticket).refused = True
+        for id in effects.confirmed:
+            # A crash may have come between a line's sync and its `accepted`.
+            if (sent := self._accepted.get(id)) and sent.confirmed_at is None:
+                sent.confirmed_at = now
+                self._world.note(f"{self._label}: confirmed {sent.payload[:16]}")
+
+    def read(self, number=None):
+        """`number` is the certificate that the member has entered, if all that it has logged is on disk."""
+        if self.paused:
+            return
+        while taken := self._reader.read():
+            for event in taken:
+                self.facts.events.append(self._fact(event))
+            self.position = taken[-1].position
+            self._machine.handled(self.position)
+        self._read_in = number or self._read_in
+
+    def _fact(self, event):
+        world = self._world
+        seen = world.now, len(self.facts.lives) - 1
+        place = event.position, event.origin, self._clock(), self._read_in
+        if isinstance(event, events.Missed):
+            world.note(f"{self._label}: missed {event.count} of {event.origin}")
+            return facts.Event(*seen, facts.MISSED, *place, count=event.count)
+        kind, line = _KINDS[type(event)], line_of(event.id)
+        if world.timeline.transcript:
+            world.note(f"{self._label}: {kind} {event.payload[:16]} of {world.tap.name(line.batch)}")
+        times = _microseconds(event.time), _microseconds(event.expires)
+        return facts.Event(*seen, kind, *place, line, event.id, event.version, event.payload, *times)
