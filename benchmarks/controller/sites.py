@@ -45,7 +45,9 @@ def slow_network(round_trip_seconds, loss, seed):
         subprocess.run(["ip", *command.split()], check=True)
     context = multiprocessing.get_context("fork")
     relays = [
-        context.Process(target=_relay, args=(queue, round_trip_seconds / 2, loss, f"{seed} {queue}"), daemon=True)
+        context.Process(
+            target=_relay, args=(queue, round_trip_seconds / 2, loss, f"{seed} {queue}"), daemon=True
+        )
         for queue in queues
     ]
     for relay in relays:

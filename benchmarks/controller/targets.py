@@ -62,7 +62,9 @@ def make_files(python, folder, protocol, listeners, on_sites):
     """With the installation's own commands. Returns the protocol's messages."""
 
     def command(*arguments):
-        subprocess.run([python, "-m", "rbfoundry", *arguments], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [python, "-m", "rbfoundry", *arguments], cwd=folder, check=True, stdout=subprocess.DEVNULL
+        )
 
     ports = [listener.getsockname()[1] for listener in listeners]
     command("bundle", protocol, "--n", str(len(ports)), "--fault", FAULT, "--key", "key", "--out", "bundle")
@@ -119,7 +121,9 @@ def measure(name, python, options):
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="controller-targets-")))
         if name == "sites":
             stack.enter_context(sites.slow_network(options.round_trip_ms / 1000, options.loss, options.seed))
-        listeners = [socket.create_server((sites.NEAR if name == "sites" else "127.0.0.1", 0)) for _ in range(n)]
+        listeners = [
+            socket.create_server((sites.NEAR if name == "sites" else "127.0.0.1", 0)) for _ in range(n)
+        ]
         protocol = (options.protocol if n == 16 else options.small_protocol).resolve()
         messages = make_files(python, folder, protocol, listeners, name == "sites")
         start, results = run_members(python, plan, folder, listeners, stack)
@@ -150,7 +154,9 @@ def measure(name, python, options):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), metavar="SCENARIO")
     parser.add_argument("--against", type=Path, help="the Python of another installation")
     parser.add_argument("--repeats", type=int, default=1)

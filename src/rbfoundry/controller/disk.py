@@ -66,6 +66,10 @@ class Damaged(OSError):
     """The folder does not hold what was written to it."""
 
 
+class Outdated(InputError):
+    """The folder is of an earlier format, and has not been touched."""
+
+
 def _checksum(key: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key))
 
@@ -137,7 +141,7 @@ class Disk:
         if (version := format_of(path)) is None:
             raise self._damaged()
         if version < FORMAT:
-            raise InputError(
+            raise Outdated(
                 f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
                 f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
             )

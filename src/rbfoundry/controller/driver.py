@@ -15,7 +15,7 @@ from typing import Self
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.disk import Damaged, Disk
+from rbfoundry.controller.disk import Damaged, Disk, Outdated
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
@@ -84,6 +84,14 @@ class Driver:
         bundle.check(group.certificate)
 
     def open_store(self, folder: Path) -> Store:
+        try:
+            return Disk(folder)
+        except Outdated:
+            if self._first_start:
+                raise InputError(f"{folder} has been used, so this is not a first start") from None
+        from rbfoundry.controller.upgrade.folder import upgrade_folder  # A running member never needs it.
+
+        upgrade_folder(folder, self._keys.member, self._group.name)
         return Disk(folder)
 
     async def __aenter__(self) -> Self:

@@ -161,7 +161,7 @@ class Rig:
 
     @asynccontextmanager
     async def traffic(self, name):
-        """Broadcasts from one node while the block lasts. Yields the payloads, and a call that awaits more."""
+        """One node broadcasts while the block lasts. Yields the payloads, and a call that awaits more."""
         sent, ended = [], asyncio.Event()
 
         async def talk():
