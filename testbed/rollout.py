@@ -2,12 +2,18 @@
 
 import json
 import os
+import shutil
+import signal
 import subprocess
 import sys
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from rbfoundry.controller.client import NodeClient
+
 PATH = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+PATIENCE = 120
 
 
 def fleet(inventory, folder, *options):
@@ -18,30 +24,91 @@ def fleet(inventory, folder, *options):
     return json.loads(done.stdout)["rollout"]
 
 
-def start(stack, home, state):
-    """A controller that has never run, from its folder. It is stopped when `stack` closes."""
-    environment = os.environ | {"PATH": PATH, "STATE_DIRECTORY": str(state)}
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    node = subprocess.Popen([home / "start", "--first-start"], env=environment, text=True, **pipes)
-    stack.enter_context(node)
-    stack.callback(node.terminate)
-    return node
+class Device:
+    """One controller's machine, with `root` in place of /. It is stopped when `stack` closes."""
+
+    def __init__(self, stack, home, root):
+        self.name, self._stack, self._root, group = home.name, stack, root, home.parts[-3]
+        self.files, self.state = root / "etc/rbfoundry" / group, root / "state"
+        self.socket = root / "run/socket"
+        self.client = NodeClient(self.socket, timeout=PATIENCE)
+        self.process = None
+        self.install(home)
+
+    def install(self, home):
+        shutil.copytree(home, self.files, dirs_exist_ok=True)
+        return self
+
+    def start(self, *options):
+        """Does what systemd would with the unit."""
+        (unit,) = self.files.glob("*.service")
+        (line,) = (line for line in unit.read_text().splitlines() if line.startswith("ExecStart="))
+        command = [word.replace("/etc", f"{self._root}/etc") for word in line.partition("=")[2].split()]
+        for folder in self.state, self.socket.parent:
+            folder.mkdir(exist_ok=True)
+        folders = {"STATE_DIRECTORY": str(self.state), "RUNTIME_DIRECTORY": str(self.socket.parent)}
+        environment = os.environ | {"PATH": PATH} | folders
+        self.process = subprocess.Popen([*command, *options], env=environment, stdin=subprocess.DEVNULL)
+        self._stack.enter_context(self.process)
+        self._stack.callback(self.process.kill)
+        return self
+
+    def reload(self):
+        self.process.send_signal(signal.SIGHUP)
+
+    def stop(self, number=signal.SIGTERM):
+        self.process.send_signal(number)
+        return self.process.wait()
+
+    def read_until(self, is_enough, after=None):
+        """The events up to the first with which their list is enough."""
+        events = []
+        with closing(self.client.follow(after)) as following:
+            while not is_enough(events):
+                events.append(next(following))
+        return events
 
 
-def all_to_all(nodes, text, kinds=("delivery",)):
-    """Each node broadcasts `text`. Returns the number of deliveries, once all have delivered all."""
-    for node in nodes.values():
-        print(text, file=node.stdin, flush=True)
-    for node in nodes.values():
-        events = map(json.loads, node.stdout)
-        origins = (one["origin"] for one in events if one["event"] in kinds and one["text"] == text)
-        assert sorted(next(origins) for _ in nodes) == sorted(nodes)
-    return len(nodes) ** 2
+def settle(devices, epoch=None):
+    """Wait until each device shows all of them as up, in that epoch."""
+    deadline = time.monotonic() + PATIENCE
+    for device in devices:
+        health = None
+        while not (
+            health
+            and epoch in (None, health.epoch)
+            and all(health.members.get(one.name) == "up" for one in devices)
+        ):
+            if device.process.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(
+                    f"{device.name} has not settled: exit code {device.process.poll()}, {health}"
+                )
+            time.sleep(0.02)
+            with suppress(ConnectionError):
+                health = device.client.health()
 
 
-def exchange(epoch, states):
+def all_to_all(devices, text):
+    """Each device broadcasts `text`. Returns the number of deliveries, once all have delivered all."""
+    ids = {device.client.send(text) for device in devices}
+    for device in devices:
+        events = device.read_until(lambda events: ids <= {event.id for event in events})
+        got = [(event.origin, event.payload) for event in events if event.id in ids]
+        assert sorted(got) == sorted((one.name, text) for one in devices)
+    return len(devices) ** 2
+
+
+def started(stack, epoch, roots):
+    """A group that has never run, from an epoch's folders."""
+    homes = sorted(Path(epoch).glob("[!.]*"))
+    devices = [
+        Device(stack, home, roots / home.parts[-3] / home.name).start("--first-start") for home in homes
+    ]
+    settle(devices)
+    return devices
+
+
+def exchange(epoch, roots):
     """Starts a group from an epoch's folders, and has every member broadcast once."""
     with ExitStack() as stack:
-        homes = Path(epoch).iterdir()
-        nodes = {home.name: start(stack, home, states / home.parts[-3] / home.name) for home in homes}
-        return all_to_all(nodes, "hello")
+        return all_to_all(started(stack, epoch, roots), b"hello")

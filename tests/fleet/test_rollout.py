@@ -1,77 +1,28 @@
-"""From an inventory to running groups."""
+"""From an inventory to controllers' folders."""
+# ruff: noqa: F811
 
 import json
 import shutil
-import signal
 import subprocess
 import sys
 import tarfile
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.controller.bundle import Bundle, Proof, load_bundle
+from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.keyring import Record
 from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.rollout import Rollout, trust_in
-from rbfoundry.fleet.solve import Result
+from rbfoundry.fleet.rollout import trust_in
 from testbed.known import source
 from testbed.record_controllers import FIXTURES
-from testbed.rollout import all_to_all, exchange, fleet, start
-from tests.web.staged import found
-
-
-def rows(group, network, size=4, kind="1 crash", budget=30):
-    return [f"{group},{group[0]}{host},{kind},{budget},127.9.{network}.{host}" for host in range(1, size + 1)]
-
-
-NORTH, SOUTH = rows("North", 1), rows("South", 2)
-
-
-def inventory(tmp_path, lines):
-    path = tmp_path / "fleet.csv"
-    path.write_text("\n".join(["Group,Controller,Failure kind,Budget,IP address", *lines]))
-    return path
-
-
-@pytest.fixture
-def roll(tmp_path):
-    def result(group, name, live):
-        protocol = found(source(name), group.n, group.fault)
-        proofs = tuple(replace(proof, live=api.LiveRun(live, "", "", 0, {})) for proof in protocol.proofs)
-        answer = api.Answer("found", (replace(protocol, proofs=proofs),))
-        question = api.Question(group.n, group.faults, group.budget)
-        return Result(group, api.Request("id", "e", question, "done", 0, answer=answer))
-
-    def prove(text, models):
-        if text in unprovable:
-            raise InputError("it is not verified")
-        one = found(text, models[0].n, models[0].fault)
-        return Bundle(text, models[0].n, (Proof(models[0].fault, one.key, one.messages, one.steps),))
-
-    def roll(lines, name="ring", live="confirmed", trust=(), key="company.key", is_reported=True, **orders):
-        """`trust` gives the ledger's word on known protocols, for four nodes and one crash."""
-        groups = read_inventory(inventory(tmp_path, lines), ReadOptions(rosters=True)).groups
-        results = [result(group, name, live) for group in groups]
-        words = {found(source(one), 4, "crash:1").key: word for one, word in dict(trust).items()}
-        signer = epochs.Signer(signing_key(tmp_path / key), Record(tmp_path / key))
-        rollout = Rollout(tmp_path / "out", signer, prove, lambda asked: words.get(asked, "verified"))
-        changes = rollout.write(results, **orders)
-        if is_reported:
-            rollout.mark_reported()
-        return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in changes}
-
-    unprovable = roll.unprovable = set()
-    return roll
+from tests.fleet.rollouts import NORTH, SOUTH, inventory, roll, rows  # noqa: F401
 
 
 def files(folder):
@@ -413,35 +364,6 @@ def test_the_unit_is_well_formed(tmp_path, roll):
     (unit,) = (tmp_path / "out/north/epoch-1/n1").glob("*.service")
     checked = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert (checked.returncode, unit.name in checked.stderr) == (0, False), checked.stderr
-
-
-def test_groups_start_from_their_folders_and_deliver(tmp_path):
-    lines = NORTH + rows("South", 2, kind="1 liar")
-    first = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
-    assert [change["state"] for change in first] == ["new", "new"]
-    for change in first:
-        assert exchange(change["folder"], tmp_path / "states") == 16
-    again = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
-    assert [change["state"] for change in again] == ["unchanged", "unchanged"]
-
-
-def test_a_controller_joins_a_running_group_from_the_new_epochs_folders(tmp_path):
-    def installed(size):
-        lines = rows("West", 4, size, kind="1 liar")
-        (change,) = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
-        return Path(shutil.copytree(change["folder"], tmp_path / "etc", dirs_exist_ok=True))
-
-    with ExitStack() as stack:
-        nodes = {home.name: start(stack, home, tmp_path / home.name) for home in installed(4).iterdir()}
-        assert all_to_all(nodes, "before") == 16
-        home = installed(5) / "w5"
-        for node in nodes.values():
-            node.send_signal(signal.SIGHUP)
-        nodes["w5"] = start(stack, home, tmp_path / "w5")
-        for node in nodes.values():
-            assert any(event.get("epoch") == 2 for event in map(json.loads, node.stdout))
-        # What is broadcast before the old epoch is sealed reaches the new member as `replayed`.
-        assert all_to_all(nodes, "after", ("delivery", "replayed")) == 25
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
