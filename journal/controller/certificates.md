@@ -18,6 +18,9 @@ carry its own proof. The documented commands had to go on working, and their exa
 Each certificate names the key for the next, and the digest of the one before. So a member that lags needs only what it already trusts, and
 replacing the operator's key is an ordinary change. A certificate for four members is about 500 bytes.
 
+The group file first showed its certificates as JSON. Replacing an address throughout the file, which is how people spell it their own way, then broke the
+signature. They are now opaque, beside a readable list of members.
+
 ## One certificate for each number
 
 A record beside the key holds the latest chain that it has signed. The first version wrote the record before the folder. A folder that was

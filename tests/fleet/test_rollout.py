@@ -81,6 +81,7 @@ def test_reasons_for_a_new_epoch(roll, lines, options, why):
         ([*NORTH[:3], "North,N4,1 crash,30,TBD"], {}, "row 5 has no address"),
         ([*NORTH[:3], "North,N4,1 crash,30,127.9.1"], {}, "not one host or IP address"),
         (rows("North", 3), {"live": "inconclusive"}, "its live run is inconclusive"),
+        (rows("North", 3), {"live": None}, "but it has had no live run"),
         (NORTH[:2], {}, "n3, n4 would leave at once"),
         ([line.replace(",N", ",N0") for line in NORTH], {}, "n1, n2, n3, n4 would leave at once"),
         (NORTH, {"key": "other.key"}, "signed with another key"),

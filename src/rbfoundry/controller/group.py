@@ -35,7 +35,7 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
-    """Public. The fields before `certificates` repeat the latest. Only addresses may differ from it."""
+    """Public. The fields before `signed` repeat the latest certificate. Only addresses may differ from it."""
 
     format: int = GROUP_FORMAT
     name: str
@@ -43,7 +43,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     faults: tuple[str, ...]
     members: tuple[Member, ...]
     foundry: str | None  # the public key, in hex, that signs this group's bundles
-    certificates: tuple[Certificate, ...]
+    signed: tuple[bytes, ...]  # each certificate as bytes, which an edit of an address cannot touch
 
     def __post_init__(self) -> None:
         signed = self.chain.latest
@@ -62,11 +62,15 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 
     @cached_property
     def chain(self) -> Chain:
-        return Chain(self.certificates)
+        return Chain(map(Certificate.from_bytes, self.signed))
+
+    @property
+    def certificates(self) -> tuple[Certificate, ...]:
+        return tuple(self.chain)
 
     @property
     def certificate(self) -> Certificate:
-        return self.certificates[-1]
+        return self.chain.latest
 
     @property
     def names(self) -> list[str]:
@@ -107,7 +111,7 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             faults=last.faults,
             members=tuple(Member(one.name, one.address) for one in last.members),
             foundry=last.foundry.hex() if last.foundry else None,
-            certificates=tuple(certificates),
+            signed=tuple(one.to_bytes() for one in certificates),
         )
         vars(group)["_keyring"] = keyring
         return group

@@ -27,6 +27,11 @@ from rbfoundry.fleet.solve import Result
 Trust = Literal["verified", "doubted", "unknown"]
 
 _DOUBTED = "its protocol was disputed or withdrawn"
+_LIVE_RUNS = {
+    "not run": "it has had no live run",
+    "inconclusive": "its live run is inconclusive",
+    "violated": "its live run violated a property",
+}
 
 
 def trust_in(report: KeyReport | None) -> Trust:
@@ -215,7 +220,7 @@ class Rollout:
     def _winning_bundle(self, result: Result, why: str) -> Bundle:
         group, winner = result.group, result.winner
         if winner is None or live_result(winner) != "confirmed":
-            lack = f"its live run is {live_result(winner)}" if winner else "it has no protocol"
+            lack = _LIVE_RUNS[live_result(winner)] if winner else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
         return self._prove(winner.source, tuple(Model.parse(len(group.roster), one) for one in group.faults))
 

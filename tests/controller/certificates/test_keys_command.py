@@ -157,7 +157,7 @@ def test_the_operators_key_may_be_kept_elsewhere_and_replaced():
 def test_a_copy_may_spell_addresses_its_own_way():
     first = provision()
     text = Path("one/group.json").read_text()
-    Path("local.json").write_text(text.replace(":7000", ":8000", 1).replace(":7001", ":8001", 1))
+    Path("local.json").write_text(text.replace(":7000", ":8000").replace(":7001", ":8001"))
     local = Group.load(Path("local.json"))
     assert local.certificate == first.certificate
     follow("two", "one", "b=127.0.0.1:7011")
@@ -169,11 +169,10 @@ def test_a_copy_may_spell_addresses_its_own_way():
     ("old", "new", "count"),
     [
         ('"epoch": 2', '"epoch": -1', 1),
-        ('"number": 2', f'"number": {1 << 70}', 1),
+        ('"epoch": 2', f'"epoch": {1 << 70}', 1),
         ("byzantine:1", "crash:1", 1),
-        ("byzantine:1", "crash:1", -1),
         ('"name": "d"', '"name": "x"', 1),
-        (":7000", ":8000", -1),
+        ('"signed": [', '"signed": ["AAAA",', 1),
         ('"format": 2', '"format": 2, "other": 1', 1),
     ],
 )
