@@ -50,7 +50,7 @@ class Controller(Driver):
         saved: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         broadcast = self.prepare(payload, bool(urgent), expires_in, bool(confirm), answer)
         async with self._turns[broadcast.urgent]:
-            while self._running and not self._sending.has_room(broadcast.urgent):
+            while self._running and not self.sending.has_room(broadcast.urgent):
                 await self._wait_for_progress()
             self._check_running()
             self.offer(broadcast)
@@ -76,7 +76,7 @@ class Controller(Driver):
     def offer(self, broadcast: Broadcast) -> None:
         """Never waits, so the caller must bound how many are unanswered."""
         if self._running:
-            self._run(self._sending.offer, broadcast)
+            self._run(self.sending.offer, broadcast)
         else:
             broadcast.on_answer(broadcast, self._stopped())
 
@@ -89,10 +89,6 @@ class Controller(Driver):
             await self._unconfirmed.setdefault(broadcast_id, asyncio.Event()).wait()
             if broadcast_id in self._unconfirmed:
                 raise self._stopped()
-
-    def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
-        """For a broadcast that is being answered."""
-        self._sending.when_confirmed(broadcast_id, callback)
 
     async def deliveries(
         self, after: int | None = None, *, confirm: bool = True

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.controller import Controller, ControllerStopped, listen
+from rbfoundry.controller.controller import Controller, ControllerStopped, Removed, listen
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.intake import Intake
@@ -87,6 +87,7 @@ class Daemon:
     async def _serve(self, controller: Controller, printer: Printer) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
+        jobs.append(self._watch(controller))
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
@@ -98,8 +99,6 @@ class Daemon:
                 pipes.callback(intake.close)
                 intake.start()
                 jobs += printer.print_events(options.after), printer.print_health()
-            else:
-                jobs.append(controller.ended())
             tasks = [asyncio.create_task(job) for job in jobs]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in tasks:
@@ -107,6 +106,14 @@ class Daemon:
             self._stop.set()
         for task in done:
             task.result()
+
+    async def _watch(self, controller: Controller) -> None:
+        try:
+            await controller.ended()
+        except Removed:
+            if self._options.pipes:
+                await self._stop.wait()  # The printer raises it too, after the last event.
+            raise
 
     async def _reconfigure(self, controller: Controller) -> None:
         while await self._reload.wait():

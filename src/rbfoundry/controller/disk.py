@@ -14,6 +14,7 @@ empty folder named `damaged`. Its next start moves the files in there, and begin
 import os
 import sqlite3
 import struct
+import threading
 import time
 import zlib
 from collections import deque
@@ -96,6 +97,7 @@ class Disk:
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
+        self._syncing = threading.Lock()
         try:
             make_folder(folder, secret=True)
             with ExitStack() as files, self._naming_errors():
@@ -223,15 +225,18 @@ class Disk:
             self._needed = before if self._redo.has_room(self._unsynced) else saving
 
     def sync(self) -> None:
-        if (record := self._unsynced) is not None:
-            if self._needed is not None:
-                self._needed.result()
-            if self._redo.has_room(record):
-                self._redo.save(self._commits, record)
-            self._unsynced = None
+        with self._syncing:
+            if (record := self._unsynced) is not None:
+                if self._needed is not None:
+                    self._needed.result()
+                if self._redo.has_room(record):
+                    self._redo.save(self._commits, record)
+                self._unsynced = None
 
     def close(self) -> None:
-        self._files.close()
+        with self._syncing:  # or it could write to whatever file gets the descriptor next
+            self._unsynced = None
+            self._files.close()
 
     # The database.
 

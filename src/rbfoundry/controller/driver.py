@@ -22,6 +22,7 @@ from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.sending import Sending
+from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 from rbfoundry.system.syncer import Syncer
 
@@ -121,7 +122,7 @@ class Driver:
             if not isinstance(listening := self._listening, socket.socket):
                 listening = listen(listening or address, own_name=not listening)
             resources.callback(listening.close)
-            self._sending = Sending(self.machine)
+            self.sending = Sending(self.machine)
             self.links = Links(self.machine, group, keys, self._limits, self._run)
             resources.callback(self.links.close)
             if not isinstance(store, MemoryStore):
@@ -170,7 +171,7 @@ class Driver:
         self._run(self.machine.alarm, text)
 
     def _release_callers(self) -> None:
-        self._sending.give_up(self._stopped())
+        self.sending.give_up(self._stopped())
         for event in (self._progress, self._news, *self._unconfirmed.values()):
             event.set()
 
@@ -211,7 +212,7 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
-                self._sending.fill_room()
+                self.sending.fill_room()
                 if self.machine.tick():
                     self._sync()
                 self._perform()
@@ -254,7 +255,7 @@ class Driver:
             self.links.send(key, frame)
         for key in effects.hang_up:
             self.links.hang_up(key)
-        self._sending.answer(effects)
+        self.sending.answer(effects)
         for broadcast_id in effects.confirmed:
             if self._unconfirmed and broadcast_id in self._unconfirmed:
                 self._unconfirmed.pop(broadcast_id).set()
@@ -276,7 +277,7 @@ class Driver:
 
     def set_timer(self) -> None:
         deadline = self.machine.deadline
-        if self._sending.can_fill_room() or (pause := deadline - self.surroundings.monotonic()) <= 0:
+        if self.sending.can_fill_room() or (pause := deadline - self.surroundings.monotonic()) <= 0:
             self.wake()
         elif deadline < self._timer_at:
             if self._timer is not None:

@@ -60,6 +60,9 @@ class Feed:
         self._unanswered_bytes += len(payload) + _OVERHEAD_BYTES
         self._controller.offer(broadcast)
 
+    def withdraw(self) -> None:
+        self._controller.sending.withdraw(self._answer_to)
+
     def refuse(self, error: str) -> None:
         self.lines += 1
         self._on_answer(Refused(self.lines, error), False)

@@ -95,8 +95,6 @@ class Listener:
         try:
             await client.serve(reader)
             await client.close()
-        except ControllerStopped:
-            return  # `part` sees to it
         except Exception as error:
             self._controller.fail(error)
         del self._clients[client]
@@ -184,7 +182,7 @@ class _Client:
     def _on_answer(self, answer: Accepted | Refused, confirm: bool) -> None:
         if confirm and isinstance(answer, Accepted):
             self.reply(answer)
-            self._controller.when_confirmed(answer.id, lambda: self._settle(Confirmed(answer.id)))
+            self._controller.sending.when_confirmed(answer.id, lambda: self._settle(Confirmed(answer.id)))
         else:
             self._settle(answer)
 
@@ -214,6 +212,7 @@ class _Client:
         return bool(poll.poll(0))
 
     def abort(self) -> None:
+        self._feed.withdraw()
         self._writer.transport.abort()
 
     async def close(self) -> None:

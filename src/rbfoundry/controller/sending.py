@@ -57,6 +57,13 @@ class Sending:
         else:
             self._taken[ticket] = one
 
+    def withdraw(self, on_answer: object) -> None:
+        """Forget the waiting broadcasts of one writer."""
+        for lane in self._waiting:
+            kept = [one for one in lane if one.on_answer is not on_answer]
+            lane.clear()
+            lane += kept
+
     def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
         self._on_confirmed[broadcast_id].append(callback)
 
