@@ -70,7 +70,6 @@ def test_one_reload_lets_a_controller_join_leave_or_change_its_key(tmp_path, rol
 
     change("abcde", 3, new_keys=[("West", "e")])
     assert devices[4].process.wait() == 3
-    shutil.rmtree(devices[4].state)
     devices[4].install(tmp_path / "out/west/epoch-3/e").start()
     settle(devices, 3)
     assert all_to_all(devices, b"with a new key") == 25

@@ -344,7 +344,7 @@ class Rollout:
 def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]:
     """The reasons for a new epoch that need no other protocol."""
     if orders.new_keys:
-        yield f"{', '.join(sorted(orders.new_keys))} got a new key, and must start on an empty data folder"
+        yield f"{', '.join(sorted(orders.new_keys))} got a new key, and must be restarted with it"
     if isinstance(before, Certified):
         if orders.close:
             yield f"the epochs before {before.epoch} were closed"

@@ -18,6 +18,7 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.bundle import load_bundle
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import FORMAT, format_of
 from rbfoundry.controller.events import Delivery, Missed, Replayed
@@ -44,19 +45,19 @@ def recorded(name, file="events.json"):
     return json.loads(Path(file).read_text())[name]
 
 
-def alone(folder, name, group="group"):
+def alone(folder, name, group="group", **options):
     """A member whose peers are all away."""
     operator, bundle = Operator(name=group), unproven(source("eager"), 1, ["crash:0"])
     operator.certify([name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"})
-    return Controller(bundle, operator.group, operator.keys(name), Path(folder))
+    return Controller(bundle, operator.group, operator.keys(name), Path(folder), **options)
 
 
-async def history(node, after=0):
+async def history(node, after=0, last=b"the end"):
     """All that the folder holds, and the first event that is new."""
-    await node.broadcast(b"the end")
+    await node.broadcast(last)
     events = []
     async for event in node.deliveries(after=after):
-        if getattr(event, "payload", None) == b"the end":
+        if getattr(event, "payload", None) == last:
             return events, event
         events.append(event)
 
@@ -111,7 +112,8 @@ async def test_a_broadcast_of_0_3_0_gets_the_version_that_0_4_0_gave_it():
         unpack(archive)
         upgrade_folder(Path("c"), "c", resend=True)
         async with alone("c", "c", json.loads(Path("epoch-1/group.json").read_text())["name"]) as node:
-            named.append([(each.id, each.version, each.payload) for each in (await history(node))[0]])
+            old = (await history(node))[0][: len(recorded("c"))]
+        named.append([(each.id, each.version, each.payload) for each in old])
         shutil.rmtree("c")
     assert named[0] == named[1][: len(named[0])] != []
 
@@ -150,11 +152,16 @@ async def test_folders_that_have_been_through_liars_and_lost_disks(folder):
     assert folder != "47-c" or waiting == [("g", 3), (None, 3)]
 
 
-async def test_a_position_of_a_lost_folder_is_still_refused():
-    unpack("0.5.0")
-    async with alone("d", "d") as node:
+@pytest.mark.parametrize(
+    ("archive", "folder", "position"), [("0.5.0", "d", 5), ("0.5.0-simulated", "9-h", 19)]
+)
+async def test_a_position_of_a_lost_folder_is_still_refused(archive, folder, position):
+    """In the second, the positions jump in the middle of a run that has been pruned."""
+    unpack(archive)
+    upgrade_folder(Path(folder), folder[-1], resend=True)
+    async with alone(folder, folder[-1]) as node:
         with pytest.raises(InputError, match="position"):
-            await anext(node.deliveries(after=5))
+            await anext(node.deliveries(after=position))
 
 
 async def test_without_a_position_what_was_not_handled_is_replayed():
@@ -280,3 +287,14 @@ def test_an_old_address_that_is_now_refused_can_be_given_anew():
     file.write_text(file.read_text().replace("127.0.0.1", "127.000.000.001", 1))
     assert "leading zeros" in follow("next", "now", code=2)
     follow("next", "now", "a=127.0.0.1:1")
+
+
+async def test_the_old_history_is_pruned_first():
+    unpack("0.5.0")
+    async with alone("c", "c", limits=Limits(history_bytes=1 << 20)) as node:
+        await node.broadcast(b"new")
+        while not isinstance((events := (await history(node, last=os.urandom(8)))[0])[0], Missed):
+            pass
+    gone, kept = events[0].count, [event for event in events if event.position <= 18][1:]
+    assert_same(kept, recorded("c")[gone:])
+    assert (events[0].position, events[len(kept) + 1].payload) == (gone, b"new")

@@ -114,16 +114,15 @@ def _check(history: History, folder: Path, member: str, group: str | None, resen
 def _write(history: History, draft: Path) -> Converted:
     count = size = 0
     with closing(Disk(draft)) as disk:
-        log, last = Import(disk), position_of(history, history.last)
+        log = Import(disk)
         for event in events_of(history):
             log.add(event)
-            count, last = count + 1, max(last, event.position)
+            count += 1
             size += _EVENT_BYTES + (0 if isinstance(event, Missed) else len(event.payload))
             if size > _COMMIT_BYTES:
                 disk.commit()
                 size = 0
-        # Nothing shows any more that the folder is no old copy, so the program may have had any event.
-        log.finish(position_of(history, history.handled), last, last)
+        log.finish(position_of(history, history.handled))
         for payload, urgent in history.unconfirmed:
             leave_unsent(disk, payload, urgent)
         disk.commit()
