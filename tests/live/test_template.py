@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 import psutil
 import pytest
 
-from rbfoundry.controller.machine.wire import encode
+from rbfoundry.live.orders import encode
 from rbfoundry.core.model import Model
 from rbfoundry.live import LocalHost, forker, orders, rehearsal, run_live_async
 from rbfoundry.system.processes import fork

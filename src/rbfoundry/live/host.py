@@ -16,7 +16,7 @@ import msgspec
 from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
 from rbfoundry.controller.group import split_address
-from rbfoundry.controller.machine.wire import encode
+from rbfoundry.live.orders import encode
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
 from rbfoundry.live.actor import ERRORS, LOG

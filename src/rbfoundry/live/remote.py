@@ -6,14 +6,15 @@ import itertools
 import socket
 from pathlib import Path
 
+from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.files import read_bytes
-from rbfoundry.controller.group import split_address
+from rbfoundry.controller.keys import Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.live.host import Host
 from rbfoundry.system.gate import Entrant, Gate
 
-_DIGEST = b"live host"
+_GROUP = b"live host"
 _MAX_FRAME_BYTES = 64 << 20
 _MIN_KEY_BYTES = 16
 _ID_BYTES = 8
@@ -32,7 +33,7 @@ class RemoteHost(Owner):
     """The Host behind a `rbfoundry live-host` at `address`. It connects whenever it has to."""
 
     def __init__(self, address: str, key: bytes) -> None:
-        super().__init__(key)
+        super().__init__(Keys(member="run", secret=key), _GROUP)
         self._address = split_address(address)
         self._channel: Channel | None = None
         self._connecting = asyncio.Lock()
@@ -61,7 +62,7 @@ class RemoteHost(Owner):
     async def _connect(self) -> Channel:
         self.close()
         loop = asyncio.get_running_loop()
-        channel = self._channel = Channel(self, "run", _DIGEST, "host", _MAX_FRAME_BYTES)
+        channel = self._channel = Channel(self, "host", _MAX_FRAME_BYTES)
         opened = self._calls[0] = loop.create_future()
         try:
             async with asyncio.timeout(_CONNECT_SECONDS):
@@ -75,11 +76,11 @@ class RemoteHost(Owner):
         if (call := self._calls.get(number)) and not call.done():
             call.set_result(data)
 
-    def on_open(self, channel: Channel, greeting: memoryview) -> None:
+    def on_open(self, channel: Channel) -> None:
         self._answer(0, b"")
 
-    def on_frame(self, channel: Channel, frame: memoryview) -> None:
-        self._answer(int.from_bytes(frame[:_ID_BYTES]), bytes(frame[_ID_BYTES:]))
+    def on_frame(self, channel: Channel, frame: bytes) -> None:
+        self._answer(int.from_bytes(frame[:_ID_BYTES]), frame[_ID_BYTES:])
 
     def on_refused(self, channel: Channel, reason: str) -> None:
         self._refusal = reason
@@ -93,17 +94,17 @@ class RemoteHost(Owner):
 
 class _Server(Owner):
     def __init__(self, host: Host, key: bytes) -> None:
-        super().__init__(key)
+        super().__init__(Keys(member="host", secret=key), _GROUP)
         self._host = host
         self._answering: set[asyncio.Task[None]] = set()
 
-    def on_open(self, channel: Channel, greeting: memoryview) -> None:
+    def on_open(self, channel: Channel) -> None:
         if channel.transport is not None:
             Entrant.of(channel.transport).sign_in()
 
-    def on_frame(self, channel: Channel, frame: memoryview) -> None:
+    def on_frame(self, channel: Channel, frame: bytes) -> None:
         if frame:
-            task = asyncio.create_task(self._answer(channel, bytes(frame)))
+            task = asyncio.create_task(self._answer(channel, frame))
             self._answering.add(task)
             task.add_done_callback(self._answering.discard)
 
@@ -113,4 +114,4 @@ class _Server(Owner):
 
 def serve_host(host: Host, listening: socket.socket, key: bytes) -> Gate:
     server = _Server(host, key)
-    return Gate(listening, lambda: Channel(server, "host", _DIGEST, max_frame=_MAX_FRAME_BYTES), None)
+    return Gate(listening, lambda: Channel(server, max_frame=_MAX_FRAME_BYTES), None)

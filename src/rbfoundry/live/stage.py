@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from rbfoundry.controller.group import Keys, Member, make_group
-from rbfoundry.controller.machine.wire import encode
+from rbfoundry.live.orders import encode
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol, mask, ranks
 from rbfoundry.live import orders

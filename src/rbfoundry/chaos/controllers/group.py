@@ -11,12 +11,13 @@ from msgspec.structs import replace
 
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program
 from rbfoundry.chaos.history import DiskState, Recorder
-from rbfoundry.chaos.processes import Processes
+from rbfoundry.chaos.processes import NotRecovering, Processes
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
 
 _RELAY = b"protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
+_REMOVED = 3  # the exit code of `rbfoundry node`
 
 
 class Group(Processes):
@@ -28,7 +29,7 @@ class Group(Processes):
         history: Recorder,
         cleanup: contextlib.ExitStack,
         images: bool,
-        history_mib: int,
+        share_mib: int,
     ) -> None:
         self.names = [f"node-{number + 1}" for number in range(model.n + 1)]
         self.members = self.names[:-1]
@@ -39,11 +40,13 @@ class Group(Processes):
             for index, name in enumerate(self.names)
         }
         self.next_disks: dict[str, DiskState] = dict.fromkeys(self.names, "new")
-        self.epoch, self.history_mib = 0, history_mib
+        self.epoch, self._share_mib, self.history_mib = 0, share_mib, share_mib * (model.liars + 2)
         self._last: Files | None = None
         self.lying_options: list[str] = []
         self._protocol, self._model = protocol, model
         self._addresses = {name: self._reserve() for name in self.names}
+        self._signed = [Member(name, str(self._reserve())) for name in self.names]
+        """Nothing listens at these. Each member's own file names its relays, so every link can be cut."""
         self._rosters: dict[str, tuple[Member, ...]] = {}
         (folder / "keys").mkdir()
 
@@ -56,25 +59,36 @@ class Group(Processes):
             links = [await self.network.link(name, to, address) for to, address in self._addresses.items()]
             self._rosters[name] = tuple(map(Member, self.names, map(str, links)))
 
-    def make_epoch(self, without: str | None = None) -> None:
+    def make_epoch(self, without: str | None = None, *, close: bool = False) -> None:
         """Write each member's files. A running one reads them when it is told to `reload`.
 
         `without` a member, the rest run another protocol, under a model with at most one crash.
         """
         self.epoch += 1
         names = set(self.members) - {without}
-        rosters = {
-            name: tuple(member for member in roster if member.name in names)
-            for name, roster in self._rosters.items()
-        }
         fault = f"crash:{min(self._model.n - 2, 1)}" if without else self._model.fault
         source = _RELAY if without else self._protocol.read_bytes()
-        group, keys = make_group("chaos", rosters[self.names[0]], [fault], after=self._last)
+        members = [member for member in self._signed if member.name in names]
+        share = self._share_mib << 20
+        group, keys = make_group("chaos", members, [fault], after=self._last, share=share, close=close)
         self._last = group
         for own in keys:
-            encoded = map(msgspec.json.encode, (replace(group, members=rosters[own.member]), own))
+            roster = tuple(member for member in self._rosters[own.member] if member.name in names)
+            encoded = map(msgspec.json.encode, (replace(group, members=roster), own))
             for path, content in zip(self._files(own.member), (source, *encoded), strict=True):
                 path.write_bytes(content)
+
+    def is_running(self, name: str) -> bool:
+        return name in self._processes
+
+    def require_running(self) -> None:
+        """A member may end by itself only as removed, and only if the latest certificate leaves it out."""
+        listed = self._last.names if self._last else self.names
+        for name, process in list(self._processes.items()):
+            if (code := process.poll()) is not None:
+                del self._processes[name]
+                if code != _REMOVED or name in listed:
+                    raise NotRecovering(f"{name} ended with code {code} without being killed: see its log")
 
     def reload(self, name: str) -> None:
         self._processes[name].send_signal(signal.SIGHUP)

@@ -17,7 +17,7 @@ from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.liar import ATTACKS
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS, Program
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
-from rbfoundry.chaos.judge.controllers import REMOVAL
+from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
 from rbfoundry.controller.config import Timing
@@ -25,11 +25,12 @@ from rbfoundry.core.model import Model
 
 FAULTS = (
     *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
+    *("new epoch, given to one", "new epoch, in a storm", CLOSING),
     *("empty disk", "old disk", "barely old disk", "full disk"),
     *("clock set back, empty disk", "clock set back, old disk"),
-    *("shrink and grow", "shrink and grow, past a sleeper"),
+    *(REPLACEMENT, f"{REPLACEMENT}, past a sleeper"),
 )
-_CHANGES = ("new epoch", "shrink and grow")
+_CHANGES = ("new epoch", CLOSING, REPLACEMENT)
 POWER_LOSSES = (
     "power loss",
     "power loss, torn writes",
@@ -38,12 +39,12 @@ POWER_LOSSES = (
 )
 """These need images: a controller overwrites its files in place, and syncs them in native code."""
 STORM_FAULTS = 6
-LAST_QUIET_SECONDS = Timing().stall + 2 * Timing().ask_again
-"""Long enough for a member to give up on a liar that has gone, and to ask the others."""
+LAST_QUIET_SECONDS = Timing().stall + 2 * Timing().heartbeat
+"""Long enough for a member to give up on a liar that has gone, and for two rounds of statuses."""
 STALL_SHARE = 1 / 12
 """Of the patience: how long liars alone may hold up a correct member's line."""
-_MIB_PER_LINE_A_SECOND = 0.06
-"""About twice what the busiest origin adds to the history in a round."""
+_MIB_PER_LINE_A_SECOND, _LEAST_MIB = 0.06, 4
+"""About twice what the busiest origin adds to the history in a round. A short batch counts for more."""
 
 
 async def run_group(
@@ -52,8 +53,8 @@ async def run_group(
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
-        share = max(round(load.rate * (1 + rounds) * _MIB_PER_LINE_A_SECOND), 8)
-        group = Group(folder, protocol, model, history, cleanup, images, share * (model.liars + 2))
+        share = round(max(load.rate * _MIB_PER_LINE_A_SECOND, _LEAST_MIB) * (1 + rounds))
+        group = Group(folder, protocol, model, history, cleanup, images, share)
         await group.wire()
         group.make_epoch()
         try:
@@ -116,6 +117,9 @@ class _Striker:
             group.programs[name].lies = True
         for attack in [attack for _ in range(rounds) for attack in random.sample(ATTACKS, len(ATTACKS))]:
             await group.kill(liars)
+            group.make_epoch()  # The last attack may have left the liars' lanes stuck.
+            await self._reload(group.honest[:1], 0)
+            await self._caught_up()
             group.lying_options = [f"--attack={attack}", f"--seed={self._load.seed}"]
             group.start(liars)
             await self._until(
@@ -127,7 +131,7 @@ class _Striker:
             if attack == "spam":
                 await self._outlast_history()
             else:
-                await self._strike("new epoch" if attack == "epochs" else random.choice(others))
+                await self._strike("new epoch" if attack in ("epochs", "fork") else random.choice(others))
             await self._caught_up()
 
     async def _outlast_history(self) -> None:
@@ -141,15 +145,22 @@ class _Striker:
 
     async def _strike(self, fault: str) -> None:
         group, random = self._group, self._random
-        if fault == "storm":
+        if fault.startswith(("new epoch,", CLOSING)):
+            self._history.add(Struck(fault, chosen := [random.choice(group.honest)]))
+            group.make_epoch(close=fault == CLOSING)
+            await self._reload(chosen, 0)
+        if fault.endswith("storm"):
             for _ in range(STORM_FAULTS):
                 stop = random.choice(self._power_losses[:2] or ["kill"])
                 await self._strike(random.choice(["kill", stop, "pause", "cut off"]))
                 await asyncio.sleep(random.uniform(0.0, 1.5))
-            return
-        if fault.startswith("shrink and grow"):
+        elif fault.startswith(REPLACEMENT):
             await self._shrink_and_grow(fault)
-            return
+        elif not fault.startswith(("new epoch,", CLOSING)):
+            await self._strike_some(fault)
+
+    async def _strike_some(self, fault: str) -> None:
+        group, random = self._group, self._random
         most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
         candidates = group.members if fault == "new epoch" else group.honest
         count = len(candidates) if " all" in fault or fault == "new epoch" else random.randint(1, most)
@@ -181,18 +192,18 @@ class _Striker:
             lambda: all(own.sent[-1] in group.programs[name].got for name in (leaver, *others)),
         )
         self._history.add(Struck(REMOVAL, [leaver]))
-        await self._shrink(group.names[-1], others)
-        await group.kill([leaver])
+        await self._shrink(group.names[-1], leaver, others)
 
-    async def _shrink(self, without: str, running: list[str]) -> None:
+    async def _shrink(self, without: str, leaver: str, running: list[str]) -> None:
         group = self._group
         group.make_epoch(without=without)
         await self._reload(running, self._random.uniform(0.0, 2.0))
         programs = [group.programs[name] for name in running]
         await self._until(
-            "the smaller group did not seal",
+            "the smaller group did not begin its epoch",
             lambda: all(p.health.get("epoch") == group.epoch and not p.health["warnings"] for p in programs),
         )
+        await self._until(f"{leaver} ran on, though it was removed", lambda: not group.is_running(leaver))
 
     async def _grow(self) -> None:
         """The group is a member short, under another model and protocol. Mostly that member starts first.
@@ -223,9 +234,9 @@ class _Striker:
         )
 
     async def _shrink_and_grow(self, fault: str) -> None:
-        """A member is removed, under another model and protocol. Then all is put back, and it starts first.
+        """A member is removed, under another model and protocol. Then it joins again, and starts first.
 
-        It runs on until it has been cut off. A sleeper, if the others can do without it, misses that epoch.
+        It comes back with a new key. A sleeper, if the others can do without it, misses the epoch between.
         """
         group, random = self._group, self._random
         leaver, *others = random.sample(group.members, len(group.members))
@@ -233,10 +244,9 @@ class _Striker:
         others = others[len(sleepers) :]
         self._history.add(Struck(fault, [leaver, *sleepers]))
         await group.kill(sleepers)
-        await self._shrink(leaver, others)
-        await group.kill([leaver])
-        if not sleepers:
-            group.next_disks[leaver] = "empty"
+        await self._shrink(leaver, leaver, others)
+        group.disks[leaver].empty()
+        group.next_disks[leaver] = "empty"
         group.make_epoch()
         group.start([leaver, *sleepers])
         await self._reload(others, random.uniform(0.0, 2.0))

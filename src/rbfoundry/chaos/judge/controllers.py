@@ -17,6 +17,10 @@ from rbfoundry.chaos.judge.findings import Finding
 
 REMOVAL = "remove"
 """The fault after which a member never returns."""
+REPLACEMENT = "shrink and grow"
+"""The first victim is removed, and returns with a new key and an empty disk."""
+CLOSING = "close"
+"""A certificate closes the epochs before the one that runs."""
 
 
 class Got(NamedTuple):
@@ -45,44 +49,91 @@ class GroupFacts:
         """What each correct member got of origins that lie. None of it is in `got`."""
         self.missed: Counter[str] = Counter()
         self.confirmed: set[str] = set()
+        self.refused: set[str] = set()
         self.outputs = [output for output in history.of(NodeOutput) if output.node not in self.liars]
-        starts: dict[str, NodeStarted] = {}
-        lines: dict[str, list[str]] = {}
+        self.complaints: list[NodeOutput] = []
+        """Each `refused` and `missed` for which the promises leave no room."""
+        self._starts: dict[str, NodeStarted] = {}
+        self._lines: dict[str, list[str]] = {}
+        self._stopping: set[str] = set()
+        self._epoch = self._closed_before = 0
+        self._emptied: dict[str, tuple[int, int]] = {}  # which disk began empty, and what was closed by then
+        self._skipped: defaultdict[str, Counter[str]] = defaultdict(Counter)  # since then, by origin
+        self._certificates: dict[str, int] = {}  # under which each line was signed
         for event in history.events:
-            if isinstance(event, NodeStarted | NodeInput | NodeOutput) and event.node in self.liars:
-                continue
-            if isinstance(event, NodeStarted):
-                starts[event.node], lines[event.node] = event, []
-                self.lost_disks[event.node] += event.disk in ("old", "empty")
-                self.got.setdefault(event.node, [])
-                self.lies.setdefault(event.node, [])
-            elif isinstance(event, NodeInput):
-                lines[event.node] += event.lines
+            if isinstance(event, Struck):
+                self._note_fault(event)
+            elif isinstance(event, NodeStarted) and event.node not in self.liars:
+                self._note_start(event)
+            elif isinstance(event, NodeInput) and event.node not in self.liars:
+                self._lines[event.node] += event.lines
                 self.sent |= dict.fromkeys(event.lines, (event.node, self.lost_disks[event.node]))
-            elif isinstance(event, NodeOutput):
-                printed, node = event.printed, event.node
-                if printed["event"] == "accepted":
-                    self.accepted[lines[node][printed["line"] - 1]] = printed["id"]
-                elif printed["event"] == "confirmed":
-                    self.confirmed.add(printed["id"])
-                elif printed["event"] == "missed":
-                    self.missed[node] += printed["count"]
-                elif printed.get("origin") in self.liars:
-                    self.lies[node].append(printed)
-                elif printed["event"] in ("delivery", "replayed"):
-                    self.got[node].append(
-                        Got(printed.get("text", ""), printed, starts[node], self.lost_disks[node])
-                    )
+            elif isinstance(event, NodeOutput) and event.node not in self.liars:
+                self._note_output(event)
+
+    def _note_fault(self, strike: Struck) -> None:
+        if strike.fault == "stop":
+            self._stopping.update(strike.victims)
+        elif strike.fault.startswith((REMOVAL, REPLACEMENT)):
+            self._stopping.add(strike.victims[0])
+        elif strike.fault == CLOSING:
+            self._closed_before = self._epoch
+
+    def _note_start(self, start: NodeStarted) -> None:
+        node = start.node
+        self._starts[node], self._lines[node] = start, []
+        self._stopping.discard(node)
+        self.lost_disks[node] += start.disk in ("old", "empty")
+        self.got.setdefault(node, [])
+        self.lies.setdefault(node, [])
+        if start.disk in ("new", "empty"):
+            self._emptied[node] = self.lost_disks[node], self._closed_before
+            self._skipped[node].clear()
+
+    def _note_output(self, output: NodeOutput) -> None:
+        printed, node, kind = output.printed, output.node, output.printed["event"]
+        if kind == "accepted":
+            self.accepted[self._lines[node][printed["line"] - 1]] = printed["id"]
+        elif kind == "refused":
+            self.refused.add(self._lines[node][printed["line"] - 1])
+            self.complaints += [output] * (node not in self._stopping)
+        elif kind == "confirmed":
+            self.confirmed.add(printed["id"])
+        elif kind == "health":
+            self._epoch = max(self._epoch, printed["epoch"])
+        elif kind == "missed":
+            self.missed[node] += printed["count"]
+            # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
+            if not (self.liars and printed["origin"] in (None, *self.liars)):
+                self._skipped[node][printed["origin"]] += printed["count"]
+                self.complaints += [output] * (not self._emptied.get(node, (0, 0))[1])
+        elif printed.get("origin") in self.liars:
+            self.lies[node].append(printed)
+        elif kind in ("delivery", "replayed"):
+            text = printed.get("text", "")
+            self.got[node].append(Got(text, printed, self._starts[node], self.lost_disks[node]))
+            self._certificates[text] = int(printed["version"][1:9], 16)
 
     def lacking(self, node: str, texts: set[str]) -> set[str]:
-        """A removed member is owed each origin's lines up to the last that it got."""
-        got = {one.text for one in self.got[node]}
+        """A member that has lost everything must get everything again, or report closed epochs as missed.
+
+        A removed member is owed each origin's lines up to the last that it got.
+        """
+        disk, closed_before = self._emptied.get(node, (0, 0))
+        got = {one.text for one in self.got[node] if one.disk >= disk}
+        lacking = texts - got
+        ever = {one.text for one in self.got[node]}
+        closed = {
+            text for text in lacking & ever & self.sent.keys() if self._certificates[text] < closed_before
+        }
+        counts = Counter(self.sent[text][0] for text in closed)
+        lacking -= {text for text in closed if counts[of := self.sent[text][0]] <= self._skipped[node][of]}
         if node not in self.removed:
-            return texts - got
+            return lacking
         last: Counter[str] = Counter()
-        for text in got & self.sent.keys():
+        for text in ever & self.sent.keys():
             last[self.sent[text][0]] = max(last[self.sent[text][0]], _number(text))
-        return {text for text in texts & self.sent.keys() - got if _number(text) < last[self.sent[text][0]]}
+        return {text for text in lacking & self.sent.keys() if _number(text) < last[self.sent[text][0]]}
 
     def delivered(self) -> set[str]:
         """A line may vanish with its origin's disk, if no other controller had delivered it."""
@@ -147,11 +198,15 @@ def _demand_everywhere(facts: GroupFacts, finding: Finding, texts: set[str], how
 
 def nothing_is_forged(facts: GroupFacts, finding: Finding) -> None:
     ids = dict(facts.accepted)
+    versions: dict[str, str] = {}
     for node, events in facts.got.items():
         for text, printed, _, _ in events:
             genuine = text in facts.sent and facts.sent[text][0] == printed["origin"]
             finding.demand(genuine, f"{node} got {text!r} from {printed['origin']}, which never sent it")
             finding.demand(ids.setdefault(text, printed["id"]) == printed["id"], f"{text} has two ids")
+            finding.demand(text not in facts.refused, f"{node} got {text}, which its origin had refused")
+            version = versions.setdefault(text, printed["version"])
+            finding.demand(version == printed["version"], f"{text} has two versions")
     finding.demand(len(set(ids.values())) == len(ids), "two lines share an id")
     finding.rests_on(sum(map(len, facts.got.values())), "events", 100)
 
@@ -195,10 +250,8 @@ def the_group_recovers(facts: GroupFacts, finding: Finding) -> None:
     for output in facts.outputs:
         printed = output.printed
         accused = {name for name, state in printed.get("members", {}).items() if state == "liar"}
-        # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
-        excused = facts.liars and printed.get("origin") in (None, *facts.liars)
-        wrong = printed["event"] == "refused" or (printed["event"] == "missed" and not excused)
-        finding.demand(not wrong and accused <= facts.liars, f"{output.node} printed {printed}")
+        finding.demand(accused <= facts.liars, f"{output.node} printed {printed}")
+    finding.breaches += [f"{output.node} printed {output.printed}" for output in facts.complaints]
     finding.rests_on(facts.faults.total(), "faults")
     finding.rests_on(facts.settled, "whole histories")
 
@@ -231,8 +284,9 @@ def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
     texts: dict[str, Any] = {}
     for node, lies in facts.lies.items():
         for lie in lies:
-            text = lie["origin"], lie.get("text"), lie.get("base64")
-            finding.demand(texts.setdefault(lie["id"], text) == text, f"id {lie['id']} names two payloads")
+            text = lie["origin"], lie.get("text"), lie.get("base64"), lie["version"]
+            is_first = texts.setdefault(lie["id"], text) == text
+            finding.demand(is_first, f"id {lie['id']} names two payloads or versions")
         times = Counter(lie["id"] for lie in lies if lie["event"] == "delivery")
         finding.breaches += [f"{node} delivered {one} again" for one, count in times.items() if count > 1]
     for node, lies in facts.lies.items() if facts.settled else ():
