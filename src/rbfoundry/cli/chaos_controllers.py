@@ -32,8 +32,8 @@ def controllers(
     model = Model.parse(n, fault)
     if model.f == 0:
         raise InputError(f"--fault is {fault!r}: expected a model with at least one faulty node")
-    prove_bundle(file, [model])
-    run_and_report(lambda place: run_group(place, file, model, load, rounds, images), folder, as_json)
+    bundle = prove_bundle(file, [model])
+    run_and_report(lambda place: run_group(place, bundle, model, load, rounds, images), folder, as_json)
 
 
 _member_options = with_options(

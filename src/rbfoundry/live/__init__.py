@@ -1,9 +1,10 @@
 """The controller runtime, and live runs that put it under faults."""
 
 from rbfoundry.controller.bundle import Bundle, load_bundle
+from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.config import MAX_PAYLOAD, Limits
-from rbfoundry.controller.controller import Controller, ControllerStopped
-from rbfoundry.controller.events import Delivery, Event, Health, Missed, Replayed
+from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
+from rbfoundry.controller.events import Delivery, Event, Expired, Health, Missed, Replayed
 from rbfoundry.controller.group import Group, Keys, Member, make_group
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, prune_runs
@@ -16,6 +17,7 @@ __all__ = [
     "ControllerStopped",
     "Delivery",
     "Event",
+    "Expired",
     "Group",
     "Health",
     "Host",
@@ -25,6 +27,8 @@ __all__ = [
     "LocalHost",
     "Member",
     "Missed",
+    "NodeClient",
+    "Removed",
     "Replayed",
     "load_bundle",
     "make_group",

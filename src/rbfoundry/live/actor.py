@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-import hmac
+import math
 import os
 import shutil
 import signal
@@ -18,30 +18,33 @@ from typing import Literal, cast
 
 import msgspec
 import uvloop
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner, framed
-from rbfoundry.controller.config import Config, Limits, Timing
+from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.events import Event, Missed, Replayed
-from rbfoundry.controller.group import Group, Keys, split_address
+from rbfoundry.controller.events import Delivery, Event, Missed
+from rbfoundry.controller.keys import Keys, verify
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
-from rbfoundry.controller.machine.wire import encode
+from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.faults import DisturbedMachine
 from rbfoundry.live.liar import Liar
-from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, fingerprint
+from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, encode, fingerprint
 from rbfoundry.live.steering import Refused, SteeredMachine
 from rbfoundry.system.durable import write_file
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
 # The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats.
-_LIMITS = Limits(window=WINDOW, slots=32, vote_bytes=16 << 10, silence_seconds=30, timing=Timing(redial=0.01))
+# No node asks for a round, since that would free a broadcast that a wrong protocol has left stuck.
+_TIMING = Timing(pace=0, lag=0, redial=0.01, stuck=math.inf)
+_LIMITS = Limits(window=WINDOW, vote_bytes=128 << 10, silence_seconds=30, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
 
 _decode_setup = msgspec.msgpack.Decoder(Setup).decode
@@ -49,23 +52,23 @@ _decode_orders = msgspec.msgpack.Decoder(list[orders.Order]).decode
 
 
 class Actor(Controller):
-    """Runs any protocol, proven or not: catching a wrong one is the point."""
+    """Runs any protocol, proven or not: catching a wrong one is the point.
+
+    Its clock stands still until the run finds everything quiet, and then jumps. So no timeout fires only
+    because the machine is busy, and no run waits for one.
+    """
 
     machine: DisturbedMachine
 
     def __init__(self, setup: Setup, folder: Path, listening: socket.socket) -> None:
-        later = Config(setup.protocol, setup.moved.group, setup.moved.keys, _LIMITS) if setup.moved else None
         kind = SteeredMachine if setup.steered else DisturbedMachine
-        self.machine_class = cast(type[Machine], partial(kind, later=later))
-        self._epoch = setup.group.epoch  # that all are known to have
+        self.machine_class = cast(type[Machine], partial(kind, seed=setup.seed))
+        self.surroundings = self.surroundings._replace(monotonic=lambda: self._now, verify=lambda *_: True)
         self._setup, self._names = setup, setup.group.names
-        self._bundle = Bundle("", len(self._names), ())
-        self._read_up_to = 0
-        self._unsent: list[bytes] = []
-        self._ordered = asyncio.Event()
+        self._now, self._unanswered = 0.0, 0
         self._awaited: tuple[Callable[[], bool], asyncio.Future[None]] | None = None
         super().__init__(
-            self._bundle,
+            setup.bundle,
             setup.group,
             setup.keys,
             folder / DATA,
@@ -75,16 +78,22 @@ class Actor(Controller):
             on_alarm=lambda text: _complain(f"alarm: {text}\n"),
         )
 
-    def configure(self, bundle: Bundle, group: Group, keys: Keys) -> Config:
-        return Config(self._setup.protocol, group, keys, _LIMITS)
-
     def open_store(self, folder: Path) -> Store:
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()
 
-    def start_program(self, tasks: asyncio.TaskGroup) -> None:
+    def set_timer(self) -> None:
+        if self._sending.can_fill_room() or self.machine.deadline <= self._now:
+            self.wake()
+        self._stir()
+
+    def fail(self, error: Exception) -> None:
+        super().fail(error)
+        self._stir()
+
+    def start_program(self) -> None:
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
-        machine.prepare(self._setup.seed, self._stir)
+        self.links.second_dial_seconds = math.inf
         self._lines = machine.voting.lines
         machine.withholds_votes = self._setup.liar and self._setup.steered
         self._log = self._resources.enter_context(self.folder.with_name(LOG).open("a+b"))
@@ -92,26 +101,17 @@ class Actor(Controller):
         data = self._log.read()
         self._log.truncate(data.rfind(b"\n") + 1)
         positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
-        after = max(positions, default=0) if disk in (None, "current") else None
-        self._read_up_to = machine.bookmark.handled if after is None else machine.bookmark.entry(after)
+        self._reader = machine.open_reader(max(positions, default=0) if disk == "current" else None)
         self._lines.append(orders.Started(disk or "current"))
-        tasks.create_task(self._log_deliveries(after))
-        tasks.create_task(self._send_broadcasts())
 
-    async def _log_deliveries(self, after: int | None) -> None:
-        async for event in self.deliveries(after):
-            self._lines.append(_line_of(event))
-            self._read_up_to = self.machine.bookmark.entry(event.position)
-            self._stir()
-
-    async def _send_broadcasts(self) -> None:
-        while await self._ordered.wait():
-            while self._unsent:
-                await self.submit(self._unsent[0])
-                del self._unsent[0]
-            self._ordered.clear()
+    def _on_answer(self, _: Broadcast, answer: str | Exception) -> None:
+        if isinstance(answer, Exception) and self._running:
+            raise answer
+        self._unanswered -= 1
 
     def _write_log(self) -> None:
+        while events := self._reader.read():
+            self._lines += map(_line_of, events)
         if self._lines:
             self._log.write(msgspec.json.Encoder().encode_lines(self._lines))
             self._log.flush()
@@ -130,16 +130,18 @@ class Actor(Controller):
                 await self._await(order)
                 return
             case orders.Tick():
-                machine.move_clock(order.seconds)
+                self._now += order.seconds
             case orders.Broadcast():
-                self._unsent += order.payloads
-                self._ordered.set()
+                await self._until(self._is_at_rest)  # so that these make a batch of their own
+                self._unanswered += len(order.payloads)
+                for payload in order.payloads:
+                    self.offer(self.prepare(payload, False, None, False, self._on_answer))
             case orders.Do("CopyDisk"):
                 await self._until(self._is_at_rest)
                 self._copy_disk()
             case orders.Disturb():
                 machine.reorders = True
-                machine.voting.crashers = tuple(self._names[node] for node in order.crashers)
+                machine.voting.crashers = mask(order.crashers)
             case orders.Do("Die"):
                 await self._until(self._is_at_rest)
                 self._die()
@@ -150,14 +152,13 @@ class Actor(Controller):
                 for name in self.links.blocked:
                     self.links.drop(name)
             case orders.Reconfigure():
-                await self.reconfigure(self._bundle, order.group, order.keys)
-                self._epoch = order.group.epoch
+                await self.reconfigure(self._setup.bundle, order.group, self._setup.keys)
             case orders.Drills():
                 machine.begin_drills(order)
             case orders.Phase():
                 machine.enter_phase(order.number)
             case orders.Do("EndDrills"):
-                self._lines.append(orders.Drilled(*map(pack, machine.end_drills())))
+                self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
             case orders.Listen():
                 machine.liar = Liar(machine, order.keys, self._setup.seed)
             case orders.Pose():
@@ -169,16 +170,15 @@ class Actor(Controller):
                 machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):
                 machine.take(order, lies=self._setup.liar)
-        machine.unflushed = True
         self.wake()
 
     async def _pose(self, order: orders.Pose) -> None:
         """Connect to one honest node in the name of another, with the only key at hand."""
-        config = self.machine.epochs.open[0].config
-        target = config.group.members[order.target]
-        channel = Channel(
-            Owner(config.keys.pairs[target.name]), self._names[order.posed], config.digest, target.name
-        )
+        group = self._setup.group
+        target, keys = group.members[order.target], self._setup.keys
+        owner = Owner(Keys(member=self._names[order.posed], secret=keys.secret), group.certificate.group)
+        owner.admits = lambda _: True  # type: ignore[method-assign, assignment]
+        channel = Channel(owner, target.name)
         with suppress(OSError):
             await asyncio.get_running_loop().create_connection(
                 lambda: channel, *split_address(target.address)
@@ -214,58 +214,47 @@ class Actor(Controller):
                 self.links.drop(self._names[node])
 
     def _connected(self) -> int:
-        """A connection under older keys is about to be replaced."""
-        peers = self.machine.peers.connected()
-        return mask(self._names.index(peer.name) for peer in peers if peer.epoch >= self._epoch)
+        return mask(map(self._setup.group.certificate.index.__getitem__, self.links.channels))
 
     async def _until(self, holds: Callable[[], bool]) -> None:
-        """It is tested after each flush. To wake this task for that would cost another turn of the loop."""
+        """It is tested after each turn. To wake this task for that would cost another round of the loop."""
         while not holds():
+            self._check_running()
             self._awaited = holds, self._loop.create_future()
             try:
                 await self._awaited[1]
             finally:
                 self._awaited = None
+        self._check_running()
 
     def _stir(self) -> None:
         if self._awaited is not None:
             holds, future = self._awaited
-            if not future.done() and holds():
+            if not future.done() and (holds() or not self._running):
                 future.set_result(None)
 
     def _is_at_rest(self) -> bool:
-        """Whether this node and its program have done all that they can."""
-        machine = self.machine
-        return not (
-            machine.unflushed
-            or machine.syncing
-            or (machine.bookmark.ready and self._read_up_to < machine.log.durable)
-            or (self._unsent and machine.has_room())
-        )
+        return not (self._turn_due or self._syncing)
 
     async def status(self) -> Status:
         await self._until(self._is_at_rest)
         self._write_log()
         machine = self.machine
-        status = Status(
+        return Status(
             connected=self._connected(),
             sent=machine.sent,
             received=machine.received,
             reconnections=machine.reconnections,
-            wants_tick=machine.wants_tick,
-            midway=bool(self._unsent) or machine.midway,
-            votes=machine.voting.messages_received,
+            midway=bool(self._unanswered) or machine.midway,
+            votes=sum(traffic.votes_received for traffic in machine.traffic.values()),
         )
-        if isinstance(machine, SteeredMachine):
-            status.stream, status.value = machine.voting.proposed
-        return status
 
 
 def _line_of(event: Event) -> Delivered:
     if isinstance(event, Missed):
         return Delivered(event.position, event.origin or "", "", "", "missed")
     kind: Literal["delivery", "late", "replayed"]
-    kind = "replayed" if isinstance(event, Replayed) else "late" if event.late else "delivery"
+    kind = "replayed" if not isinstance(event, Delivery) else "late" if event.late else "delivery"
     return Delivered(event.position, event.origin, event.id, fingerprint(event.payload), kind, event.version)
 
 
@@ -285,8 +274,8 @@ async def act(folder: Path, control: socket.socket, listening: socket.socket) ->
         shutil.rmtree(folder / DATA, ignore_errors=True)
     if setup.disk == "old" and (folder / OLD_DATA).exists():
         (folder / OLD_DATA).rename(folder / DATA)
-    async with Actor(setup, folder, listening) as actor, asyncio.TaskGroup() as tasks:
-        actor.start_program(tasks)
+    async with Actor(setup, folder, listening) as actor:
+        actor.start_program()
         writer.write(framed(encode(Reply())))
         while True:
             try:
@@ -302,7 +291,9 @@ async def act(folder: Path, control: socket.socket, listening: socket.socket) ->
 
 def warm_up() -> None:
     """Each library sets itself up once, before the nodes are forked."""
-    AESGCM(hmac.digest(b"", b"", "sha256")).encrypt(bytes(12), b"", None)
+    keys, exchange = Keys.generate("a"), X25519PrivateKey.generate()
+    verify(keys.public, b"", b"", keys.sign(b"", b""))
+    AESGCM(exchange.exchange(exchange.public_key())).encrypt(bytes(12), b"", None)
     "".encode("idna")
     split_address("127.0.0.1:1")  # compiles its patterns
 

@@ -7,11 +7,12 @@ from itertools import starmap
 
 from msgspec import Struct
 
-from rbfoundry.controller.machine.wire import CARRY
 from rbfoundry.core.properties import PROPERTIES, violations
 from rbfoundry.live.drills.judge import broken_drills
 from rbfoundry.live.drills.placements import Placements
-from rbfoundry.live.orders import Decided, Delivered, Drilled, Line
+from rbfoundry.live.orders import Decided, Delivered, Drilled, Line, Proposed
+
+LACKS = "validity", "totality", "catch-up"  # what more time might mend
 
 _RANKING = (*PROPERTIES, "duplicate", "order", "catch-up", "cost")
 _EXAMPLES = 3  # kept for each property
@@ -36,6 +37,7 @@ class Record:
     lost_disk: frozenset[int] = frozenset()
     drills: Placements | None = None
     caught_up: bool = False  # a node may have fetched a value from its peers, and so not have decided it
+    held_up: bool = False  # a broadcast may be waiting for room, or behind a slot that nobody has decided
 
     @property
     def correct(self) -> list[int]:
@@ -52,7 +54,8 @@ class Record:
 def audit(record: Record) -> list[Finding]:
     """Some examples of each violation, the four properties first."""
     found: defaultdict[str, list[Finding]] = defaultdict(list)
-    for finding in (*_audit_drills(record), *_audit_instances(record), *_audit_deliveries(record)):
+    deliveries = (one for one in _audit_deliveries(record) if not (record.held_up and one.violation in LACKS))
+    for finding in (*_audit_drills(record), *_audit_instances(record), *deliveries):
         if len(found[finding.violation]) < _EXAMPLES:
             found[finding.violation].append(finding)
     return [finding for name in _RANKING for finding in found[name]]
@@ -65,34 +68,35 @@ def _audit_drills(record: Record) -> Iterator[Finding]:
 
 def _audit_instances(record: Record) -> Iterator[Finding]:
     """Each instance by itself, as the proof sees it. Ordering can hide a bad one behind a stuck one."""
-    n = len(record.names)
     instances: defaultdict[tuple[str, str, int], dict[int, tuple[str, str]]] = defaultdict(dict)
     for node, log in enumerate(record.logs):
-        for line in log:
-            if isinstance(line, Decided) and node not in record.liars:
-                instances[line.origin, line.stream, line.slot].setdefault(node, (line.id, line.payload))
-    for (name, stream, slot), values in instances.items():
+        for line in log if node not in record.liars else ():
+            if isinstance(line, Decided):
+                instances[line.origin, line.lane, line.slot].setdefault(node, (line.id, line.payload))
+            elif isinstance(line, Proposed):
+                instances.setdefault((record.names[node], line.lane, line.slot), {})
+    for (name, lane, slot), values in instances.items():
         origin = record.names.index(name)
         # An origin that has lost its disk may have put two of its broadcasts in one slot.
         correct_first = sorted(values, key=lambda node: node in record.crashers)
         true = [values[node] for node in correct_first if values[node][1] in record.broadcast.get(origin, ())]
-        if stream.endswith(f".{CARRY}"):  # A parcel is no broadcast. What it holds is judged on delivery.
-            true = [values.get(origin) or values[correct_first[0]]]
         numbers = {true[0]: 0} if true else {}
         for value in values.values():
             numbers.setdefault(value, len(numbers) + 1)
+        # The properties tell only the origin from the rest, so any ranks will do that give it 0.
+        ranks = {node: 0 if node == origin else node + 1 for node in range(len(record.names))}
         delivered = {
-            (node - origin) % n: numbers[values[node]] if node in values else None
-            for node in range(n)
+            rank: numbers[values[node]] if node in values else None
+            for node, rank in ranks.items()
             if node not in record.liars
         }
-        crashers = frozenset((node - origin) % n for node in record.crashers)
+        crashers = frozenset(ranks[node] for node in record.crashers)
         for violation in violations(delivered, crashers, uniform=record.uniform, final=not record.caught_up):
             groups = {value: [node for node in values if values[node] == value] for value in numbers}
             seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
             if idle := [node for node in record.correct if node not in values]:
                 seen.append(f"nodes {idle} delivered nothing")
-            yield Finding(violation, f"in instance {stream}/{slot} of node {origin}, {', and '.join(seen)}")
+            yield Finding(violation, f"in instance {lane}/{slot} of node {origin}, {', and '.join(seen)}")
 
 
 def _audit_deliveries(record: Record) -> Iterator[Finding]:
@@ -106,37 +110,28 @@ def _audit_deliveries(record: Record) -> Iterator[Finding]:
 
 
 def _audit_sets(record: Record, got: list[list[Delivered]]) -> Iterator[Finding]:
-    """An id may come again with a higher version. Programs that keep the highest must end up alike."""
     crashers = sorted(record.crashers - record.lost_disk) if record.uniform else []
-    versions: defaultdict[tuple[str, str], dict[int, str]] = defaultdict(dict)
-    payloads: dict[tuple[str, str], str] = {}
-    for node in record.correct + crashers:
-        for line in got[node]:
-            seen = versions[line.origin, line.id]
-            seen[node] = max(seen.get(node, ""), line.version)
-            if payloads.setdefault((line.origin, line.id), line.payload) != line.payload:
-                yield Finding("consistency", f"id {line.id} of {line.origin} names two payloads")
+    holders: defaultdict[tuple[str, str], set[int]] = defaultdict(set)
+    first: dict[tuple[str, str], Delivered] = {}
     correct = record.correct
-    for (origin, alarm_id), seen in versions.items():
-        if lacking := [node for node in correct if node not in seen]:
+    for node in correct + crashers:
+        for line in got[node]:
+            holders[line.origin, line.id].add(node)
+            known = first.setdefault((line.origin, line.id), line)
+            if (known.payload, known.version) != (line.payload, line.version):
+                yield Finding("consistency", f"id {line.id} of {line.origin} names two payloads or versions")
+    for (origin, alarm_id), nodes in holders.items():
+        if lacking := [node for node in correct if node not in nodes]:
             yield Finding(
-                "totality", f"nodes {list(seen)} have alarm {alarm_id} of {origin}, but not {lacking}"
+                "totality", f"nodes {sorted(nodes)} have alarm {alarm_id} of {origin}, but not {lacking}"
             )
-        elif len({seen[node] for node in correct}) > 1:
-            yield Finding("consistency", f"the nodes end with different versions of {alarm_id} of {origin}")
 
 
 def _audit_correct(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
-    versions: dict[tuple[str, str], str] = {}
     by_origin: defaultdict[str, dict[str, Delivered]] = defaultdict(dict)
-    may_redate = {record.names[origin] for origin in record.liars | record.lost_disk}
     for line in got:
-        before = versions.get((line.origin, line.id))
-        redated = line.origin in may_redate and line.kind == "replayed"
-        if before is not None and not (redated and line.version > before):
+        if by_origin[line.origin].setdefault(line.id, line) is not line:
             yield Finding("duplicate", f"node {node} delivered alarm {line.id} of {line.origin} again")
-        versions[line.origin, line.id] = line.version
-        by_origin[line.origin].setdefault(line.id, line)
     for origin, name in enumerate(record.names):
         if origin in record.liars or not (name in by_origin or origin in record.broadcast):
             continue

@@ -1,233 +1,192 @@
-"""The real runtime on a bad network: votes that are delayed, reordered and lost, under a clock that is moved.
+"""The real machine on a bad network, and without the parts that would make up for a wrong protocol.
 
-The clock stands still until the run finds everything quiet, and then jumps. So no timeout fires only because
-the machine is busy, and no run waits for one.
+Votes are delayed, reordered and lost. Forgeries count as if they were signed. In the first epoch no member
+tells another what it vouches for, so only the protocol can deliver.
 """
 
-from collections.abc import Callable
 from random import Random
+from typing import Any
 
-from rbfoundry.controller.config import Config
-from rbfoundry.controller.machine.catchup import CatchUp
-from rbfoundry.controller.machine.member import Effects, Machine
-from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.store import Store, Surroundings
-from rbfoundry.controller.machine.streams import Candidate, Instance, Stream
+from rbfoundry.controller.machine.batches import read_body
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.effects import Effects
+from rbfoundry.controller.machine.epochs import Proof
+from rbfoundry.controller.machine.instance import Instance
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import Section, StreamName, Votes
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wire import Message, Ref, Vote
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live.drills.plans import draw_part
 from rbfoundry.live.drills.player import Player
 from rbfoundry.live.drills.wire import MARK, frames_of, messages_in
-from rbfoundry.live.liar import FORKED, Liar
-from rbfoundry.live.orders import Decided, Drills, Line, Park, fingerprint
+from rbfoundry.live.liar import UNSIGNED, Liar
+from rbfoundry.live.orders import Decided, Drills, Line, Park, Proposed, fingerprint
 
-_PARKED_SHARE = 0.15  # of the streams, at each node
-# A link's window grows while the clock stands still, and shrinks when it jumps. Held here, it spares the run
-# some 550 frames that hold only a ping or a pong.
-_WINDOW_BYTES = 1 << 20
+_FIRST_EPOCH = 1, 0
+_PARKED_SHARE = 0.15  # of the lanes, at each node
+
+
+class CredulousChains(Chains):
+    """A forgery counts as held, so it meets the protocol. It is in no chain, so no handover spreads it."""
+
+    def attach(self, lane: Lane, ref: Ref) -> bool:
+        return ref.hash.startswith(UNSIGNED) or super().attach(lane, ref)
+
+
+class HeldVouching(Vouching):
+    """Nothing becomes stable in the first epoch, even where one member is a quorum, so no instance closes."""
+
+    def news_for(self, link: Link) -> list[tuple[int, list[tuple[int, bytes]]]]:
+        return [] if self._context.running.id == _FIRST_EPOCH else super().news_for(link)
+
+    def on_stable(self, lane: Lane, ref: Ref) -> None:
+        if ref.epoch != _FIRST_EPOCH:
+            super().on_stable(lane, ref)
 
 
 class DisturbedVoting(Voting):
-    """Logs each deliver step, and may put some off. In a crasher it also loses votes."""
+    """Logs the start and the deliver step of each instance. In a crasher it also loses votes."""
 
     lines: list[Line]
     seed = 0
-    crashers: tuple[str, ...] = ()
-    slow_generation: int | None = None
-    _put_off: tuple[tuple[Stream, int, Instance, Candidate], ...] = ()
+    crashers = 0  # as a set of nodes
 
-    def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
-        value, (epoch, generation, lane, origin) = candidate.value, stream.name
-        if generation == self.slow_generation:
-            self._put_off += ((stream, slot, instance, candidate),)
-            return
-        payload = fingerprint(value.body, hashed=bool(value.size))
-        self.lines.append(
-            Decided(origin, f"{epoch}.{generation:x}.{lane}", slot, fingerprint(candidate.raw), payload)
-        )
-        super().decide(stream, slot, instance, candidate)
+    def propose(self, lane: Lane, ref: Ref) -> None:
+        self.lines.append(Proposed(_label(lane, ref), ref.slot))
+        super().propose(lane, ref)
 
-    def slow_down(self, generation: int | None) -> None:
-        """Decide what was put off, and put off this generation from now on."""
-        self.slow_generation, put_off, self._put_off = generation, self._put_off, ()
-        for stream, slot, instance, candidate in put_off:
-            if stream.instances.get(slot) is instance:
-                self.decide(stream, slot, instance, candidate)
+    def decide(self, instance: Instance, hash: bytes) -> None:
+        lane, ref = instance.lane, instance.candidates[hash].ref
+        body = self.chains.body(lane, ref)
+        payload = fingerprint(read_body(body)[0].payload) if body else "forgery"
+        self.lines.append(Decided(lane.name, _label(lane, ref), ref.slot, fingerprint(hash), payload))
+        super().decide(instance, hash)
 
-    def cast(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, ranks: int
-    ) -> None:
-        if self._name in self.crashers:
-            ranks = self._not_lost(stream, slot, ranks)
-        super().cast(stream, slot, instance, candidate, kind, ranks)
+    def cast(self, instance: Instance, hash: bytes, kind: int, ranks: int) -> None:
+        if self.crashers & self.context.running.bit:
+            ranks = self._not_lost(instance, ranks)
+        super().cast(instance, hash, kind, ranks)
 
-    def _not_lost(self, stream: Stream, slot: int, receivers: int) -> int:
+    def _not_lost(self, instance: Instance, receivers: int) -> int:
         """A crasher's vote may still be on its way to any of its receivers when it dies.
 
         All crashers draw the same plan for an instance: the worst runs need them to fail together.
         """
-        rank, about = stream.program.rank, f"{self.seed} {stream.name.origin} {slot}"
+        rank, about = instance.slots.program.rank, f"{self.seed} {instance.lane.id} {instance.slot}"
         plan, rng = Random(about), Random(f"{about} {rank}")
         share = plan.choice((0.0, 0.0, 0.15, 0.5, 0.85) if rank else (0.15, 0.3, 0.5, 0.8, 1.0))
-        reached = mask(stream.ranks[name] for name in self.crashers) if plan.random() < 0.5 else 1 << rank
+        crashers = mask(instance.slots.rank_of[node] for node in ranks(self.crashers))
+        reached = crashers if plan.random() < 0.5 else 1 << rank
         return receivers & reached | mask(node for node in ranks(receivers) if rng.random() < share)
 
 
-class HeldCatchUp(CatchUp):
-    """While it is `held`, no slot becomes stable, so none is closed before its last votes are cast."""
-
-    held = False
-
-    def weigh_reports(self, now: float) -> None:
-        if not self.held:
-            super().weigh_reports(now)
+def _label(lane: Lane, ref: Ref) -> str:
+    return f"{ref.certificate}.{'urgent' if lane.urgent else 'ordinary'}"
 
 
 class DisturbedMachine(Machine):
-    """Also counts frames, and carries the drills' frames beside its own."""
+    """Also counts frames, and carries the drills' frames beside its own. The roster never changes."""
 
-    catch_up_class = HeldCatchUp
-    catch_up: HeldCatchUp
-    voting_class = DisturbedVoting
+    chains_class, vouching_class = CredulousChains, HeldVouching
+    voting_class: type[DisturbedVoting] = DisturbedVoting
     voting: DisturbedVoting
     player: Player
 
-    def __init__(
-        self, config: Config, store: Store, world: Surroundings, *, first_start: bool, later: Config | None
-    ) -> None:
-        self._now = 0.0
-        super().__init__(config, store, world._replace(monotonic=lambda: self._now), first_start=first_start)
-        self.sent, self.received = [0] * config.n, [0] * config.n  # frames, on the present connections
+    def __init__(self, *arguments: Any, seed: int, first_start: bool) -> None:
+        super().__init__(*arguments, first_start=first_start)
+        first = self.chain.first
+        self._keys, self._index, self._me = first.keys, first.index, self.context.number
+        self.sent, self.received = [0] * first.n, [0] * first.n  # frames, on the present connections
         self.reconnections = 0
-        self.unflushed = self.syncing = self.reorders = self.withholds_votes = False
+        self.reorders = self.withholds_votes = self._drills_due = False
         self.liar: Liar | None = None
-        self._config, self._index = config, {name: index for index, name in enumerate(config.names)}
-        self._held: list[tuple[Peer, Votes]] = []  # until the next flush
-        self._parked: list[tuple[Peer, Votes]] = []  # until the next order to park
+        self._held: list[tuple[bytes, Vote]] = []  # until the next tick
+        self._parked: list[tuple[bytes, Vote]] = []  # until the next order to park
         self._parking = "none"
-        self._slow_senders: dict[bytes, int] = {}  # by stream
-        self._drills_due = False
-        self.voting.lines = []
-        self.prepare(0, lambda: None)
-        if later is not None:
-            self.reconfigure(later)
-
-    def prepare(self, seed: int, on_flush: Callable[[], None]) -> None:
-        self._on_flush = on_flush
-        self._seed = self.voting.seed = seed
-        self._rng = Random(f"{seed} {self.name}")
-
-    def tick(self) -> None:
-        """The controller's own timer moves nothing."""
-
-    def move_clock(self, seconds: float) -> None:
-        self._now += seconds
-        super().tick()
-
-    @property
-    def busy(self) -> bool:
-        """So the controller's timer keeps its slow pace."""
-        return False
-
-    @property
-    def wants_tick(self) -> bool:
-        unfinished = super().busy or bool(self.origin.unconfirmed) or self.midway
-        return unfinished and not self.withholds_votes
+        self._slow_senders: dict[int, int] = {}  # by lane
+        self._seed, self._rng = seed, Random(f"{seed} {self._me}")
+        self.voting.seed, self.voting.lines = seed, []
+        if first_start:  # It spares two rounds of frames. The second epoch begins in the ordinary way.
+            self.epochs.coming = Proof(_FIRST_EPOCH, first.bundle or b"", [])
+            self._change_epoch()
 
     @property
     def midway(self) -> bool:
-        return (self.recovering or len(self.epochs.open) > 1) and not self.withholds_votes
+        return not self.started or self.epoch[0] < self.chain.latest.number
 
-    def connect(self, name: str, epoch: int) -> bool:
-        welcome = super().connect(name, epoch)
-        if welcome and (outbox := self.peers[name].outbox):
-            outbox.window = outbox._smallest_window = _WINDOW_BYTES
-            self.reconnections += 1
-            self.unflushed = True
-        return welcome
+    def connect(self, peer: bytes, known: int = 0) -> None:
+        super().connect(peer, known)
+        self.reconnections += 1
 
-    def disconnect(self, name: str) -> None:
-        if self.peers[name].outbox is not None:
-            self.reconnections += 1
-            self.unflushed = True
-            self.sent[self._index[name]] = self.received[self._index[name]] = 0
-        super().disconnect(name)
+    def disconnect(self, peer: bytes) -> None:
+        self.reconnections += self.context.peers[peer].link is not None
+        self.sent[self._index[peer]] = self.received[self._index[peer]] = 0
+        super().disconnect(peer)
 
-    def receive(self, name: str, frame: bytes | memoryview) -> None:
-        self.received[self._index[name]] += 1
-        self.unflushed = True
+    def receive(self, peer: bytes, frame: bytes) -> None:
+        self.received[self._index[peer]] += 1
         if frame[:1] == MARK:
             for message in messages_in(frame):
-                self.player.receive(self._index[name], message)
+                self.player.receive(self._index[peer], message)
             self._drills_due = True
         else:
-            super().receive(name, frame)
+            super().receive(peer, frame)
 
-    def accept(self, payload: bytes, urgent: bool = False, time: int | None = None) -> str:
-        self.unflushed = True
-        return super().accept(payload, urgent, time)
-
-    def on_section(self, peer: Peer, section: Section) -> None:
+    def on_message(self, peer: bytes, message: Message) -> None:
         if self.liar is not None:
-            self.liar.hear(peer, section)
-        if not isinstance(section, Votes):
-            super().on_section(peer, section)
+            self.liar.hear(message)
+        if not isinstance(message, Vote):
+            self._let_votes_arrive()  # A vote does not name its epoch, so it may not pass a `Hello`.
+            super().on_message(peer, message)
         elif not self.withholds_votes:
-            if section.stream not in self._slow_senders:
-                self._slow_senders[section.stream] = self._pick_slow_senders(section.stream)
-            slow = self._slow_senders[section.stream] >> self._index[peer.name] & 1
-            (self._parked if slow else self._held).append((peer, section))
+            if message.lane not in self._slow_senders:
+                self._slow_senders[message.lane] = self._pick_slow_senders(message.lane >> 1)
+            slow = self._slow_senders[message.lane] >> self._index[peer] & 1
+            (self._parked if slow else self._held).append((peer, message))
 
     def park(self, order: Park) -> None:
         self._held += self._parked
         self._parking, self._parked, self._slow_senders = order.which, [], {}
-        # So that neighbours get the two sides of a liar's fork in opposite orders, whatever the timing.
-        self.voting.slow_down(FORKED[self._config.me % 2] if order.which == "random" else None)
 
-    def _pick_slow_senders(self, stream: bytes) -> int:
-        n, me = self._config.n, self._config.me
+    def _pick_slow_senders(self, origin: int) -> int:
+        n = len(self._keys)
         if self._parking == "origin":  # one node hears from the origin last of all
-            origin = self._index[StreamName.read(stream).origin]
-            return 1 << origin if (origin + 1 + (self._seed + origin) % (n - 1)) % n == me else 0
-        may_park = self._parking == "random" and StreamName.read(stream).generation not in FORKED
-        return self._rng.getrandbits(n) if may_park and self._rng.random() < _PARKED_SHARE else 0
+            return 1 << origin if (origin + 1 + (self._seed + origin) % (n - 1)) % n == self._me else 0
+        may_park = self._parking == "random" and self._rng.random() < _PARKED_SHARE
+        return self._rng.getrandbits(n) if may_park else 0
 
-    def flush(self) -> Effects:
+    def _let_votes_arrive(self) -> None:
         held, self._held = self._held, []
         if self.reorders:
             self._rng.shuffle(held)
-        for peer, votes in held:
-            self.voting.on_votes(peer, votes)
-        effects = super().flush()
-        self.syncing |= effects.sync
+        for peer, vote in held:
+            super().on_message(peer, vote)
+
+    def tick(self) -> bool:
+        self._let_votes_arrive()
+        return super().tick()
+
+    def effects(self) -> Effects:
+        effects = super().effects()
         if self._drills_due:
             self._drills_due = False
             for node, messages in self.player.run().items():
-                if self.peers[name := self._config.names[node]].outbox is not None:
-                    effects.frames.setdefault(name, []).extend(frames_of(messages))
-        for name, frames in effects.frames.items():
-            self.sent[self._index[name]] += len(frames)
-        self.unflushed = False
-        self._on_flush()
+                if self.context.peers[key := self._keys[node]].link is not None:
+                    effects.frames += [(key, frame) for frame in frames_of(messages)]
+        for key, _ in effects.frames:
+            self.sent[self._index[key]] += 1
         return effects
 
-    def synced(self) -> None:
-        self.syncing, self.unflushed = False, True
-        super().synced()
-
     def begin_drills(self, order: Drills) -> None:
-        protocol, me = self._config.protocol, self._config.me
+        """They are broadcasts of node 0, whose ranks are the roster's order."""
+        protocol = self.context.running.plans[0].protocol
         lying, crashing = (list(map(int.from_bytes, sets)) for sets in (order.lying, order.crashing))
-        part = draw_part(protocol, me, self._seed, order.count, lying, crashing)
-        self.player = Player(protocol, me, part, order.count)
+        part = draw_part(protocol, self._me, self._seed, order.count, lying, crashing)
+        self.player = Player(protocol, self._me, part, order.count)
 
     def enter_phase(self, number: int) -> None:
         self.player.enter(number)
-        # A clock that stands still holds back the peers' reports, but with n - 1 faults a node needs none.
-        self._drills_due = self.catch_up.held = True
-
-    def end_drills(self) -> tuple[int, int]:
-        """The drills in which this node delivered each value."""
-        self.catch_up.held = False
-        return self.player.deliver()
+        self._drills_due = True

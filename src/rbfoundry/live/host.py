@@ -15,13 +15,12 @@ import msgspec
 
 from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
-from rbfoundry.controller.group import split_address
-from rbfoundry.live.orders import encode
+from rbfoundry.controller.addresses import split_address
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
 from rbfoundry.live.actor import ERRORS, LOG
 from rbfoundry.live.forker import Forker
-from rbfoundry.live.orders import Reply, read_framed
+from rbfoundry.live.orders import Reply, encode, read_framed
 
 _SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT}
 _PORT_TRIES = 256

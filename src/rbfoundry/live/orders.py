@@ -7,23 +7,41 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from rbfoundry.controller.bundle import Bundle, Plan
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.protocol import Protocol
 
 WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can overflow it
+STEERED = b"value 0", b"value 1"  # the payloads that stand for a counterexample's two values
 
 Disk = Literal["current", "old", "empty"]
 
+encode = msgspec.msgpack.Encoder().encode
 
-class Reconfigure(Struct, tag=True):
-    """Move to this epoch, and count a peer as connected only once it has moved too."""
 
-    group: Group
-    keys: Keys
+class Unproven(Bundle, frozen=True, kw_only=True):
+    """A bundle that may be wrong or floodable. It comes parsed, which spares each node that work."""
+
+    protocols: tuple[Protocol, ...]
+    chosen: tuple[tuple[int, tuple[int, ...]], ...]  # for each origin: which protocol, and its ranks
+
+    def check(self, certificate: Certificate) -> None:
+        pass
+
+    def plans(self, certificate: Certificate) -> tuple[Plan, ...]:
+        return tuple(Plan(self.protocols[number], ranks) for number, ranks in self.chosen)
+
+    @classmethod
+    def of(cls, source: str, protocol: Protocol) -> "Unproven":
+        """Every origin runs `protocol`, with ranks that follow the roster from itself on."""
+        n = protocol.n
+        chosen = tuple((0, (*range(origin, n), *range(origin))) for origin in range(n))
+        return cls(source, n, (), protocols=(protocol,), chosen=chosen)
 
 
 class Setup(Struct):
-    protocol: Protocol
+    bundle: Unproven
     group: Group
     keys: Keys
     seed: int
@@ -31,7 +49,6 @@ class Setup(Struct):
     steered: bool
     keeps_disk: bool  # only a node that will read its disk again has a use for one
     disk: Disk | None = None  # what a restart finds
-    moved: Reconfigure | None = None  # it has this later epoch too before it meets a peer
 
 
 # Orders for a node.
@@ -51,7 +68,13 @@ class Tick(Struct, tag=True):
 
 
 class Broadcast(Struct, tag=True):
+    """One batch, as far as the window has room."""
+
     payloads: list[bytes]
+
+
+class Reconfigure(Struct, tag=True):
+    group: Group
 
 
 class Do(Struct, tag=True):
@@ -91,9 +114,9 @@ class Phase(Struct, tag=True):
 
 
 class Listen(Struct, tag=True):
-    """A liar gathers values to replay, and still behaves."""
+    """A liar gathers batches to replay, and still behaves."""
 
-    keys: list[Keys]  # of every liar, in each epoch
+    keys: list[Keys]  # of every liar
 
 
 class Pose(Struct, tag=True):
@@ -104,9 +127,8 @@ class Pose(Struct, tag=True):
 class Step(Struct, tag=True):
     """One step of a counterexample. A liar is only ever told to send."""
 
-    do: Literal["receive", "send", "deliver", "release"]
-    stream: bytes
-    value: bytes = b""
+    do: Literal["begin", "receive", "send", "deliver", "release"]
+    value: int = 0
     kind: int = 0
     nodes: int = 0  # the sender, the receivers, or at the release the crashers, as a set
 
@@ -123,11 +145,8 @@ class Status(Struct):
     sent: list[int]  # frames, for each node, on the present connection
     received: list[int]
     reconnections: int  # connections begun or ended
-    wants_tick: bool
-    midway: bool  # in a recovery or a change of epoch, or with broadcasts that wait for room
+    midway: bool  # in a start or a change of epoch, or with broadcasts that wait for room
     votes: int  # received from other nodes
-    stream: bytes = b""  # a steered origin's
-    value: bytes = b""
 
 
 # Requests for a host.
@@ -183,14 +202,21 @@ class Started(Struct, tag="started", tag_field="event"):
     disk: Disk
 
 
+class Proposed(Struct, gc=False, tag="proposed", tag_field="event"):
+    """This node has begun an instance as its origin."""
+
+    lane: str
+    slot: int
+
+
 class Decided(Struct, gc=False, tag="decided", tag_field="event"):
-    """The protocol's deliver step, before the runtime puts the instance in its origin's order."""
+    """The protocol's deliver step, before the runtime puts the batch in its origin's order."""
 
     origin: str
-    stream: str
+    lane: str  # with its epoch
     slot: int
     id: str
-    payload: str  # its fingerprint
+    payload: str  # the fingerprint of its first
 
 
 class Delivered(Struct, gc=False, tag="delivered", tag_field="event"):
@@ -211,7 +237,7 @@ class Drilled(Struct, tag="drilled", tag_field="event"):
     one: bytes
 
 
-Line = Started | Decided | Delivered | Drilled
+Line = Started | Proposed | Decided | Delivered | Drilled
 
 _decode_lines = msgspec.json.Decoder(Line).decode_lines
 
@@ -221,8 +247,8 @@ def read_log(data: bytes) -> list[Line]:
     return _decode_lines(data[: data.rfind(b"\n") + 1])
 
 
-def fingerprint(payload: bytes, *, hashed: bool = False) -> str:
-    return (payload if hashed else hashlib.sha256(payload).digest()).hex()[:24]
+def fingerprint(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()[:24]
 
 
 async def read_framed(reader: asyncio.StreamReader) -> bytes:

@@ -18,6 +18,7 @@ from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
 from rbfoundry.live.hints import find_hint
 from rbfoundry.live.host import Host, LocalHost
+from rbfoundry.live.orders import Unproven
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import DrillsSpoiled, Script
 from rbfoundry.live.stage import NodeFailed, NodeLost, Stage
@@ -82,7 +83,7 @@ async def run_live_async(
     lost_machine = False
     try:
         for _ in range(_TRIES):
-            stage = Stage(protocol, model, seed, hosts or [local], seconds)
+            stage = Stage(Unproven.of(text, protocol), model, seed, hosts or [local], seconds)
             script, unfinished, spoiled = Script(stage, protocol, seed, expected), "", False
             try:
                 async with asyncio.timeout_at(deadline):

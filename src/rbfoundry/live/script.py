@@ -1,25 +1,23 @@
-"""What happens in a live run: seeded faults in three acts, or the steps of a counterexample."""
+"""What happens in a live run: seeded faults in four acts, or the steps of a counterexample."""
 
 import random
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from rbfoundry.controller.machine.wire import ORDINARY, TAG, StreamName, Value, encode
 from rbfoundry.core.protocol import Protocol, mask
 from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live import orders
-from rbfoundry.live.audit import Finding, Record, audit
+from rbfoundry.live.audit import LACKS, Finding, Record, audit
 from rbfoundry.live.drills.placements import Placements, place
 from rbfoundry.live.drills.player import PHASES
 from rbfoundry.live.drills.wire import pack
-from rbfoundry.live.orders import WINDOW, Disk, fingerprint, read_log
+from rbfoundry.live.orders import STEERED, WINDOW, Disk, fingerprint, read_log
 from rbfoundry.live.stage import NodeLost, Stage, name_of, together
 
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
 _DISKS: tuple[Disk, ...] = ("current", "old", "empty")
-_LACKS = "validity", "totality", "catch-up"
 _LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
 _Orders = dict[int, list[orders.Order]]
@@ -42,13 +40,14 @@ class Script:
         self._stage, self._protocol, self._expected = stage, protocol, expected_messages
         self._rng, self._began = random.Random(seed), time.monotonic()
         self._disks: dict[int, Disk] = {}
+        self._vouching = False  # until then, nothing but the protocol can deliver
 
     def _note(self, text: str, *faults: str) -> None:
         self.timeline.append((round(time.monotonic() - self._began, 3), text))
         self.faults.update(faults)
 
     def _order_to_broadcast(self, node: int, alarms: int, *others: bytes) -> orders.Broadcast:
-        payloads = [*(self._rng.randbytes(self._rng.randint(100, 300)) for _ in range(alarms)), *others]
+        payloads = [*(self._rng.randbytes(self._rng.randint(20, 100)) for _ in range(alarms)), *others]
         self.broadcast[node] += map(fingerprint, payloads)
         return orders.Broadcast(payloads)
 
@@ -59,7 +58,7 @@ class Script:
     async def _tell(self, given: _Orders) -> None:
         await together(self._stage.tell(node, *own) for node, own in given.items())
 
-    async def _audit(self, *, caught_up: bool, drills: Placements | None = None) -> bool:
+    async def _audit(self, *, held_up: bool = False, drills: Placements | None = None) -> bool:
         """Until the `drills` are over, the nodes that will be faulty are held to everything, if they live."""
         stage = self._stage
         logs = [read_log(data) for data in await stage.logs()]
@@ -74,7 +73,8 @@ class Script:
             restarted=frozenset(self._disks.keys() & stage.alive),
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
             drills=drills,
-            caught_up=caught_up,
+            caught_up=self._vouching,
+            held_up=held_up,
         )
         self.findings = audit(record)
         if drills and record.drill_results:
@@ -88,13 +88,15 @@ class Script:
 
     async def _audit_at_rest(self) -> bool:
         """What is lacking counts only once every timeout has passed. Most runs lack nothing before that."""
-        restless = await self._stage.run_timers(to_the_end=False)
-        if not await self._audit(caught_up=True):
+        stage, held_up = self._stage, not self._vouching
+        await stage.settle()
+        restless = [] if held_up else await stage.run_timers(to_the_end=False)
+        if not await self._audit(held_up=held_up):
             # If the run is cut short now, only what no timeout could have mended stands.
-            self.findings = [finding for finding in self.findings if finding.violation not in _LACKS]
-            restless = await self._stage.run_timers(to_the_end=True)
-            await self._audit(caught_up=True)
-        if restless and not self.findings:
+            self.findings = [finding for finding in self.findings if finding.violation not in LACKS]
+            restless = await stage.run_timers(to_the_end=True)
+            await self._audit(held_up=held_up)
+        if restless and not held_up and not self.findings:
             raise NodeLost(f"nodes {restless} still had work to do after all their timeouts had passed")
         return not self.findings
 
@@ -110,7 +112,7 @@ class Script:
         await stage.open(liars, crashers, [node for node, disk in disks.items() if disk != "empty"])
         self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
         old = [node for node, disk in disks.items() if disk == "old"]
-        if await self._calm() and await self._storm(old) and disks:
+        if await self._calm() and await self._storm(old) and await self._change_epoch() and disks:
             await self._repair(disks)
 
     def _pick_disks(self, liars: list[int], crashers: list[int]) -> dict[int, Disk]:
@@ -121,17 +123,14 @@ class Script:
         return disks | {self._rng.choice(crashers): self._rng.choice(_DISKS[1:])}
 
     async def _calm(self) -> bool:
-        """The drills, and beside them a few broadcasts with no fault but delay, to count the messages.
-
-        The clocks stand still, so nothing catches up: only the protocol can deliver.
-        """
+        """The drills, and beside them a few broadcasts with no fault but delay, to count the messages."""
         stage = self._stage
         placed = place(self._protocol, stage.model, self._rng)
         self.placements = placed.possible
         drills = orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
         given: _Orders = {node: [drills, orders.Park("origin")] for node in stage.nodes}
         for node in stage.liars:
-            given[node].append(orders.Listen(stage.liars_keys))
+            given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
         await self._tell(given)
         await stage.settle()
         self._note("all are connected")
@@ -150,7 +149,7 @@ class Script:
         self._need_everyone()
         if reconnections != stage.reconnections:
             raise NodeLost("a connection was reset during the drills, which may have lost their messages")
-        if await self._audit(caught_up=False, drills=placed):
+        if await self._audit(drills=placed):
             self._need_everyone()  # its log may have gone with it
             total = sum(status.votes for status in stage.statuses.values())
             self.messages = round(total / len(talkers))
@@ -164,10 +163,11 @@ class Script:
             raise DrillsSpoiled(f"nodes {lost} were lost before the drills were judged")
 
     async def _storm(self, old: list[int]) -> bool:
-        stage, rng = self._stage, self._rng
-        honest = [node for node in stage.nodes if node not in stage.liars]
-        correct = [node for node in honest if node not in stage.crashers]
-        given: _Orders = {node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in honest}
+        """The model's faults. The protocol alone must finish each instance, since a change would cure any."""
+        stage, rng, correct = self._stage, self._rng, self._stage.correct
+        given: _Orders = {
+            node: [orders.Disturb(stage.crashers), orders.Park("random")] for node in correct + stage.crashers
+        }
         for node in old:
             given[node].append(orders.Do("CopyDisk"))
         self._note("votes are delayed and reordered from here on", "delay", "reordering")
@@ -177,66 +177,65 @@ class Script:
         if stage.liars and len(correct) > 1:
             given[stage.liars[0]].append(orders.Pose(*rng.sample(correct, 2)))
         for node in stage.crashers:
-            given[node].append(self._order_to_broadcast(node, _CRASHER_ALARMS))
+            given[node] += (self._order_to_broadcast(node, 1) for _ in range(_CRASHER_ALARMS))
             self._note(f"node {node} loses some of its votes", "lost messages")
         flooder, other = rng.choice(correct), rng.choice(correct)
-        given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 2, b"twice", b"twice", b""))
         given[other].append(self._order_to_broadcast(other, 0, rng.randbytes(2000)))
+        given[flooder].append(self._order_to_broadcast(flooder, 1, b"twice", b"twice", b""))
+        given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 3))
         self._note(f"node {flooder} broadcasts more than its window holds", "flood")
         await self._tell(given)
         await stage.settle()
-        await self._change_epoch(honest, correct)
-        self._note("quiet; the votes that were held back arrive, and the clocks run")
-        await self._tell(
-            {
-                node: [orders.Do("Straddle") if node in stage.liars else orders.Park("none")]
-                for node in stage.nodes
-            }
-        )
-        return await self._audit_at_rest()
-
-    async def _change_epoch(self, honest: list[int], correct: list[int]) -> None:
-        """Under traffic, while the crashers die, and with one node cut off and one that moves last."""
-        stage, rng = self._stage, self._rng
-        stage.change_epoch()
-        cut, paused = rng.choice(honest), rng.choice(correct)
-        given: _Orders = {node: [] for node in rng.sample(stage.nodes, len(stage.nodes))}
-        given[cut].append(orders.Cut(peers := self._some(set(stage.nodes) - {cut}, 3)))
-        for node in (*stage.crashers, *self._some(correct, 2)):
-            given[node].append(self._order_to_broadcast(node, 1))
-        for node, own in given.items():
-            own.append(
-                orders.Do("Die")
-                if node in stage.crashers
-                else orders.Reconfigure(stage.group, stage.keys[node])
-            )
-        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
-        self._note("the last nodes move to the new epoch", "change of epoch")
+        given = {node: [self._order_to_broadcast(node, 1), orders.Do("Die")] for node in stage.crashers}
         if stage.crashers:
             self._note(f"nodes {stage.crashers} are killed in the middle of a frame", "kill in mid-send")
+        await self._on_a_bad_network(given)
+        await together(stage.signal(node, "kill") for node in stage.crashers)
+        await stage.settle()
+        self._note("quiet; the votes that were held back arrive")
+        await self._tell({node: [orders.Park("none")] for node in correct})
+        return await self._audit_at_rest()
+
+    async def _on_a_bad_network(self, given: _Orders) -> None:
+        """Give these orders under traffic, while one node is cut off from some peers and one is paused."""
+        stage, rng = self._stage, self._rng
+        cut, paused, talker = (rng.choice(stage.correct) for _ in range(3))
+        peers = self._some(set(stage.nodes) - {cut}, 3)
+        given.setdefault(talker, []).insert(0, self._order_to_broadcast(talker, 1))
+        given.setdefault(cut, []).insert(0, orders.Cut(peers))
+        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
         await stage.signal(paused, "pause")
-        last = given.pop(paused)
+        last = given.pop(paused, [])
         await self._tell(given)
         await stage.signal(paused, "resume")
         await stage.tell(paused, *last)
         await stage.tell(cut, orders.Cut([]))
-        await together(stage.signal(node, "kill") for node in stage.crashers)
+
+    async def _change_epoch(self) -> bool:
+        """One node is given a certificate. The handover spreads what the storm has left with only a few."""
+        stage, self._vouching = self._stage, True
+        stage.change_epoch()
+        first = self._rng.choice(stage.correct)
+        self._note(f"node {first} is given a new certificate", "change of epoch")
+        await self._on_a_bad_network({first: [orders.Reconfigure(stage.group)]})
         await stage.settle()
+        given = {node: [orders.Do("Straddle")] for node in stage.liars}
+        await self._tell(given | {first: [self._order_to_broadcast(first, 1)]})
+        return await self._audit_at_rest()
 
     async def _repair(self, disks: dict[int, Disk]) -> bool:
-        """Under traffic, nodes start again. One at least has lost its disk, and so forks its own order."""
+        """Under traffic, nodes start again. One at least has lost its disk."""
         stage, self._disks = self._stage, disks
         for node, disk in self._disks.items():
-            self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)", "fork")
+            self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)")
 
         async def restart(node: int, order: orders.Broadcast) -> None:
             await stage.start(node, self._disks[node])
             await stage.tell(node, order)
 
-        correct = [node for node in stage.nodes if node not in stage.liars + stage.crashers]
         await together(
             (restart if node in disks else stage.tell)(node, self._order_to_broadcast(node, 1))
-            for node in (*disks, *self._some(correct, 1))
+            for node in (*disks, *self._some(stage.correct, 1))
         )
         return await self._audit_at_rest()
 
@@ -247,39 +246,34 @@ class Script:
             f"started {len(stage.nodes)} nodes; liars {stage.liars}, crashers {stage.crashers}", "steering"
         )
         await stage.settle()
-        values = [encode(Value.of(TAG.pack(1, b"", 0), 1, b"value %d" % number)) for number in (0, 1)]
-        if 0 in trace.liars:
-            stream = StreamName(stage.group.epoch, 0, ORDINARY, name_of(0)).id
-        else:
-            status = await stage.tell(0, self._order_to_broadcast(0, 0, b"value 0"))
-            if status is None or not status.stream:
-                raise NodeLost("the origin did not begin its broadcast")
-            stream, values[0] = status.stream, status.value
+        self.broadcast[0] += [fingerprint(STEERED[0])] * (0 not in trace.liars)
+        await together(self._step(node, orders.Step("begin")) for node in stage.nodes[1:])
+        await self._step(0, orders.Step("begin"))
         for number, step in enumerate(trace.steps, 1):
-            value = values[step.value]
+            value = step.value
             if isinstance(step, Receive):
                 kind = self._protocol.types.index(step.type)
                 if step.sender in trace.liars:
-                    await self._step(step.sender, orders.Step("send", stream, value, kind, 1 << step.node))
+                    await self._step(step.sender, orders.Step("send", value, kind, 1 << step.node))
                 await stage.settle()
-                await self._step(step.node, orders.Step("receive", stream, value, kind, 1 << step.sender))
-                text = f"receives {step.type}({step.value}) from {step.sender}"
+                await self._step(step.node, orders.Step("receive", value, kind, 1 << step.sender))
+                text = f"receives {step.type}({value}) from {step.sender}"
             elif isinstance(step, Send):
                 kind = self._protocol.types.index(step.type)
-                await self._step(step.node, orders.Step("send", stream, value, kind, mask(step.to)))
-                text = f"sends {step.type}({step.value}) to {list(step.to)}"
+                await self._step(step.node, orders.Step("send", value, kind, mask(step.to)))
+                text = f"sends {step.type}({value}) to {list(step.to)}"
             else:
-                await self._step(step.node, orders.Step("deliver", stream, value))
-                text = f"delivers {step.value}"
+                await self._step(step.node, orders.Step("deliver", value))
+                text = f"delivers {value}"
             self._note(f"step {number}: node {step.node} {text}")
         await stage.settle()
         await together(stage.signal(node, "kill") for node in trace.crashers)
         await stage.settle()
         self._note("the crashers are killed, and the correct nodes run on by themselves")
-        release = orders.Step("release", stream, nodes=mask(trace.crashers))
+        release = orders.Step("release", nodes=mask(trace.crashers))
         await together(self._step(node, release) for node in stage.alive - set(trace.liars))
         await stage.settle()
-        await self._audit(caught_up=False)
+        await self._audit()
 
     async def _step(self, node: int, step: orders.Step) -> None:
         if await self._stage.tell(node, step) is None:

@@ -4,23 +4,20 @@ import asyncio
 import secrets
 from collections.abc import Awaitable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Literal, TypeVar
 
 import msgspec
 
-from rbfoundry.controller.group import Keys, Member, make_group
-from rbfoundry.live.orders import encode
+from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import Protocol, mask, ranks
+from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.host import Host
-from rbfoundry.live.orders import Disk, Reply, Setup, Status
+from rbfoundry.live.orders import Disk, Reply, Setup, Status, Unproven, encode
 
 # Each passes most of the runtime's timeouts, and the last ones together pass the longest.
-_TICK_SECONDS = (2.5,) * 12 + (100.0,) * 4
-# A run begins in the middle of a rolling change of epoch, with only this many nodes yet to move. They are
-# the first of the roster, who dial. To move the others later too would double the handshakes.
-_LAST_TO_MOVE = 2
+_TICK_SECONDS = (3.0,) * 12 + (100.0,) * 4
 _RETRY_SECONDS = 0.2
 _CLEAN_UP_SECONDS = 20
 
@@ -56,7 +53,7 @@ class Stage:
     """A faulty node may vanish at any time. Any other that does ends the run."""
 
     def __init__(
-        self, protocol: Protocol, model: Model, seed: int, hosts: Sequence[Host], seconds: float
+        self, bundle: Unproven, model: Model, seed: int, hosts: Sequence[Host], seconds: float
     ) -> None:
         self.model = model
         self.nodes = range(model.n)
@@ -66,9 +63,14 @@ class Stage:
         self.alive: set[int] = set()
         self.reconnections: dict[int, int] = {}
         self.statuses: dict[int, Status] = {}
+        self._lying: set[int] = set()
         self._with_disks: Sequence[int] = ()
-        self._protocol, self._seed, self._hosts = protocol, seed, hosts
+        self._bundle, self._seed, self._hosts = bundle, seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
+
+    @property
+    def correct(self) -> list[int]:
+        return [node for node in self.nodes if node not in self.liars + self.crashers]
 
     async def open(
         self,
@@ -83,29 +85,24 @@ class Stage:
         members = [
             Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
         ]
-        self.group, self.keys = make_group("live", members, [self.model.fault])
-        self._next = make_group("live", members, [self.model.fault], after=self.group)
+        self._certify = partial(make_group, "live", members, [self.model.fault], bundle=self._bundle)
+        self.group, self.keys = self._certify()
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
         await together(self.start(node, steered=steered) for node in slowest_first)
 
-    @property
-    def liars_keys(self) -> list[Keys]:
-        return [keys[node] for keys in (self.keys, self._next[1]) for node in self.liars]
-
     def change_epoch(self) -> None:
-        """A node that is not there yet moves when it is told to, or when it starts again."""
-        self.group, self.keys = self._next
+        """One node must be given the new certificate. Those that start again have it."""
+        self.group, _ = self._certify(after=self.group)
 
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
         setup = Setup(
-            self._protocol, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
+            self._bundle, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
         )
-        if disk is None and not steered and node >= _LAST_TO_MOVE:
-            setup.moved = orders.Reconfigure(self._next[0], self._next[1][node])
         request = orders.Start(self._run, node, setup, self._lease)
         self.alive.add(node)
+        (self._lying.add if liar else self._lying.discard)(node)
         self.statuses.pop(node, None)
         await (self._about(request) if disk is None else self._insist(request))
 
@@ -160,28 +157,21 @@ class Stage:
         return unsettled
 
     async def run_timers(self, *, to_the_end: bool) -> list[int]:
-        """Settle, and move the clocks of the nodes that wait for them. Returns those that still wait.
+        """Move the clocks of a settled group. Returns the honest nodes that are still midway in something.
 
-        It stops as soon as no node is midway through anything, unless it goes on `to_the_end`. Then every
-        honest clock passes every timeout, since a node that looks idle may have one running too.
+        It stops as soon as there are none, unless it goes on `to_the_end`. Then every clock passes every
+        timeout, since a node that looks idle may have one running too.
         """
-        await self.settle()
         for number, seconds in enumerate(_TICK_SECONDS):
-            chosen = {node for node in self.alive if self.statuses[node].midway}
-            if to_the_end:
-                chosen |= {*self._waiting(), *self.alive.difference(self.liars)}
-            elif not chosen:
-                return []
-            elif number >= 2:
-                chosen.update(self._waiting())
-            tick = orders.Tick(seconds)  # twice, since the first may only start a timer
-            await together(self.tell(node, tick, tick) for node in chosen)
+            if not (to_the_end or self._midway()):
+                break
+            chosen = self.alive if to_the_end or number >= 2 else self._midway()
+            await together(self.tell(node, orders.Tick(seconds)) for node in [*chosen])
             await self.settle()
-        return self._waiting()
+        return self._midway()
 
-    def _waiting(self) -> list[int]:
-        statuses = self.statuses
-        return [node for node in sorted(self.alive) if statuses[node].wants_tick or statuses[node].midway]
+    def _midway(self) -> list[int]:
+        return [node for node in sorted(self.alive - self._lying) if self.statuses[node].midway]
 
     async def logs(self) -> list[bytes]:
         """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards."""

@@ -1,14 +1,19 @@
-"""A real node whose scheduler is a counterexample: votes cross real links, but wait for their step."""
+"""A real node whose scheduler is a counterexample: votes cross real links, but wait for their step.
 
-from collections.abc import Sequence
+A counterexample is the first slot of node 0's ordinary lane. Each value is a batch that any node can build.
+"""
 
-from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.streams import Candidate, Instance, Stream
-from rbfoundry.controller.machine.wire import Votes
+from functools import cached_property
+
+from rbfoundry.controller.machine.batches import Line, Signed, inline, make_batch
+from rbfoundry.controller.machine.instance import Instance
+from rbfoundry.controller.machine.wire import Vote
 from rbfoundry.core.protocol import ranks
 from rbfoundry.core.step import LocalRule
 from rbfoundry.live.faults import DisturbedMachine, DisturbedVoting
-from rbfoundry.live.orders import Step
+from rbfoundry.live.orders import STEERED, Step
+
+_TIME = 1  # in microseconds
 
 
 class Refused(Exception):
@@ -16,72 +21,60 @@ class Refused(Exception):
 
 
 class SteeredVoting(DisturbedVoting):
-    """A counterexample is the first slot of one stream of node 0, so ranks are places in the roster."""
-
-    proposed = b"", b""  # at the origin: the stream and the value
     _steered = True
-    _arrived: frozenset[tuple[int, int, bytes]] = frozenset()  # sender, type and value
+    _arrived: frozenset[tuple[int, int, bytes]] = frozenset()  # sender, type and hash
 
-    def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
-        self.proposed = stream.id, candidate.raw
-        super().propose(stream, slot, candidate)
-
-    def on_votes(self, peer: Peer, section: Votes) -> None:
+    def receive(self, instance: Instance, rank: int, kind: int, hash: bytes) -> None:
         if self._steered:
-            sender = self._streams.open(section.stream).ranks[peer.name]
-            self._arrived |= {(sender, kind, value) for _, kind, value, _ in section.items}
+            self._arrived |= {(rank, kind, hash)}
         else:
-            super().on_votes(peer, section)
+            super().receive(instance, rank, kind, hash)
 
-    def receive(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
-    ) -> None:
-        if self._steered:
-            self._arrived |= {(rank, kind, candidate.raw)}
-        else:
-            super().receive(stream, slot, instance, candidate, rank, kind)
-
-    def act(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rules: Sequence[LocalRule]
-    ) -> None:
+    def act(self, instance: Instance, hash: bytes, rules: tuple[LocalRule, ...]) -> None:
         if not self._steered:
-            super().act(stream, slot, instance, candidate, rules)
+            super().act(instance, hash, rules)
 
-    def take(self, step: Step) -> None:
-        stream = self._streams.open(step.stream)
-        instance = stream.instance(0)
+    def take(self, step: Step, instance: Instance, hash: bytes) -> None:
+        node, sender = instance.node, step.nodes.bit_length() - 1
         if step.do == "release":
-            self._release(stream, instance, step.nodes)
-            return
-        candidate, sender = instance.candidate(step.value), step.nodes.bit_length() - 1
-        if step.do == "receive" and (sender, step.kind, step.value) in self._arrived:
-            instance.receive(sender, step.kind, candidate)
-        elif step.do == "send" and not step.nodes & ~instance.may_send(step.kind, candidate):
-            self.cast(
-                stream, 0, instance, candidate, step.kind, instance.send(step.kind, candidate, step.nodes)
-            )
-        elif step.do == "deliver" and instance.may_deliver(candidate):
-            instance.deliver(candidate)
-            self.decide(stream, 0, instance, candidate)
+            self._release(instance, step.nodes)
+        elif step.do == "receive" and (sender, step.kind, hash) in self._arrived:
+            node.receive(sender, step.kind, hash)
+        elif step.do == "send" and not step.nodes & ~node.may_send(step.kind, hash):
+            self.cast(instance, hash, step.kind, node.send(step.kind, hash, step.nodes))
+        elif step.do == "deliver" and node.may_deliver(hash):
+            node.deliver(hash)
+            self.decide(instance, hash)
         else:
             raise Refused(f"its rules do not allow it to {step.do} now")
 
-    def _release(self, stream: Stream, instance: Instance, crashers: int) -> None:
+    def _release(self, instance: Instance, crashers: int) -> None:
         self._steered = False
-        for candidate in list(instance.candidates.values()):
-            self.act(stream, 0, instance, candidate, stream.program.rules)
-        for sender, kind, value in sorted(self._arrived):
+        self.resume(instance.lane)
+        for sender, kind, hash in sorted(self._arrived):
             if not crashers >> sender & 1:
-                self.receive(stream, 0, instance, instance.candidate(value), sender, kind)
+                self.receive(instance, sender, kind, hash)
 
 
 class SteeredMachine(DisturbedMachine):
     voting_class = SteeredVoting
     voting: SteeredVoting
 
+    @cached_property
+    def _batches(self) -> list[Signed]:
+        """A hash does not cover the signature, and no node checks that."""
+        keys, group = self.context.keys, self.context.group
+        return [make_batch(keys, group, 0, self.epoch, None, [Line(payload, _TIME)]) for payload in STEERED]
+
     def take(self, step: Step, *, lies: bool) -> None:
-        if lies:
+        instance, (ref, header, body) = self.voting.instance(self.context.lane(0), 0), self._batches[step.value]
+        if step.do == "begin":
+            for batch in self._batches:  # A node that has decided would take no vote for a new one.
+                instance.candidate(batch.ref)
+            if self._me == 0 and not lies:
+                self.broadcast(STEERED[0], time_ns=1000 * _TIME)
+        elif lies:
             for node in ranks(step.nodes):
-                self.say(self._config.names[node], Votes(step.stream, [(0, step.kind, step.value, b"")]))
+                self.say(self._keys[node], Vote(0, 0, step.kind, inline(header, body)))
         else:
-            self.voting.take(step)
+            self.voting.take(step, instance, ref.hash)

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program
 from rbfoundry.chaos.history import DiskState, Recorder
 from rbfoundry.chaos.processes import NotRecovering, Processes
+from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
 from rbfoundry.core.model import Model
 
-_RELAY = b"protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
+_RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
 _REMOVED = 3  # the exit code of `rbfoundry node`
 
 
@@ -24,7 +25,7 @@ class Group(Processes):
     def __init__(
         self,
         folder: Path,
-        protocol: Path,
+        bundle: Bundle,
         model: Model,
         history: Recorder,
         cleanup: contextlib.ExitStack,
@@ -43,7 +44,7 @@ class Group(Processes):
         self.epoch, self._share_mib, self.history_mib = 0, share_mib, share_mib * (model.liars + 2)
         self._last: Files | None = None
         self.lying_options: list[str] = []
-        self._protocol, self._model = protocol, model
+        self._bundle, self._model = bundle, model
         self._addresses = {name: self._reserve() for name in self.names}
         self._signed = [Member(name, str(self._reserve())) for name in self.names]
         """Nothing listens at these. Each member's own file names its relays, so every link can be cut."""
@@ -62,20 +63,21 @@ class Group(Processes):
     def make_epoch(self, without: str | None = None, *, close: bool = False) -> None:
         """Write each member's files. A running one reads them when it is told to `reload`.
 
-        `without` a member, the rest run another protocol, under a model with at most one crash.
+        `without` a member, the rest run another protocol, under a model with at most one crash. Each
+        member proves its protocol itself.
         """
         self.epoch += 1
         names = set(self.members) - {without}
         fault = f"crash:{min(self._model.n - 2, 1)}" if without else self._model.fault
-        source = _RELAY if without else self._protocol.read_bytes()
+        bundle = Bundle(_RELAY, len(names), (Proof(fault, "", 0, None),)) if without else self._bundle
         members = [member for member in self._signed if member.name in names]
         share = self._share_mib << 20
-        group, keys = make_group("chaos", members, [fault], after=self._last, share=share, close=close)
+        group, keys = make_group("chaos", members, [fault], after=self._last, bundle=bundle, share=share, close=close)
         self._last = group
         for own in keys:
             roster = tuple(member for member in self._rosters[own.member] if member.name in names)
             encoded = map(msgspec.json.encode, (replace(group, members=roster), own))
-            for path, content in zip(self._files(own.member), (source, *encoded), strict=True):
+            for path, content in zip(self._files(own.member), (bundle.source.encode(), *encoded), strict=True):
                 path.write_bytes(content)
 
     def is_running(self, name: str) -> bool:

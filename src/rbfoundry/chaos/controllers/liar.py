@@ -1,44 +1,39 @@
 """A member that has been taken over. It runs the real controller, and attacks the runtime beside that."""
 
 import asyncio
-import hashlib
 import itertools
 import json
 import signal
 from collections.abc import Sequence
-from random import Random
-
-from msgspec.structs import replace
+from contextlib import suppress
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.daemon import Load
 from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.batches import Line, Signed, make_batch
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.wire import LANES, ORDINARY, PAGE, StreamName
-from rbfoundry.live.liar import DIVIDED, FORKED, HOLED, JUNK, SPAMMED, Liar
+from rbfoundry.live.liar import Liar
 
-ATTACKS = ("flood", "reconnect", "fork", "equivocate", "hole", "spam", "streams", "epochs")
+ATTACKS = ("flood", "reconnect", "fork", "equivocate", "hole", "spam", "rounds", "epochs", "forge")
 _WITHHOLDING = ("flood", "equivocate", "epochs")
 """During these it takes no part in others' broadcasts."""
 BURST_SECONDS, BURSTS_AN_ATTACK, BURSTS_A_REPEAT = 0.05, 60, 10
 _BEHIND_A_HOLE = 20
-"""Payloads of the largest size: more bytes than a member keeps for one origin."""
-_SPAM_AHEAD, _CHUNK_BYTES = 8, 8 << 10
+"""Payloads of the largest size: more bytes than a member keeps for one origin's open slots."""
+_SPAM_AHEAD = 8
 
 
 class LyingMachine(Machine):
     liar: "_Attacker | None" = None
     withholds_votes = False
 
-    def on_section(self, peer: Peer, section: wire.Section) -> None:
+    def on_message(self, peer: bytes, message: wire.Message) -> None:
         if self.liar is not None:
-            self.liar.hear(peer, section)
-            if isinstance(section, wire.Want) and self.liar.serves(peer, section):
-                return
-        if not (self.withholds_votes and isinstance(section, wire.Votes)):
-            super().on_section(peer, section)
+            self.liar.hear(message)
+        if not (self.withholds_votes and isinstance(message, wire.Vote)):
+            super().on_message(peer, message)
 
 
 class LyingController(Controller):
@@ -50,91 +45,85 @@ class _Attacker(Liar):
     """The liar of a live run, with the attacks that need time or large payloads."""
 
     def __init__(self, controller: LyingController, seed: int) -> None:
-        super().__init__(controller.machine, [controller.machine.epochs.newest.config.keys], seed)
-        self._links = controller.links
-        self._hole: tuple[bytes, int] | None = None
-        self._payloads: dict[bytes, bytes] = {}  # the large ones that it will serve, by digest
+        super().__init__(controller.machine, [controller.links.keys], seed)
+        self._links, self._own = controller.links, controller.links.keys
+        self._hole: Signed | None = None
+        self._epoch = controller.machine.epoch
 
     def burst(self, attack: str, number: int) -> None:
+        if self._epoch != self._machine.epoch:
+            self._epoch, self._seen, self._open, self._hole = self._machine.epoch, {}, [], None
         if number % BURSTS_A_REPEAT == 0 or attack == "spam":
             self._repeat()
+        lane, slots = self._context.own_lane(False), self._context.limits.slots
         match attack:
             case "flood":
-                self.flood(pages=32)
+                self.flood(bursts=32)
                 self.boast()
+                self._name_orphans()
             case "reconnect":  # A new connection must not bring a new quota.
-                self.flood(pages=16)
-                self._links.drop(self._rng.choice(list(self._machine.peers)))
-            case "fork":
+                self.flood(bursts=16)
+                self._links.hang_up(self._rng.choice(self._victims))
+            case "fork" if self._unstable(lane) < slots:
                 self.fork()
             case "equivocate":
-                self.equivocate()
+                self.equivocate(self._own.public)
                 self.forge()
-            case "hole" if number == 0:
-                self._leave_a_hole()
+            case "hole" if number == 0 and self._unstable(lane) < slots:
+                self._leave_a_hole(lane)
             case "spam":
-                spammed = StreamName(self._config.group.epoch, SPAMMED, ORDINARY, self._config.name).id
-                for _ in range(_SPAM_AHEAD - sum(stream == spammed for stream, _ in self._open)):
-                    self._broadcast(SPAMMED, b"spam", size=MAX_PAYLOAD)
-            case "streams":
-                self._open_streams()
-            case "epochs":
+                for _ in range(_SPAM_AHEAD - self._unstable(lane)):
+                    self._propose(self._sign_large(lane, b"spam"), self._victims)
+            case "rounds":  # Each round brings in both sides of its forks.
+                self.equivocate(self._own.public)
+                self._say(self._victims, wire.Ask(*self._machine.epochs.next_round))
+            case "epochs" if self._unstable(lane) < slots:
                 self.straddle_epochs()
+            case "forge":
+                self._sign_for_another()
 
-    def serves(self, peer: Peer, want: wire.Want) -> bool:
-        if (payload := self._payloads.get(want.digest)) and peer.outbox is not None:
-            starts = range(0, len(payload), _CHUNK_BYTES)
-            chunks = (wire.Chunk(want.request, payload[start : start + _CHUNK_BYTES]) for start in starts)
-            peer.outbox.serve(want.stream, want.digest, chunks)
-        return payload is not None
+    def _unstable(self, lane: Lane) -> int:
+        """How many of the slots that it has filled in this epoch are not stable yet."""
+        tip = self._tip(lane)
+        filled = tip.slot + 1 if tip and (tip.certificate, tip.round) == self._epoch else 0
+        return filled - self._machine.vouching.tally(lane).saved.stable_slots
 
-    def _leave_a_hole(self) -> None:
-        """Have values decided after a slot that stays empty, and fill the hole of the last time."""
+    def _sign_large(self, lane: Lane, word: bytes) -> Signed:
+        return self._sign(lane, self._tip(lane), word.ljust(MAX_PAYLOAD), self._rng)
+
+    def _leave_a_hole(self, lane: Lane) -> None:
+        """Have batches decided after a slot in which it does not vote, and fill the hole of the last time."""
         if self._hole:
-            self._propose(*self._hole, self._value(self._plan(*self._hole), b"hole"))
-        self._hole = self._next_slot(HOLED)[:2]
+            self._propose(self._hole, self._victims)
+        self._hole = self._sign(lane, self._tip(lane), b"hole", self._rng)
         for _ in range(_BEHIND_A_HOLE):
-            self._broadcast(HOLED, b"waiting", size=MAX_PAYLOAD)
+            self._propose(self._sign_large(lane, b"waiting"), self._victims)
 
-    def _open_streams(self) -> None:
-        """Broadcast in every stream that it may have, and in some that cannot exist."""
-        for generation in (*FORKED, *DIVIDED, HOLED, JUNK):
-            self._broadcast(generation, b"stream", lane=LANES[-1])
-        rng, config = self._rng, self._config
-        for _ in range(PAGE):
-            epoch, generation = (
-                rng.randrange(config.group.epoch + 2),
-                rng.randrange(wire.GENERATIONS, 1 << 60),
-            )
-            stream, value = StreamName(epoch, generation, ORDINARY, config.name).id, self._value(rng, b"none")
-            self._vote_for(stream, 0, value, self._victims)
-            self._say(
-                self._victims, wire.Report([(stream, 0, 1)]), wire.Witness(stream, 0, [wire.encode(value)])
-            )
+    def _name_orphans(self) -> None:
+        """Hand over batches that it will not serve."""
+        if earlier := self._earlier_epoch():
+            headers = [self._orphan(self._context.own_lane(True), earlier).header for _ in range(8)]
+            self._say(self._some(self._rng), wire.Handover(headers, [], complete=True))
 
-    def _broadcast(self, generation: int, word: bytes, *, lane: int = ORDINARY, size: int = 0) -> None:
-        stream, slot, plan = self._next_slot(generation, lane=lane)
-        payload = (b"%b %d" % (word, slot)).ljust(size)
-        if size:
-            self._payloads[hashlib.sha256(payload).digest()] = payload
-            while len(self._payloads) > PAGE:
-                del self._payloads[next(iter(self._payloads))]
-        self._propose(stream, slot, self._value(plan, payload))
-
-    def _value(self, plan: Random, payload: bytes) -> wire.Value:
-        """It names each member's present life. Otherwise, after restarts, all would come as `replayed`."""
-        lives = tuple(peer.life for peer in self._machine.peers.values() if peer.life)
-        return replace(super()._value(plan, payload), greets=lives)
+    def _sign_for_another(self) -> None:
+        """In a vote, or in a handover, where one member's word is enough. Its peers then ignore it."""
+        rng, earlier = self._rng, self._earlier_epoch()
+        lane, epoch = self._lane(rng.choice(self._victims), urgent=True), rng.choice((earlier, self._epoch))
+        if epoch:
+            batch = make_batch(self._own, self._context.group, lane.id, epoch, None, [Line(b"forged", 0)])
+            chains = self._machine.chains
+            with suppress(wire.Malformed):  # The origin may not have been in that epoch.
+                chains.add(lane, batch.ref, chains.check_body(lane, batch.header, batch.body), batch.body)
+                lie = wire.Handover([batch.header], [], True) if epoch == earlier else self._vote(batch, 0)
+                self._say([rng.choice(self._victims)], lie)
 
     def _repeat(self) -> None:
-        """Say again what a reset connection may have lost, until all have it or its epoch is over."""
-        epochs = self._machine.epochs
-        for (stream, slot), value in list(self._open.items()):
-            is_over = epochs.find(StreamName.read(stream).epoch) is None
-            if is_over or slot < min(self._reported(stream), default=0):
-                del self._open[stream, slot]
-            else:
-                self._vote_for(stream, slot, value, self._victims)
+        """Say again what a reset connection may have lost, until it is stable or its epoch is over."""
+        batches, self._open = self._open, []
+        for batch in batches:
+            lane = self._context.lane(batch.header.lane)
+            if batch.ref.slot >= self._machine.vouching.tally(lane).saved.stable_slots:
+                self._propose(batch, self._victims)
 
 
 async def lie(controller: LyingController, load: Load, attacks: Sequence[str], seed: int) -> None:
@@ -150,8 +139,7 @@ async def lie(controller: LyingController, load: Load, attacks: Sequence[str], s
             if reload.is_set():
                 reload.clear()
                 await controller.reconfigure(*load())
-            heard = 1 + sum(peer.listed for peer in machine.peers.connected())
-            if heard >= machine.epochs.newest.config.quorum:
+            if machine.started and machine.context.has_quorum():
                 attack, number = next(bursts)
                 machine.withholds_votes = attack in _WITHHOLDING
                 machine.liar.burst(attack, number)

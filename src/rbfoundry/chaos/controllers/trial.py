@@ -20,6 +20,7 @@ from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Timing
 from rbfoundry.core.model import Model
 
@@ -48,13 +49,13 @@ _MIB_PER_LINE_A_SECOND, _LEAST_MIB = 0.06, 4
 
 
 async def run_group(
-    folder: Path, protocol: Path, model: Model, load: Load, rounds: int, images: bool
+    folder: Path, bundle: Bundle, model: Model, load: Load, rounds: int, images: bool
 ) -> list[Path]:
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
         share = round(max(load.rate * _MIB_PER_LINE_A_SECOND, _LEAST_MIB) * (1 + rounds))
-        group = Group(folder, protocol, model, history, cleanup, images, share)
+        group = Group(folder, bundle, model, history, cleanup, images, share)
         await group.wire()
         group.make_epoch()
         try:
