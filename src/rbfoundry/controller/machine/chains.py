@@ -148,9 +148,12 @@ class Chains:
         return bool(record and record.held)
 
     def _continues(self, lane: Lane, record: Record) -> bool:
-        if record.header.parent is None or record.signed_here:  # an origin signs on a head
+        epoch, header = self._context.epoch, record.header
+        if epoch is None or (header.certificate, header.round) > epoch.id:  # a handover could not name it
+            return False
+        if header.parent is None or record.signed_here:  # an origin signs on a head
             return True
-        parent = self.record(lane, record.header.parent)
+        parent = self.record(lane, header.parent)
         return parent is not None and parent.held and record.follows(parent)
 
     def keep(self, lane: Lane, ref: Ref) -> Record | None:

@@ -12,6 +12,7 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import READY, ready_text
 from rbfoundry.controller.machine.bundles import Bundles
 from rbfoundry.controller.machine.context import Context, Epoch
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.store import Store
@@ -195,10 +196,12 @@ class Epochs:
         if (ask.certificate, ask.round) == self.next_round:
             link.asks = True
 
-    def ask(self, own: bool) -> None:
-        """A batch is stuck. Half of a member's rounds are saved for its own lanes."""
-        context, rounds = self._context, self._rounds
-        if rounds.asked == self.next_round:
+    def ask(self, stuck: list[Lane]) -> None:
+        """Half of a member's rounds are saved for its own lanes."""
+        context, rounds, own = self._context, self._rounds, any(lane.own for lane in stuck)
+        if not stuck:
+            self.out_of_rounds = False
+        if not stuck or rounds.asked == self.next_round:
             return
         paid = self._spend(context.keys.public, 0 if own else context.limits.rounds // 2)
         self.out_of_rounds = not paid

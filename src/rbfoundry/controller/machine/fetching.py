@@ -35,6 +35,9 @@ class Want:
         self.tried = False
         self.pause = 0.0
 
+    def has_source(self) -> bool:
+        return any(peer.link and not peer.liar for peer in self.sources)
+
 
 class Job:
     def __init__(self, lane: Lane, want: Want) -> None:
@@ -78,6 +81,8 @@ class Fetching:
         if self.is_busy(lane, owner):
             return now
         for want in wants:
+            if want.job is None and not want.has_source() and not lane.is_old(want.ref):
+                continue
             if want.job is None and want.due <= now:
                 job = want.job = Job(lane, want)
                 job.steps = self._run(job)

@@ -123,12 +123,16 @@ class Watch:
         return "up" if link.level else "behind"
 
     def _is_stalled(self) -> bool:
-        due = self._context.now - self._context.timing.overdue
-        if any(tally.lacking_since <= due for tally in self._vouching.tallies.values()):
-            return True
-        is_honest = self._context.running.quorums.is_honest
+        """Whether it has long lacked a batch for which an honest set of the connected peers vouches."""
+        context = self._context
+        due, is_honest = context.now - context.timing.overdue, context.running.quorums.is_honest
+        present = sum(link.peer.bit for link in context.links)
         return any(
-            named.since <= due and is_honest(named.vouchers)
+            tally.lacking_since <= due and is_honest(tally.counted[ref] & present)
+            for tally in self._vouching.tallies.values()
+            for ref in tally.lacking
+        ) or any(
+            named.since <= due and is_honest(named.vouchers & present)
             for waiting in self._handovers.named.values()
             for named in waiting.values()
         )

@@ -28,7 +28,6 @@ class Lines(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
     lane: int
     ref: Ref
     newest: tuple[int, int]  # the lane's highest version before it
-    foreign: bool  # from before this key joined, or from a removed key
     stray: bool  # of this member's key, but not signed on this folder
 
 
@@ -49,7 +48,7 @@ def _key(last: int) -> bytes:
 
 class Log:
     def __init__(self, context: Context, jumps: bool) -> None:
-        self._context, self._store = context, context.store
+        self._store = context.store
         self.last = self._saved = rows.read_note(self._store, "log", int, 0)
         self.durable = 0
         self.missed = False  # since the start
@@ -64,10 +63,8 @@ class Log:
             rows.write_note(self._store, "offsets", self._runs[1:])
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
-        context = self._context
-        foreign = ref.certificate < context.joined or lane.key not in context.running.certificate.index
         stray = lane.own and not record.signed_here
-        return self._add(Lines(record.count, lane.id, ref, lane.state.newest, foreign, stray))
+        return self._add(Lines(record.count, lane.id, ref, lane.state.newest, stray))
 
     def add_missed(self, lane: Lane, count: int) -> None:
         self.missed = True

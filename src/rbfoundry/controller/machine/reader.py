@@ -2,8 +2,8 @@
 
 No member can tell an old copy of its folder from a restart. So a program that gives no position is in *doubt*
 of every batch that it may have had in any earlier run: all up to the highest that its origin had signed when
-it first said `Hello` in this one. The doubt is saved, because the program may come back with a position from
-the middle of the replay.
+it first said `CaughtUp` in this one. The doubt is saved, because the program may come back with a position
+from the middle of the replay.
 """
 
 import msgspec
@@ -24,7 +24,7 @@ class Doubt(msgspec.Struct):
     through: int = 0  # every event up to this number
     lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
     bounds: dict[int, Place] = {}
-    keys: int | None = None  # once all origins have said `Hello`: keys with this number or higher are new
+    keys: int | None = None  # once all lanes have bounds: keys with this number or higher are new
 
 
 class Readers:
@@ -38,7 +38,8 @@ class Readers:
         self._doubt = rows.read_note(context.store, "doubt", Doubt, Doubt())
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._save_at: float | None = None
-        self.settle(context.number)
+        for urgent in (False, True):
+            self.settle(2 * context.number + urgent, NOWHERE)
 
     def open(self, after: int | None, from_oldest: bool) -> "Reader":
         log = self.log
@@ -64,14 +65,13 @@ class Readers:
     def has_seen(self, lane: int, ref: Ref) -> bool:
         return ref.place <= max(self._seen.get(lane, NOWHERE), self.context.lane(lane).state.reach)
 
-    def settle(self, origin: int) -> None:
-        """The key with this number has said `Hello`."""
-        if not self.is_settled(2 * origin):
-            for id in (2 * origin, 2 * origin + 1):
-                lane = self.context.lanes.get(id)
-                on_disk = max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
-                self.bounds[id] = max(self._seen.pop(id, NOWHERE), on_disk)
-            if self._doubt.lanes and 2 * origin not in self._doubt.bounds:
+    def settle(self, id: int, place: Place) -> None:
+        """A lane's origin has caught up, and has signed nothing after this place."""
+        if not self.is_settled(id):
+            lane = self.context.lanes.get(id)
+            on_disk = max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
+            self.bounds[id] = max(self._seen.pop(id, NOWHERE), on_disk, place)
+            if self._doubt.lanes and id not in self._doubt.bounds:
                 self._save_doubt()
 
     def deny_first_start(self) -> None:
@@ -82,8 +82,8 @@ class Readers:
     def _save_doubt(self) -> None:
         context, doubt = self.context, self._doubt
         doubt.bounds = self.bounds | doubt.bounds
-        others = (context.peers.get(key) for key in context.chain.latest.keys)
-        if doubt.keys is None and all(peer is None or 2 * peer.number in doubt.bounds for peer in others):
+        numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
+        if doubt.keys is None and all({2 * each, 2 * each + 1} <= doubt.bounds.keys() for each in numbers):
             doubt.keys = len(context.numbered)
         rows.write_note(context.store, "doubt", doubt)
         self.opened += 1
@@ -170,9 +170,17 @@ class Reader:
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(entry.ref.place, line.time, id)
-        if entry.foreign or number <= self._doubt.through or self._doubts(entry):
+        if number <= self._doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
+
+    def _is_foreign(self, entry: Lines) -> bool:
+        """Whether it is from before this key joined, or from a key that has been removed."""
+        context = self._readers.context
+        certificate = context.epoch.certificate if context.epoch else context.chain.latest
+        return (
+            entry.ref.certificate < context.joined or context.lanes[entry.lane].key not in certificate.index
+        )
 
     def _doubts(self, entry: Lines) -> bool:
         doubt, readers = self._doubt, self._readers

@@ -156,6 +156,8 @@ class Rules:
         link.closing, peer.refused = peer.key not in self.roster, False
         context.links[link] = None
         self._greet(link)
+        for urgent in (False, True):
+            self.starting.announce(link, context.own_lane(urgent))
         self.epochs.bundles.ask(link)
 
     def close_link(self, link: Link) -> None:
@@ -238,6 +240,8 @@ class Rules:
                 self.serving.on_cancel(link, message)
             case Hello():
                 self._on_hello(link, message)
+            case wire.CaughtUp():
+                self.starting.on_caught_up(link, message)
             case wire.Ready():
                 self.epochs.on_ready(link, message)
                 self._change_epoch()
@@ -312,8 +316,8 @@ class Rules:
 
     def _advance_epoch(self) -> None:
         context, epochs = self.context, self.epochs
-        for own in sorted(self.vouching.stuck, reverse=True):
-            epochs.ask(own)
+        if context.epoch:
+            epochs.ask(list(self.vouching.stuck))
         epochs.advance(
             bool(context.epoch) or self.starting.may_join([context.peers[key] for key in self.roster])
         )
@@ -340,6 +344,8 @@ class Rules:
         if not lane.caught_up and self.starting.has_caught_up(lane):
             lane.caught_up = True
             if lane.own:
+                for link in self.context.links:
+                    self.starting.announce(link, lane)
                 self.origin.resume(lane)
             self.voting.resume(lane)
         if lane.own:

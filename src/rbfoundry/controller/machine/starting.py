@@ -21,7 +21,7 @@ from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import Folder, Hello, Malformed, Ref
+from rbfoundry.controller.machine.wire import CaughtUp, Folder, Hello, Ref
 from rbfoundry.core.errors import InputError
 
 
@@ -92,8 +92,6 @@ class Starting:
             context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
         for header in hello.highest:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
-            if ref.epoch > (hello.certificate, hello.round) and hello.certificate:
-                raise Malformed("a batch of an epoch that has not begun")
             is_new = not readers.is_settled(lane.id) and not readers.has_seen(lane.id, ref)
             adopts = lane.own and not lane.caught_up
             wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
@@ -106,7 +104,14 @@ class Starting:
                 wants[peer] = want = want or Want(ref, context.now, keeps=lane.own)
                 want.sources[peer] = None
                 lane.stir()
-        readers.settle(peer.number)
+
+    def on_caught_up(self, link: Link, message: CaughtUp) -> None:
+        self._readers.settle(2 * link.peer.number + message.urgent, message.place)
+
+    def announce(self, link: Link, lane: Lane) -> None:
+        """Until it has caught up, a member may not know all that its own key has signed."""
+        if lane.own and lane.caught_up:
+            link.say(CaughtUp(lane.urgent, max(lane.state.reach, lane.state.delivered)))
 
     def may_join(self, peers: list[Peer]) -> bool:
         """Rule 7: whether a member in no epoch has fetched its peers' heads, or waited long enough."""

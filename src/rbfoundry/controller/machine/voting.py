@@ -322,6 +322,7 @@ class Voting:
     def on_common(self, link: Link) -> None:
         self._owed[link] = {}, {}
         for lane, slots in self.lanes.items():
+            slots.look_at.clear()
             self._repeat(link, lane, slots, 0, math.inf)
 
     def on_disconnect(self, link: Link) -> None:

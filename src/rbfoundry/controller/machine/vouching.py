@@ -37,6 +37,7 @@ class Tally:
         self.saved = saved
         self.version = 1  # of the tips
         self.unsettled: dict[Ref, float] = {}  # rule 11: what this member needs to see stable, and since when
+        self.split_at = math.inf  # when it met a branch that only a handover can settle
         self.settling: set[Ref] = set()  # stable, and on their way to delivery
         self.settled_at = -math.inf  # when the highest stable slot last rose
         self.claims: dict[Peer, list[Ref]] = {}  # the peers' tips that may still matter
@@ -82,7 +83,7 @@ class Vouching:
         self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
         self._confirm = confirm
         self.tallies: dict[Lane, Tally] = {}
-        self.stuck: set[bool] = set()  # for rule 11: whether own lanes are, and whether others' are
+        self.stuck: set[Lane] = set()  # rule 11
         self.quorum_since = math.inf
         self._said: dict[Link, dict[Lane, int]] = {}  # the versions of the tips that each link has had
         self._unsaved: dict[Lane, None] = {}
@@ -152,7 +153,7 @@ class Vouching:
         saved, before = tally.saved, tally.own_slots
         tips = sorted([ref, *(tip for tip in saved.tips if not chains.descends(lane, ref, tip))])
         if len(tips) > MAX_TIPS and not lane.given_up:  # a status cannot list them, but a handover can
-            self.stuck.add(lane.own)
+            tally.split_at = min(tally.split_at, context.now)
         saved.tips = tips[-MAX_TIPS:]
         self._note_tips(lane, tally)
         record = chains.record(lane, ref)
@@ -232,29 +233,40 @@ class Vouching:
     def advance(self, lane: Lane) -> None:
         if (tally := self.tallies.get(lane)) is None:
             return
-        want = tally.following
-        if want and want.job is None and (want.tried or self._may_vouch(lane, want.ref)):
-            if self._may_vouch(lane, want.ref) or lane.is_old(want.ref):
-                self.vouch(lane, want.ref)
-                tally.following, tally.stale = None, True
-            elif others := [ref for ref in tally.lacking if ref != want.ref]:
-                lower = [ref for ref in others if ref < want.ref and others[0] < want.ref]
-                self._follow(tally, (lower or others)[0], want.due if lower else self._context.now)
+        if (want := tally.following) and self._may_vouch(lane, want.ref):
+            self.vouch(lane, want.ref)
+            tally.following, tally.stale = None, True
         if tally.stale:
             tally.stale = False
             self._count(lane, tally)
-        if tally.lacking and tally.following is None:
-            self._follow(tally, tally.lacking[0], self._context.now + self._context.timing.lag)
-        if want := tally.following:
-            want.sources |= dict.fromkeys(
-                peer for peer, slots in tally.slots.items() if slots > want.ref.slot
-            )
-            self._fetching.pursue(lane, "follow", [want])
+        if tally.lacking or tally.following:
+            self._follow(lane, tally)
         self._probe(lane, tally)
         self._watch(lane, tally)
 
-    def _follow(self, tally: Tally, ref: Ref, due: float) -> None:
-        tally.following = Want(ref, due)
+    def _follow(self, lane: Lane, tally: Tally) -> None:
+        """Keep to one batch until its job ends, however the peers move on. If it fails, try the next."""
+        context, want = self._context, tally.following
+        if want is None:
+            want = tally.following = Want(tally.lacking[0], context.now + context.timing.lag)
+        elif want.job is None and (want.tried or not want.has_source()):
+            if want.tried and lane.is_old(want.ref):  # a skip needs the signed header, which a handover has
+                tally.split_at = min(tally.split_at, context.now)
+            if not tally.lacking:
+                tally.following = None
+                return
+            served = [ref for ref in tally.lacking if self._has_source(tally, ref)] or [want.ref]
+            ref = next((ref for ref in served if ref < want.ref), served[0])
+            if ref != want.ref:
+                pause, want = want.pause, Want(ref, want.due)
+                tally.following, want.pause = want, pause
+        want.sources |= dict.fromkeys(peer for peer, slots in tally.slots.items() if slots > want.ref.slot)
+        self._fetching.pursue(lane, "follow", [want])
+        if not want.has_source() and any(self._has_source(tally, ref) for ref in tally.lacking):
+            lane.stir()
+
+    def _has_source(self, tally: Tally, ref: Ref) -> bool:
+        return any(peer.link and not peer.liar and slots > ref.slot for peer, slots in tally.slots.items())
 
     def _may_vouch(self, lane: Lane, ref: Ref) -> bool:
         return self._chains.holds(lane, ref) or self._chains.has_passed(lane, ref)
@@ -388,14 +400,15 @@ class Vouching:
 
     def _watch(self, lane: Lane, tally: Tally) -> None:
         """Rule 11. A batch that waits behind others which keep becoming stable is not stuck."""
-        if not tally.unsettled or lane.own in self.stuck:
-            return
-        context, stable_slots = self._context, tally.saved.stable_slots
-        ref, since = next(iter(tally.unsettled.items()))
-        if ref.slot >= stable_slots:
-            since = max(since, tally.settled_at)
+        context, since = self._context, tally.split_at
+        if tally.unsettled:
+            ref, first = next(iter(tally.unsettled.items()))
+            since = min(
+                since, max(first, tally.settled_at) if ref.slot >= tally.saved.stable_slots else first
+            )
         due = max(since, self.quorum_since) + context.timing.stuck
         if context.now >= due:
-            self.stuck.add(lane.own)
+            self.stuck.add(lane)
         else:
+            self.stuck.discard(lane)
             lane.wake(due)

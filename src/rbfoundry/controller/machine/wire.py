@@ -232,6 +232,13 @@ class Cancel(_Message, frozen=True, tag=16):
     ref: Ref
 
 
+class CaughtUp(_Message, frozen=True, tag=17):
+    """The sender has caught up in one of its own lanes, and has signed nothing there after this place."""
+
+    urgent: bool
+    place: tuple[Small, Small, Count]
+
+
 Message = (
     Vote
     | Status
@@ -250,6 +257,7 @@ Message = (
     | FetchBundle
     | BundlePiece
     | Cancel
+    | CaughtUp
 )
 
 pack = msgspec.msgpack.Encoder().encode
