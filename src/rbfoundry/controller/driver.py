@@ -212,7 +212,6 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
-                self.sending.fill_room()
                 if self.machine.tick():
                     self._sync()
                 self._perform()
@@ -273,11 +272,12 @@ class Driver:
                 self._halt()
                 self._release_callers()
         if self._running:
+            self.sending.fill_room()
             self.set_timer()
 
     def set_timer(self) -> None:
         deadline = self.machine.deadline
-        if self.sending.can_fill_room() or (pause := deadline - self.surroundings.monotonic()) <= 0:
+        if (pause := deadline - self.surroundings.monotonic()) <= 0:
             self.wake()
         elif deadline < self._timer_at:
             if self._timer is not None:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable
+from itertools import chain
 
 import msgspec
 
@@ -23,46 +24,53 @@ class Broadcast(msgspec.Struct, gc=False):
 
 
 class Sending:
-    """Broadcasts wait in the order of their lane until the machine has room. Their callers bound how many."""
+    """Each writer's broadcasts wait in order until their lane has room, and writers take turns.
+
+    A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered. When
+    it changes lanes, those that wait go beyond the window. So the new one waits for none of them, and yet gets
+    a higher version and a later answer.
+    """
 
     def __init__(self, machine: Machine) -> None:
         self._machine = machine
-        self._waiting: tuple[deque[Broadcast], deque[Broadcast]] = deque(), deque()  # ordinary, urgent
+        self._waiting: list[dict[object, deque[Broadcast]]] = [{}, {}]  # ordinary and urgent, by writer
         self._taken: dict[int, Broadcast] = {}  # by ticket
         self._on_confirmed: defaultdict[str, list[Callable[[], object]]] = defaultdict(list)
 
     def has_room(self, urgent: bool) -> bool:
         return not self._waiting[urgent] and self._machine.has_room(urgent)
 
-    def offer(self, broadcast: Broadcast) -> None:
-        self._waiting[broadcast.urgent].append(broadcast)
-        self.fill_room()
-
-    def can_fill_room(self) -> bool:
-        return any(lane and self._machine.has_room(lane[0].urgent) for lane in self._waiting)
+    def offer(self, one: Broadcast) -> None:
+        for passed in self._waiting[not one.urgent].pop(one.on_answer, ()):
+            self._pass_on(passed)
+        if self.has_room(one.urgent):
+            self._pass_on(one)
+        else:
+            self._waiting[one.urgent].setdefault(one.on_answer, deque()).append(one)
 
     def fill_room(self) -> None:
-        for lane in self._waiting:
-            while lane and self._machine.has_room(lane[0].urgent):
-                self._pass_on(lane[0])
-                lane.popleft()  # only now, so that a failure of the machine answers it too
+        for urgent, writers in enumerate(self._waiting):
+            while writers and self._machine.has_room(bool(urgent)):
+                queue = writers.pop(writer := next(iter(writers)))
+                self._pass_on(queue.popleft())
+                if queue:
+                    writers[writer] = queue
 
     def _pass_on(self, one: Broadcast) -> None:
         try:
             ticket = self._machine.broadcast(
                 one.payload, one.urgent, time_ns=one.time_ns, expires_ns=one.expires_ns, confirm=one.confirm
             )
-        except InputError as error:
+        except Exception as error:
             one.on_answer(one, error)
+            if not isinstance(error, InputError):
+                raise
         else:
             self._taken[ticket] = one
 
-    def withdraw(self, on_answer: object) -> None:
-        """Forget the waiting broadcasts of one writer."""
-        for lane in self._waiting:
-            kept = [one for one in lane if one.on_answer is not on_answer]
-            lane.clear()
-            lane += kept
+    def withdraw(self, writer: object) -> None:
+        for writers in self._waiting:
+            writers.pop(writer, None)
 
     def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
         self._on_confirmed[broadcast_id].append(callback)
@@ -80,7 +88,7 @@ class Sending:
                     callback()
 
     def give_up(self, error: Exception) -> None:
-        unanswered = [*self._taken.values(), *self._waiting[False], *self._waiting[True]]
-        self._taken, self._waiting = {}, (deque(), deque())
-        for one in unanswered:
+        queues = [self._taken.values(), *(queue for writers in self._waiting for queue in writers.values())]
+        self._taken, self._waiting = {}, [{}, {}]
+        for one in chain.from_iterable(queues):
             one.on_answer(one, error)

@@ -121,47 +121,42 @@ async def test_a_stop_leaves_its_answers_in_the_pipe_of_a_reader_that_is_busy(tm
 
 
 async def cut_off_with_a_full_window(pair, lines):
-    """Returns once b has taken the urgent line after `lines`, which its health shows."""
-    node = await pair.start("--first-start", "--urgent", "ALARM", "--socket", pair.socket, **PIPES)
-    await until(lambda: pair.client.health().members["b"] == "up")
+    """Returns once b has answered the urgent line after `lines`."""
+    node, data = await pair.start("--first-start", "--urgent", "ALARM", **PIPES), bytearray()
+    await read_until(node.stdout.fileno(), data, lambda: b'"b":"up"' in data)
     heal = pair.cut()
     await write(node, [*lines, b"ALARM", b"last"])
-    await until(lambda: pair.client.health().unconfirmed == 2049)
-    return node, heal
+    return node, data, heal
 
 
 async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
     async with Pair(tmp_path) as pair:
-        (node, heal), data = (
-            await cut_off_with_a_full_window(pair, lines := numbered(2100, "line")),
-            bytearray(),
-        )
+        node, data, heal = await cut_off_with_a_full_window(pair, lines := numbered(2100, "line"))
+        await read_until(node.stdout.fileno(), data, lambda: b'"line":2101,' in data)
+        assert answers(data) == list(range(1, 2102))
         heal()
-        await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == len(answers(data)) == 2102)
-        assert answers(data) == list(range(1, 2103))
+        await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == 2102)
         assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines, b"last"]
         assert pair.got.index(b"ALARM") < 2048
-        assert sorted(pair.got, key=lambda payload: pair.events[payload].version) == [
-            *lines,
-            b"ALARM",
-            b"last",
-        ]
+        assert sorted(pair.got, key=lambda payload: pair.events[payload].version) == [*lines, b"ALARM", b"last"]
 
 
 async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_some(tmp_path):
     async with Pair(tmp_path) as pair:
-        (node, heal), data = await cut_off_with_a_full_window(pair, lines := numbered(30_000, "line")), b""
-        node.terminate()
+        node, data, heal = await cut_off_with_a_full_window(pair, lines := numbered(30_000, "line"))
         while piece := await asyncio.to_thread(os.read, node.stdout.fileno(), 1 << 16):
+            if b'"line":2049,' not in data and b'"line":2049,' in data + piece:
+                node.terminate()
             data += piece
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(0.05)
         assert answers(data) == list(range(1, 30_003))
-        assert verdicts(data) == ["accepted"] * 2048 + ["refused"] * (30_000 - 2048) + ["accepted", "refused"]
+        written = zip([*lines, b"ALARM", b"last"], verdicts(data), strict=True)
+        accepted = [line for line, verdict in written if verdict == "accepted"]
+        assert accepted == [*lines, b"ALARM"]
         heal()
-        node = await pair.start(stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
-        await write(node, [b"next"])
-        await until(lambda: {b"next", b"ALARM"} <= set(pair.got))
-        assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines[:2048], b"next"]
+        await write(await pair.start(stdin=subprocess.PIPE, stdout=subprocess.DEVNULL), [b"next"])
+        await until(lambda: b"next" in pair.got and b"ALARM" in pair.got)
+        assert sorted(pair.got) == sorted([*accepted, b"next"])
 
 
 @given(st.lists(st.text("ab é", max_size=4).map(str.encode)), st.booleans(), st.booleans(), st.integers(3, 9))

@@ -159,8 +159,7 @@ async def test_an_urgent_broadcast_passes_any_amount_of_ordinary_ones(tmp_path):
         await to_thread(pair.client.send, b"ALARM", urgent=True)
         requests = {"text": "waits"}, {"text": "ALARM", "urgent": True}
         both = replies(connect(pair, *({"request": "send", **each} for each in requests)))
-        await until(lambda: pair.client.health().unconfirmed >= 9)
-        assert [reply["event"] for reply in await take(both, 1)] == ["accepted"]
+        assert [reply["event"] for reply in await take(both, 2)] == ["accepted"] * 2
         node.terminate()
         with pytest.raises(ConnectionError):
             await to_thread(list, files)
