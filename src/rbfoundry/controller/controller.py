@@ -8,7 +8,7 @@ from contextlib import aclosing
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
-from rbfoundry.controller.events import Delivery, Event, Health, Replayed, as_of
+from rbfoundry.controller.events import Event, Health
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.messages import checked_expiry
 from rbfoundry.controller.sending import Broadcast
@@ -100,35 +100,35 @@ class Controller(Driver):
         and sees each event once. Asking for the next event confirms the one before, unless `confirm` is
         false: then call `handled`.
         """
-        async with aclosing(self.pages(after, bookmarked=True)) as pages:
-            async for events in pages:
-                for event in events:
-                    if not self._readable:
-                        break
-                    if after is None and event.position <= self._yielded and isinstance(event, Delivery):
-                        event = _replayed(event)
-                    self._yielded = max(self._yielded, event.position)
-                    yield as_of(event, self.surroundings.time_ns() / 1e9)
-                    if confirm:
-                        self.handled(event.position)
+        async with aclosing(self.pages(after, bookmarked=True, size=1)) as pages:
+            async for [event] in pages:
+                yield event
+                if confirm:
+                    self.handled(event.position)
 
-    async def pages(self, after: int | None, *, bookmarked: bool) -> AsyncGenerator[list[Event], None]:
+    async def pages(
+        self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
+    ) -> AsyncGenerator[list[Event], None]:
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
         if not self._readable:
             raise self._stopped()
-        reader = self.machine.open_reader(after, from_oldest=not bookmarked)
+        reader, unbroken = self.machine.open_reader(after, from_oldest=not bookmarked), 0
+        self.wake()
         while self._readable:
             try:
-                events = reader.read(_EVENTS_AT_ONCE)
+                events = reader.read(size)
             except Exception as error:
                 self.fail(error)
                 break
             if events:
                 yield events
-                await asyncio.sleep(0)  # a long history must not keep the member from its peers
+                if (unbroken := unbroken + size) >= _EVENTS_AT_ONCE:
+                    unbroken = 0
+                    await asyncio.sleep(0)  # a long history must not keep the member from its peers
             elif not self._running:
                 raise self._stopped()
             else:
+                unbroken = 0
                 self._news.clear()
                 await self._news.wait()
         if self._failure is not None:
@@ -169,9 +169,3 @@ class Controller(Driver):
 
     def health(self) -> Health:
         return self.machine.health()
-
-
-def _replayed(event: Delivery) -> Replayed:
-    return Replayed(
-        event.position, event.origin, event.id, event.payload, event.version, event.time, event.expires
-    )

@@ -79,7 +79,6 @@ class Driver:
         self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
-        self._yielded = 0  # the highest position that `deliveries` has given out
 
     def check_bundle(self, bundle: Bundle, group: Group) -> None:
         bundle.check(group.certificate)

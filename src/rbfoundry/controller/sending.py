@@ -26,9 +26,9 @@ class Broadcast(msgspec.Struct, gc=False):
 class Sending:
     """Each writer's broadcasts wait in order until their lane has room, and writers take turns.
 
-    A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered. When
-    it changes lanes, those that wait go beyond the window. So the new one waits for none of them, and yet gets
-    a higher version and a later answer.
+    A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered.
+    When it changes lanes, those that wait go beyond the window. So the new one waits for none of them, and
+    yet gets a higher version and a later answer.
     """
 
     def __init__(self, machine: Machine) -> None:

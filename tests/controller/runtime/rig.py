@@ -142,7 +142,7 @@ class Rig:
         return all(each == ids[0] or None in each | ids[0] for each in ids)
 
     def log(self, name):
-        reader = self.nodes[name].machine.open_reader(None, from_oldest=True)
+        reader = self.nodes[name].machine.open_reader(0)
         return list(itertools.chain.from_iterable(iter(reader.read, [])))
 
     def _positions(self, name):

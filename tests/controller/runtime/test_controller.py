@@ -76,11 +76,11 @@ async def test_a_reader_resumes_after_its_position_and_is_told_of_what_was_prune
         await rig.settle()
         node, positions = rig.nodes["b"], [event.position for event in rig.events["b"]]
         assert (await anext(node.deliveries(after=positions[47]))).payload.strip() == b"alarm 48"
-        events = node.deliveries(after=0)
-        gap, first = await anext(events), await anext(events)
-        assert isinstance(gap, Missed)
-        assert 0 < gap.count < 50
-        assert first.payload.strip() == b"alarm %d" % gap.count
+        events, missed = node.deliveries(after=0), 0
+        while isinstance(event := await anext(events), Missed):
+            missed += event.count
+        assert 0 < missed < 50
+        assert event.payload.strip() == b"alarm %d" % missed
         with pytest.raises(InputError, match=f"position is {positions[-1] + 1}"):
             await anext(node.deliveries(after=positions[-1] + 1))
 

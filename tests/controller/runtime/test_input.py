@@ -138,7 +138,11 @@ async def test_an_urgent_line_passes_a_full_window_of_ordinary_ones(tmp_path):
         await read_until(node.stdout.fileno(), data, lambda: len(pair.got) == 2102)
         assert [payload for payload in pair.got if payload != b"ALARM"] == [*lines, b"last"]
         assert pair.got.index(b"ALARM") < 2048
-        assert sorted(pair.got, key=lambda payload: pair.events[payload].version) == [*lines, b"ALARM", b"last"]
+        assert sorted(pair.got, key=lambda payload: pair.events[payload].version) == [
+            *lines,
+            b"ALARM",
+            b"last",
+        ]
 
 
 async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_some(tmp_path):

@@ -81,6 +81,19 @@ async def test_each_client_follows_from_its_own_position_also_across_a_restart(t
             await take(pair.client.follow(123456789), 1)
 
 
+async def test_a_newcomer_changes_nothing_for_a_client_with_a_position(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start")
+        await pair.send([b"seen", b"unread"])
+        [seen] = await take(pair.client.follow(0), 1)
+        node.kill()
+        await ended(node)
+        await pair.a.broadcast(b"while it was down")
+        await pair.serve()
+        assert [type(event) for event in await take(pair.client.follow(), 3)] == [Replayed] * 3
+        assert [type(event) for event in await take(pair.client.follow(seen.position), 2)] == [Delivery] * 2
+
+
 async def test_writers_of_long_and_short_payloads_are_never_mixed(tmp_path):
     async with Pair(tmp_path) as pair:
         await pair.serve("--first-start")
