@@ -67,6 +67,9 @@ class Owner:
     def __init__(self, keys: Keys, group: bytes) -> None:
         self.name, self.keys, self.group = keys.member, keys, group
 
+    def answers(self, name: str) -> bool:
+        return True
+
     def newest_certificate(self) -> int:
         return 0
 
@@ -220,6 +223,8 @@ class Channel(asyncio.Protocol):
         try:
             opening = msgspec.msgpack.decode(data, type=_Opening)
             self.peer = self.peer or opening.sender
+            if not owner.answers(self.peer):
+                return self.close()
             exchange, self._exchange = self._exchange or self._greet(), None
             if opening.version != VERSION:
                 return self._refuse("it runs a version of rbfoundry that cannot be mixed with this one")

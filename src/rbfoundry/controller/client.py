@@ -58,8 +58,11 @@ class NodeClient:
             try:
                 for payload in payloads:
                     check_payload(payload)
-                    _write(connection, Send(None, bytes(payload), bool(urgent), seconds, bool(confirm)))
                     sent += 1
+                    if not _write(
+                        connection, Send(None, bytes(payload), bool(urgent), seconds, bool(confirm))
+                    ):
+                        return
                 ending.append(None)
             except BaseException as error:
                 ending.append(error)
@@ -135,6 +138,9 @@ def _seconds(expires_in: float | None) -> float | None:
     return None if expires_in is None else messages.checked_expiry(expires_in)
 
 
-def _write(connection: socket.socket, request: Request) -> None:
-    with suppress(BrokenPipeError, ConnectionResetError):  # The reader finds out why.
+def _write(connection: socket.socket, request: Request) -> bool:
+    """Returns whether it could. If not, the reader finds out why."""
+    with suppress(BrokenPipeError, ConnectionResetError):
         connection.sendall(messages.prefixed(messages.encode(request)))
+        return True
+    return False

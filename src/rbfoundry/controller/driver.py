@@ -275,8 +275,9 @@ class Driver:
             self.set_timer()
 
     def set_timer(self) -> None:
-        deadline = self.machine.deadline
-        if (pause := deadline - self.surroundings.monotonic()) <= 0:
+        now = self.surroundings.monotonic()
+        deadline = now + self._limits.timing.stall if self._syncing else self.machine.deadline
+        if (pause := deadline - now) <= 0:
             self.wake()
         elif deadline < self._timer_at:
             if self._timer is not None:
@@ -286,4 +287,6 @@ class Driver:
 
     def _on_timer(self) -> None:
         self._timer, self._timer_at = None, math.inf
+        if self._syncing:
+            self._run(self.machine.health)  # which raises the alarm if the disk hangs
         self.wake()

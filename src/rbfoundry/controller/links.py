@@ -156,6 +156,9 @@ class Links(Owner):
 
     # What a channel needs of its owner.
 
+    def answers(self, name: str) -> bool:
+        return name not in self.blocked
+
     def newest_certificate(self) -> int:
         return self._machine.chain.latest.number
 
@@ -173,7 +176,7 @@ class Links(Owner):
         """A former member too, which the machine tells of its removal."""
         name, key = channel.peer, channel.peer_key
         is_expected = self._dialled.get(channel, key) == key
-        return is_expected and name not in self.blocked and self._machine.chain.name_of(key) == name
+        return is_expected and self._machine.chain.name_of(key) == name
 
     def on_open(self, channel: Channel) -> None:
         key, transport = channel.peer_key, channel.transport
@@ -207,7 +210,7 @@ class Links(Owner):
     def on_refused(self, channel: Channel, reason: str) -> None:
         self.refused += 1
         for key, entry in list(self._machine.peers.items()):
-            if entry.name == channel.peer and entry.name not in self.blocked and key not in self.channels:
+            if entry.name == channel.peer and key not in self.channels:
                 self._run(self._machine.refuse, key, reason)
 
     def on_close(self, channel: Channel) -> None:

@@ -79,7 +79,7 @@ class Listener:
                 await asyncio.gather(*(client.close() for client in clients))
 
     def _admit(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        client = _Client(self._controller, self._marks, writer)
+        client = _Client(self._controller, self._marks, reader, writer)
         if len(self._clients) >= MAX_CLIENTS:
             for gone in [other for other in self._clients if other.has_hung_up()]:
                 self._clients.pop(gone).cancel()
@@ -89,11 +89,11 @@ class Listener:
             client.flush()
             writer.close()
         else:
-            self._clients[client] = asyncio.create_task(self._serve(client, reader))
+            self._clients[client] = asyncio.create_task(self._serve(client))
 
-    async def _serve(self, client: "_Client", reader: asyncio.StreamReader) -> None:
+    async def _serve(self, client: "_Client") -> None:
         try:
-            await client.serve(reader)
+            await client.serve()
             await client.close()
         except Exception as error:
             self._controller.fail(error)
@@ -101,19 +101,21 @@ class Listener:
 
 
 class _Client:
-    def __init__(self, controller: Controller, marks: Marks, writer: asyncio.StreamWriter) -> None:
-        self._controller, self._writer = controller, writer
+    def __init__(
+        self, controller: Controller, marks: Marks, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._controller, self._reader, self._writer = controller, reader, writer
         self._feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
         self._unwritten: list[bytes] = []
         self._owed = 0  # answers and confirmations
         self._settled = asyncio.Event()
         self._following: asyncio.Task[None] | None = None
 
-    async def serve(self, reader: asyncio.StreamReader) -> None:
+    async def serve(self) -> None:
         """Until the client has finished writing and has all that it asked for, or is gone."""
         try:
             try:
-                await self._take_requests(reader)
+                await self._take_requests()
             except InputError as error:
                 self._give_up(error)
             except (asyncio.IncompleteReadError, ConnectionError):
@@ -127,16 +129,16 @@ class _Client:
             if self._following:
                 self._following.cancel()
 
-    async def _take_requests(self, reader: asyncio.StreamReader) -> None:
+    async def _take_requests(self) -> None:
         while True:
             for _ in range(_REQUESTS_AT_ONCE):
-                length = int.from_bytes(await reader.readexactly(messages.LENGTH_BYTES))
+                length = int.from_bytes(await self._reader.readexactly(messages.LENGTH_BYTES))
                 if length > messages.MAX_MESSAGE_BYTES:
                     raise InputError(
                         f"the message's first four bytes give a length of {length:,}: "
                         f"expected at most {messages.MAX_MESSAGE_BYTES:,}"
                     )
-                await self._take(await reader.readexactly(length))
+                await self._take(await self._reader.readexactly(length))
             await asyncio.sleep(0)
 
     async def _take(self, message: bytes) -> None:
@@ -174,6 +176,7 @@ class _Client:
 
     def _give_up(self, error: InputError) -> None:
         self.reply(Error(str(error)))
+        self._reader.set_exception(ConnectionAbortedError())
         if self._following:
             self._following.cancel()
         self._following = None
