@@ -155,10 +155,10 @@ class World:
         for label in labels:
             self[label].give_files(self.files)
 
-    def change(self, design=None, roster=None, **terms):
+    def change(self, design=None, roster=None, via=None, **terms):
         """Sign a certificate, give it to one member that runs, start the new ones, and let a second pass."""
         self.certify(design, roster, **terms)
-        self.give_files([label for label in self.honest if self[label].is_running][:1])
+        self.give_files(via or [label for label in self.honest if self[label].is_running][:1])
         self.start([label for label in self.honest if not self[label].program.facts.lives])
         self.run(1)
 
@@ -266,6 +266,13 @@ class World:
         return [
             (each.origin, each.count) for each in self.record.programs[label].events if each.kind == MISSED
         ]
+
+    def shows(self, label, peer):
+        return self[label].health().states[peer]
+
+    def every(self, seconds, action):
+        action()
+        self.timeline.after(seconds, self.every, seconds, action)
 
     def judge(self):
         self.record.now = self.now

@@ -1,0 +1,136 @@
+"""Health shows what is wrong, and stops showing it afterwards."""
+
+import pytest
+
+from rbfoundry.controller.machine import wire
+from testbed.controller.network import Throttle
+from testbed.controller.world import World
+from tests.controller.simulation.situations import is_a, liar_in, only_b_hears_a
+
+
+def is_quiet(world, labels):
+    return not any(world[label].health().warnings for label in labels)
+
+
+def test_members_and_links_that_are_down_count_as_faults():
+    world = World.running("two-liars-7")
+    world.rest()
+    assert [world[label].health().faults_left for label in world.roster] == [2] * 7
+    for one, other in "ab", "cd", "ef", "ac", "eg":
+        world.cut(one, other)
+    world.run(16)
+    assert all(world[label].health().faults_left < 0 and world[label].alarms for label in world.roster)
+    world.mend()
+    world.cut("a", "bcd")
+    world.run(4)
+    assert [world[label].health().faults_left for label in world.roster] == [-1] + [1] * 6
+    world.rest()
+    assert is_quiet(world, world.roster)
+
+
+def test_a_line_that_stays_unconfirmed_raises_an_alarm():
+    world = World.running("liar-4")
+    world.hold("bcd", "a")
+    world.send("a")
+    world.run(15)
+    assert world["a"].alarms
+    assert world["a"].health().warnings
+    assert world["a"].health().unconfirmed == 1
+    world.rest()
+    assert is_quiet(world, "a")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_peer_that_lacks_a_line_is_not_up(restarts):
+    world = World.running("liar-4")
+    world.cut("d")
+    world.send("b", confirm=True)
+    world.crash("c" + "b" * restarts)
+    world.start("b" * restarts)
+    world.mend("b", "d")
+    world.run(14)
+    assert not world.got("d")
+    assert world.shows("b", "d") != "up"
+    world.rest()
+
+
+def test_a_member_that_cannot_fetch_says_so():
+    world = World.running("liar-4")
+    world.stop("c")
+    world.send("a", 10)
+    world.run(4)
+    world.crash("d")
+    world.hold("c", trap=is_a(wire.Fetch))
+    world.start("c")
+    for _ in range(20):
+        world.run(1)
+        assert world.shows("c", "c") != "up"
+    assert world["c"].health().warnings
+    world.rest()
+    assert is_quiet(world, "c")
+
+
+@pytest.mark.parametrize("phase", [0, 1, 2])
+def test_a_new_member_is_up_nowhere_until_it_has_the_history(phase):
+    world = World.running("crash-3")
+    world.send("a", 200, 4000)
+    world.run(7 + phase)
+    for label in "abc":
+        world.throttle(label, "d", Throttle(62_500))
+    world.change("crash-4", "abcd")
+    world.run_until(lambda: any(world[label].health().states.get("d") == "up" for label in "abcd"), step=0.05)
+    assert len(world.got("d")) == 200
+
+
+def test_a_new_member_warns_of_history_that_it_cannot_deliver_yet():
+    world = World.running("liar-4")
+    world.crash("d")
+    world.send("a", confirm=True)
+    world.certify("liar-6", "abcdef")
+    world.cut("df", "abc")
+    world.start("def")
+    world.run(25)
+    assert world.got("e") or world["e"].health().warnings
+    world.rest()
+    assert is_quiet(world, "e")
+
+
+def test_a_member_is_behind_while_one_peer_is_slow_to_serve_a_line_of_an_earlier_epoch():
+    world = World.running("three-crashes-4")
+    only_b_hears_a(world, size=500_000)
+    world.crash("a")
+    world.change(via="c")
+    world.throttle("b", None, Throttle(8000))
+    world.mend()
+    world.run(15)
+    assert not world.got("d")
+    assert "up" not in (world.shows("d", "d"), world.shows("b", "d"))
+    world.rest("a")
+
+
+def test_a_member_that_does_not_hand_over_is_not_up():
+    world = World.running("liar-4")
+    liar_in(world, "d")
+    world.change()
+    world.run(11)
+    assert [world.shows("a", peer) == "up" for peer in "abcd"] == [True, True, True, False]
+
+
+def test_nobody_is_behind_for_what_only_the_dead_had():
+    world = World.running("pair")
+    world.hold("a", "b", trap=is_a(wire.Batch))
+    world.send("a", size=5000)
+    world.rest(dead="a")
+    world.run(30)
+    assert world.shows("b", "b") == "up"
+
+
+def test_a_member_whose_disk_hangs_says_so():
+    world = World.running("liar-4")
+    world["a"].sync_seconds = 60
+    world.send("b")
+    world.run(15)
+    assert world.shows("a", "a") != "up"
+    assert world["a"].health().warnings
+    assert world.shows("b", "a") != "up"
+    world.rest()

@@ -1,0 +1,239 @@
+"""What removed members, stolen keys and too many liars in an earlier epoch can and cannot do."""
+
+import pytest
+
+from rbfoundry.controller.machine import wire
+from testbed.controller.world import World
+from tests.controller.simulation.situations import INIT, delay, liar_in, payloads, short
+
+
+def overrun(world):
+    """c sleeps while d and then b are replaced. Both turn liar, and c wakes alone with them."""
+    world.stop("c")
+    world.change("liar-4", "abce")
+    world.rest(dead="c")
+    world.change("liar-4", "acef")
+    world.rest(dead="c")
+    liars = [liar_in(world, label, quiet=False) for label in "bd"]
+    world.cut("c", "aef")
+    world.start("c")
+    world.run(3)
+    assert world["c"].machine.epoch == (1, 0)
+    return liars
+
+
+def decide(liars, peers, *signed):
+    for batch in signed:
+        liars[0].broadcast(peers, batch)
+        liars[1].vote(peers, batch)
+        for liar in liars:
+            liar.vouch(peers, batch)
+
+
+@pytest.mark.parametrize("design", ["crash-4", "liar-4"])
+@pytest.mark.parametrize("has_the_files", [False, True])
+def test_no_number_of_removed_members_can_forge_a_line_at_a_sleeper(design, has_the_files):
+    world = World.running(design)
+    [line] = world.send("a")
+    liars = overrun(world)
+    if has_the_files:
+        world.give_files("c")
+    [genuine] = world.record.lane(("a", False))
+    for parent in (None, liars[0].batch(genuine.hash)):
+        forged = liars[0].sign(parent, (1, 0), lane=world.tap.lane("a"))
+        decide(liars, "c", forged)
+        liars[0].name("c", forged)
+        world.run(1)
+        world.reset("c")
+        world.run(1)
+    world.rest()
+    assert [world.got(label) for label in "acef"] == [[line]] * 4
+
+
+@pytest.mark.parametrize("length", [1, 3])
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("pruned", [False, True])
+def test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_sleeper(length, restarts, pruned):
+    world = short("liar-4") if pruned else World.running("liar-4")
+    world.stop("c")
+    first = world.send("b", 12 if pruned else 2)
+    world.start("c")
+    world.cut("c")
+    liars = overrun(world)
+    other = liars[0].chain(length, None, (1, 0))
+    decide(liars, "c", *other)
+    world.run(1)
+    assert world.got("c") == payloads(world, *other)
+    if restarts:
+        world.crash("c")
+    world.rest()
+    assert world.got("c")[-2:] == first[-2:]
+    for label in "aef":
+        assert not set(payloads(world, *other)) & set(world.got(label, kind="delivery"))
+        assert set(payloads(world, *other)) <= set(world.got(label)) or (pruned and world.missed(label))
+
+
+def test_removed_members_cannot_make_a_sleeper_skip_lines_that_the_group_has():
+    world = World.running("liar-4")
+    world.cut("c")
+    lines = world.send("a", 10)
+    liars = overrun(world)
+    last = liars[0].batch(world.record.lane(("a", False))[-1].hash)
+    for liar in liars:
+        liar.manners.serves = ()
+        liar.vote("c", last)
+        liar.vouch("c", last)
+    world.run(60)
+    world.rest()
+    assert (world.got("c"), world.missed("c")) == (lines, [])
+
+
+def test_removed_members_do_not_set_a_sleepers_clock_or_use_up_its_versions():
+    world = World.running("liar-4")
+    liars = overrun(world)
+    decide(liars, "c", liars[0].sign(None, (1, 0), time=1 << 61))
+    world.send("c")
+    world.rest()
+    world.send("c")
+    world.rest()
+    events = world.record.programs["a"].events
+    assert [event.origin for event in sorted(events, key=lambda event: event.version)] == ["c", "b", "c"]
+
+
+def test_a_removed_member_stops_and_what_it_accepts_afterwards_is_no_command():
+    world = World.running("crash-4")
+    world.stop("c")
+    world.cut("d")
+    world.change("crash-3", "abc")
+    world.cut("c", "ab")
+    world.mend("c", "d")
+    world.start("c")
+    world.run(3)
+    world.reset("d")
+    world["d"].send(b"command")
+    world.run(5)
+    world.rest()
+    world.run(5)
+    assert [world.got(label, kind="delivery") for label in "ab"] == [[], []]
+    assert not world["d"].is_running
+
+
+def test_a_removed_liars_votes_do_not_add_to_the_next_liars():
+    world = World.running("liar-4")
+    first = liar_in(world, "d")
+    batch = first.sign()
+    first.broadcast("a", batch)
+    world.run(0.1)
+    world.change("liar-4", "abce")
+    second = liar_in(world, "c")
+    second.epochs = dict.fromkeys("abe", (1, 0))
+    second.vote("abe", batch)
+    second.vouch("abe", batch)
+    world.rest()
+    assert [world.got(label, kind="delivery") for label in "abe"] == [[]] * 3
+
+
+def test_a_removed_liar_cannot_leave_a_line_for_later():
+    """It leaves a batch whose parent nobody has, and its successor supplies that long afterwards."""
+    world = World.running("liar-4")
+    liar = liar_in(world, "d")
+    parent, child = liar.chain(2)
+    liar.broadcast("abc", child)
+    world.run(5)
+    world.change("liar-4", "abce")
+    world.rest()
+    liar_in(world, "c", quiet=False).name("abe", child, parent)
+    world.run(5)
+    world.rest()
+    assert [world.got(label, kind="delivery") for label in "abe"] == [[]] * 3
+
+
+def test_a_stolen_keys_lines_are_replayed_after_its_removal_and_end_at_closing():
+    world = World.running("liar-4")
+    thief = liar_in(world, "d")
+    world.change("liar-4", ["a", "b", "c", "d2"])
+    world.rest()
+    accomplice = liar_in(world, "c", quiet=False)
+    accomplice.name("a", early := thief.sign(None, (1, 0)))
+    world.run(5)
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    for parent in (early, None):
+        accomplice.name(["a", "b", "d2"], thief.sign(parent, (1, 0)))
+    world.run(15)
+    lines = world.send("d2")
+    world.rest()
+    for label in "a", "b", "d2":
+        assert world.got(label, kind="replayed") == payloads(world, early)
+        assert world.got(label, kind="delivery") == lines
+
+
+def test_a_certificate_may_close_as_soon_as_all_are_up():
+    """Only b has a line when it wakes, and its disk and the links to it are slow."""
+    world = World.running("three-crashes-4")
+    world.cut("ab", "cd")
+    lines = world.send("a")
+    world.crash("a")
+    world.change("liar-4", "bcde", via="c")
+    for label in "cde":
+        world[label].sync_seconds = 0.05
+    world.mend()
+    world.run_until(world.all_are_up, step=0.001)
+    world.certify(close=True)
+    world.give_files("bcde")
+    world.rest()
+    assert [world.got(label) for label in "bcde"] == [lines] * 4
+
+
+def test_closing_frees_the_hashes_and_nothing_comes_again():
+    world = short("liar-4")
+    world.send("a", 300, gap=0.006)
+    world.change()
+    world.rest()
+    before = world["b"].store.size
+    world.change(close=True)
+    world.rest()
+    world.run(10)
+    assert world["b"].store.size < before - 1500
+    world.lose_folder("c")
+    world.change()
+    world.rest()
+    world.send("a", 2)
+    world.rest()
+    assert (len(world.got("b")), world.missed("b")) == (302, [])
+
+
+def test_a_liar_that_builds_on_a_batch_whose_hash_was_dropped_repeats_nothing():
+    world = short("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    old = liar.chain(40)
+    for batch in old:
+        liar.broadcast("abc", batch)
+        world.run(0.02)
+    world.change()
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    world.run(10)
+    for urgent_parent in old[1], old[20]:
+        liar.broadcast("abc", liar.sign(urgent_parent))
+        world.run(5)
+        world.change()
+    world.rest()
+    assert len(set(world.got("a"))) == len(world.got("a"))
+
+
+def test_a_liar_in_an_epoch_that_allowed_none_splits_nothing_once_it_is_allowed():
+    world = World.running("crash-4")
+    liar = liar_in(world, "d")
+    sides = [liar.sign() for _ in "abc"]
+    world.hold("abc")
+    for label, batch in zip("abc", sides, strict=True):
+        liar.broadcast(label, batch, types=[INIT])
+    world.run(0.1)
+    liar.say("a", wire.Ask(1, 1))
+    world.change("liar-4")
+    world.rest()
+    assert [sorted(world.got(label)) for label in "abc"] == [sorted(payloads(world, *sides))] * 3
+    assert delay(world, "a") < 0.1

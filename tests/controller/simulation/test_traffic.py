@@ -1,0 +1,133 @@
+"""What a group sends, against the design's count, and how long lines take beside heavy traffic."""
+
+from math import ceil
+
+import pytest
+
+from rbfoundry.language.cost import messages_of
+from testbed.controller.designs import DESIGNS
+from testbed.controller.network import Throttle
+from testbed.controller.world import World
+from tests.controller.simulation.situations import delay, liar_in, rounds
+
+SEAL_BYTES = 20  # what a link adds to each frame
+
+
+def traffic(world):
+    routes = world.network.routes.values()
+    return sum(route.frames for route in routes), sum(route.bytes for route in routes)
+
+
+def settled(design, source=None):
+    world = World()
+    world.certify(design, "abcdefghijklmnop"[: DESIGNS[design].n], source=source)
+    world.start(world.roster)
+    world.run(0.1)
+    world.send("a")
+    world.run(7)
+    return world
+
+
+@pytest.mark.parametrize("confirm", [False, True])
+@pytest.mark.parametrize(
+    ("design", "source"),
+    [
+        pytest.param(name, source, id=f"{name}-{index}")
+        for name, design in DESIGNS.items()
+        for index, source in enumerate(design.sources[:2])
+        if design.faults
+    ],
+)
+def test_a_lone_line_keeps_the_count_of_frames(design, source, confirm):
+    world = settled(design, source)
+    n, seconds = len(world.roster), 6
+    protocol, _ = world.terms.plans["a"]
+    messages = messages_of(protocol)
+    (frames, size), counts = traffic(world), world.tap.counts.copy()
+    world.send("a", gap=seconds, confirm=confirm)
+    sent = world.tap.counts - counts
+    assert (sent["Vote"], set(sent) - {"Vote", "Status"}) == (messages, set())
+    assert traffic(world)[0] - frames <= messages + confirm * (n - 1) + n * (n - 1) * ceil(seconds / 3)
+    assert traffic(world)[1] - size <= 140 * messages + 100 * n * (n - 1)
+    assert all(len(world.got(label)) == 2 for label in world.roster)
+
+
+def test_seven_idle_members_send_under_500_bytes_a_second():
+    world = settled("two-liars-7")
+    for label in world.roster:
+        world.send(label)
+    world.change()
+    world.run(10)
+    frames, size = traffic(world)
+    world.run(300)
+    frames, size = traffic(world)[0] - frames, traffic(world)[1] - size
+    assert frames == 42 * 100
+    assert size / frames < 32
+    assert (size + SEAL_BYTES * frames) / 300 < 500
+
+
+@pytest.mark.parametrize("design", ["two-liars-7", "two-liars-16"])
+def test_a_file_on_slow_links_is_sent_once_and_holds_up_no_alarm(design):
+    world = settled(design, DESIGNS[design].sources[-1])
+    for label in world.roster:
+        world.throttle(label, None, Throttle(250_000))
+    calm = max(delay(world, label, 300) for label in world.roster)
+    before = traffic(world)[1]
+    delay(world, "a", 256 << 10)
+    assert traffic(world)[1] - before < 1.3 * (len(world.roster) - 1) * (256 << 10)
+    world.send("a", size=256 << 10)
+    for label in "bcde":
+        world.run(0.05)
+        assert delay(world, label, 300) < calm + 0.2
+        assert delay(world, "a", 300, urgent=True) < calm + 0.2
+    world.rest()
+
+
+def test_a_file_goes_on_as_soon_as_its_connection_is_back():
+    world = World.running("liar-4")
+    world.throttle("a", None, Throttle(25e6))
+    world.send("a", size=1 << 20)
+    world.cut("a")
+    world.run(0.1)
+    world.mend()
+    world.run_until(lambda: world.got("b"), 0.5)
+
+
+def test_an_urgent_line_does_not_wait_for_room_in_the_other_lane():
+    world = World.running("liar-4", share=4096)
+    world.send("a", 30, 2000, gap=0)
+    assert delay(world, "a", urgent=True) < 0.02
+    assert len(world.got("b")) < 10
+    world.rest()
+
+
+@pytest.mark.parametrize("decidable", [False, True])
+def test_a_liars_flood_is_passed_on_no_faster_than_an_origin_may_send(decidable):
+    world = World.running("liar-4")
+    liar, head = liar_in(world, "d"), None
+    for step in range(100):
+        if step == 50:
+            world.record.votes.clear()
+        for _ in range(20):
+            for peers in ["abc"] if decidable else "abc":
+                liar.broadcast(peers, batch := liar.sign(head))
+            head = batch
+        world.send("c", gap=0.01)
+    relayed = [vote for vote in world.record.votes if (vote.sender, vote.receiver) == ("a", "b")]
+    flood = sum(world.record.batches[vote.batch].origin == "d" for vote in relayed)
+    assert flood / 0.5 <= 1.2 * 2 * 200 * decidable  # two types of vote, for a batch every 5 ms
+    world.run(0.05)
+    assert len(world.got("b", "c")) == 100
+
+
+@pytest.mark.parametrize("design", ["crash-4", "uniform-3", "liar-4", "liar-5"])
+def test_steady_traffic_and_restarts_need_no_round(design):
+    world = World.running(design)
+    for label in world.roster:
+        world.crash(label)
+        for turn in range(40):
+            sender = world.roster[turn % 3]
+            world.send(sender, sender != label, gap=0.4)
+        world.start(label)
+    world.rest()
+    assert rounds(world) == 0
