@@ -51,12 +51,20 @@ class Liar:
         self.epochs = {}  # by peer, as it last said
         self._world, self._tap = world, world.tap
         self._group = world.operator.chain.first.group
+        self.dialled = set()
         self._voted = set()
 
     # What the network calls. It hides every certificate, and lets everyone in.
 
+    def dials(self, peer):
+        """Once, even if the peer knows of its removal. The others dial it."""
+        if isinstance(peer, Liar) or peer.label in self.dialled:
+            return False
+        self.dialled.add(peer.label)
+        return True
+
     def admits(self, peer):
-        return not isinstance(peer, Liar)
+        return True
 
     def newest_certificate(self):
         return self._world.terms.number

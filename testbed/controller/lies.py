@@ -194,6 +194,7 @@ def pester(liar, world):
 
 
 def reconnect(liar, world):
+    liar.dialled.clear()
     world.reset([liar.label], _some(liar, world) or None)
 
 

@@ -127,8 +127,12 @@ class Member:
 
     # What the network calls.
 
-    def admits(self, peer):
+    def dials(self, peer):
         return peer.key.public in self.machine.peers
+
+    def admits(self, peer):
+        """A former member too, which is then shown its removal."""
+        return self.machine.chain.name_of(peer.key.public) is not None
 
     def newest_certificate(self):
         return self.machine.chain.latest.number

@@ -10,6 +10,7 @@ from itertools import combinations
 
 from rbfoundry.controller.machine import wire
 
+MOST_DIALS = 20  # of one pair in a second
 BUFFER_SECONDS = 0.1  # a link with more than this waiting is congested
 
 
@@ -54,6 +55,7 @@ class Network:
         self.routes = {}
         self.cuts = set()
         self.redial_seconds = 0.01
+        self._dialled_at = {}  # by pair: its last handshakes
         self._dialling = False
 
     def route(self, sender, receiver):
@@ -124,8 +126,13 @@ class Network:
 
     def _shake_hands(self, one, other):
         """Newer certificates cross first, since they may be what lets the dialler in."""
-        if not (one.admits(other) or other.admits(one)):
+        if not (one.dials(other) or other.dials(one)):
             return
+        times = self._dialled_at.setdefault((one.label, other.label), deque(maxlen=MOST_DIALS))
+        if len(times) == MOST_DIALS and self._timeline.now < times[0] + 1:
+            self.redial()
+            return
+        times.append(self._timeline.now)
         known = {each.label: each.newest_certificate() for each in (one, other)}
         for giver, taker in ((one, other), (other, one)):
             taker.take_certificates(giver.certificates_after(known[taker.label]))
