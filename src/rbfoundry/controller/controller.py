@@ -8,7 +8,7 @@ from contextlib import aclosing
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
-from rbfoundry.controller.events import Delivery, Event, Health, Replayed, as_of
+from rbfoundry.controller.events import Event, Health
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.messages import checked_expiry
 from rbfoundry.controller.sending import Broadcast
@@ -50,7 +50,7 @@ class Controller(Driver):
         saved: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         broadcast = self.prepare(payload, bool(urgent), expires_in, bool(confirm), answer)
         async with self._turns[broadcast.urgent]:
-            while self._running and not self._sending.has_room(broadcast.urgent):
+            while self._running and not self.sending.has_room(broadcast.urgent):
                 await self._wait_for_progress()
             self._check_running()
             self.offer(broadcast)
@@ -76,7 +76,7 @@ class Controller(Driver):
     def offer(self, broadcast: Broadcast) -> None:
         """Never waits, so the caller must bound how many are unanswered."""
         if self._running:
-            self._run(self._sending.offer, broadcast)
+            self._run(self.sending.offer, broadcast)
         else:
             broadcast.on_answer(broadcast, self._stopped())
 
@@ -90,10 +90,6 @@ class Controller(Driver):
             if broadcast_id in self._unconfirmed:
                 raise self._stopped()
 
-    def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
-        """For a broadcast that is being answered."""
-        self._sending.when_confirmed(broadcast_id, callback)
-
     async def deliveries(
         self, after: int | None = None, *, confirm: bool = True
     ) -> AsyncGenerator[Event, None]:
@@ -104,35 +100,35 @@ class Controller(Driver):
         and sees each event once. Asking for the next event confirms the one before, unless `confirm` is
         false: then call `handled`.
         """
-        async with aclosing(self.pages(after, bookmarked=True)) as pages:
-            async for events in pages:
-                for event in events:
-                    if not self._readable:
-                        break
-                    if after is None and event.position <= self._yielded and isinstance(event, Delivery):
-                        event = _replayed(event)
-                    self._yielded = max(self._yielded, event.position)
-                    yield as_of(event, self.surroundings.time_ns() / 1e9)
-                    if confirm:
-                        self.handled(event.position)
+        async with aclosing(self.pages(after, bookmarked=True, size=1)) as pages:
+            async for [event] in pages:
+                yield event
+                if confirm:
+                    self.handled(event.position)
 
-    async def pages(self, after: int | None, *, bookmarked: bool) -> AsyncGenerator[list[Event], None]:
+    async def pages(
+        self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
+    ) -> AsyncGenerator[list[Event], None]:
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
         if not self._readable:
             raise self._stopped()
-        reader = self.machine.open_reader(after, from_oldest=not bookmarked)
+        reader, unbroken = self.machine.open_reader(after, from_oldest=not bookmarked), 0
+        self.wake()
         while self._readable:
             try:
-                events = reader.read(_EVENTS_AT_ONCE)
+                events = reader.read(size)
             except Exception as error:
                 self.fail(error)
                 break
             if events:
                 yield events
-                await asyncio.sleep(0)  # a long history must not keep the member from its peers
+                if (unbroken := unbroken + size) >= _EVENTS_AT_ONCE:
+                    unbroken = 0
+                    await asyncio.sleep(0)  # a long history must not keep the member from its peers
             elif not self._running:
                 raise self._stopped()
             else:
+                unbroken = 0
                 self._news.clear()
                 await self._news.wait()
         if self._failure is not None:
@@ -173,9 +169,3 @@ class Controller(Driver):
 
     def health(self) -> Health:
         return self.machine.health()
-
-
-def _replayed(event: Delivery) -> Replayed:
-    return Replayed(
-        event.position, event.origin, event.id, event.payload, event.version, event.time, event.expires
-    )

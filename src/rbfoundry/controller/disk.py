@@ -14,6 +14,7 @@ empty folder named `damaged`. Its next start moves the files in there, and begin
 import os
 import sqlite3
 import struct
+import threading
 import time
 import zlib
 from collections import deque
@@ -66,6 +67,10 @@ class Damaged(OSError):
     """The folder does not hold what was written to it."""
 
 
+class Outdated(InputError):
+    """The folder is of an earlier format, and has not been touched."""
+
+
 def _checksum(key: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(key))
 
@@ -92,6 +97,7 @@ class Disk:
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
+        self._syncing = threading.Lock()
         try:
             make_folder(folder, secret=True)
             with ExitStack() as files, self._naming_errors():
@@ -137,7 +143,7 @@ class Disk:
         if (version := format_of(path)) is None:
             raise self._damaged()
         if version < FORMAT:
-            raise InputError(
+            raise Outdated(
                 f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
                 f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
             )
@@ -219,15 +225,18 @@ class Disk:
             self._needed = before if self._redo.has_room(self._unsynced) else saving
 
     def sync(self) -> None:
-        if (record := self._unsynced) is not None:
-            if self._needed is not None:
-                self._needed.result()
-            if self._redo.has_room(record):
-                self._redo.save(self._commits, record)
-            self._unsynced = None
+        with self._syncing:
+            if (record := self._unsynced) is not None:
+                if self._needed is not None:
+                    self._needed.result()
+                if self._redo.has_room(record):
+                    self._redo.save(self._commits, record)
+                self._unsynced = None
 
     def close(self) -> None:
-        self._files.close()
+        with self._syncing:  # or it could write to whatever file gets the descriptor next
+            self._unsynced = None
+            self._files.close()
 
     # The database.
 
