@@ -82,7 +82,7 @@ class Actor(Controller):
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()
 
     def set_timer(self) -> None:
-        if self._sending.can_fill_room() or self.machine.deadline <= self._now:
+        if self.machine.deadline <= self._now:
             self.wake()
         self._stir()
 

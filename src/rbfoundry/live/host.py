@@ -13,9 +13,9 @@ from typing import Protocol
 
 import msgspec
 
+from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
-from rbfoundry.controller.addresses import split_address
 from rbfoundry.core.errors import InputError
 from rbfoundry.live import orders
 from rbfoundry.live.actor import ERRORS, LOG

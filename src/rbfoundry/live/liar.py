@@ -129,7 +129,9 @@ class Liar:
 
     def _tip(self, lane: Lane) -> Header | None:
         tip = self._tips.get(lane)
-        return tip if tip and (tip.certificate, tip.round) == self._machine.epoch else lane.state.highest_header
+        return (
+            tip if tip and (tip.certificate, tip.round) == self._machine.epoch else lane.state.highest_header
+        )
 
     def _sign(
         self, lane: Lane, parent: Header | None, payload: bytes, plan: Random, epoch: EpochId | None = None

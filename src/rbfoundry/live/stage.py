@@ -97,9 +97,7 @@ class Stage:
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
-        setup = Setup(
-            self._bundle, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk
-        )
+        setup = Setup(self._bundle, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk)
         request = orders.Start(self._run, node, setup, self._lease)
         self.alive.add(node)
         (self._lying.add if liar else self._lying.discard)(node)

@@ -67,7 +67,10 @@ class SteeredMachine(DisturbedMachine):
         return [make_batch(keys, group, 0, self.epoch, None, [Line(payload, _TIME)]) for payload in STEERED]
 
     def take(self, step: Step, *, lies: bool) -> None:
-        instance, (ref, header, body) = self.voting.instance(self.context.lane(0), 0), self._batches[step.value]
+        instance, (ref, header, body) = (
+            self.voting.instance(self.context.lane(0), 0),
+            self._batches[step.value],
+        )
         if step.do == "begin":
             for batch in self._batches:  # A node that has decided would take no vote for a new one.
                 instance.candidate(batch.ref)

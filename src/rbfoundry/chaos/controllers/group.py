@@ -72,12 +72,16 @@ class Group(Processes):
         bundle = Bundle(_RELAY, len(names), (Proof(fault, "", 0, None),)) if without else self._bundle
         members = [member for member in self._signed if member.name in names]
         share = self._share_mib << 20
-        group, keys = make_group("chaos", members, [fault], after=self._last, bundle=bundle, share=share, close=close)
+        group, keys = make_group(
+            "chaos", members, [fault], after=self._last, bundle=bundle, share=share, close=close
+        )
         self._last = group
         for own in keys:
             roster = tuple(member for member in self._rosters[own.member] if member.name in names)
             encoded = map(msgspec.json.encode, (replace(group, members=roster), own))
-            for path, content in zip(self._files(own.member), (bundle.source.encode(), *encoded), strict=True):
+            for path, content in zip(
+                self._files(own.member), (bundle.source.encode(), *encoded), strict=True
+            ):
                 path.write_bytes(content)
 
     def is_running(self, name: str) -> bool:
