@@ -106,6 +106,12 @@ class Handovers:
     def on_common(self, link: Link) -> None:
         self._writing[link] = _Writing(list(self._context.lanes.values()))
         self._reading[link] = {}
+        for waiting in self.named.values():  # it will name them again, unless it has lost its folder
+            for ref, named in list(waiting.items()):
+                named.vouchers &= ~link.peer.bit
+                named.want.sources.pop(link.peer, None)
+                if not named.vouchers:
+                    del waiting[ref]
         link.wake()
 
     def on_disconnect(self, link: Link) -> None:

@@ -204,8 +204,12 @@ class Vouching:
         context, peer = self._context, link.peer
         epoch = context.running
         if not link.introduced:  # it may have lost its folder
-            for tally in self.tallies.values():
+            for lane, tally in self.tallies.items():
                 tally.slots.pop(peer, None)
+                tally.claims.pop(peer, None)
+                tally.answers = {ref: mask & ~peer.bit for ref, mask in tally.answers.items()}
+                tally.stale = True
+                lane.stir()
         for id, tips in status.tips:
             lane = context.lane(id)
             if lane.key not in epoch.certificate.index:
