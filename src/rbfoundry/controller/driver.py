@@ -79,7 +79,6 @@ class Driver:
         self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
-        self._yielded = 0  # the highest position that `deliveries` has given out
 
     def check_bundle(self, bundle: Bundle, group: Group) -> None:
         bundle.check(group.certificate)
@@ -212,7 +211,6 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
-                self.sending.fill_room()
                 if self.machine.tick():
                     self._sync()
                 self._perform()
@@ -273,11 +271,13 @@ class Driver:
                 self._halt()
                 self._release_callers()
         if self._running:
+            self.sending.fill_room()
             self.set_timer()
 
     def set_timer(self) -> None:
-        deadline = self.machine.deadline
-        if self.sending.can_fill_room() or (pause := deadline - self.surroundings.monotonic()) <= 0:
+        now = self.surroundings.monotonic()
+        deadline = now + self._limits.timing.stall if self._syncing else self.machine.deadline
+        if (pause := deadline - now) <= 0:
             self.wake()
         elif deadline < self._timer_at:
             if self._timer is not None:
@@ -287,4 +287,6 @@ class Driver:
 
     def _on_timer(self) -> None:
         self._timer, self._timer_at = None, math.inf
+        if self._syncing:
+            self._run(self.machine.health)  # which raises the alarm if the disk hangs
         self.wake()
