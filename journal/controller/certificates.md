@@ -49,6 +49,9 @@ The design needs a quorum, less any faulty members, to be more than the liars. F
 protocol, so `keys` has no second check. A test compares the two for all models of 3 to 9 members, singly and in pairs. Lists of placements will need
 a check of their own, as will the rule for safe changes.
 
+The simulator then found a rule that the design lacked. A closed epoch is believed only from more members than can lie, so a group that grew from two members
+to four with a liar never gave its new members that history, and did not tell them. No runtime can mend that, so `keys` refuses the step.
+
 ## Converting old folders
 
 | Option | Why not, or why |

@@ -36,3 +36,11 @@ def check_change(before: Certificate, after: Certificate) -> None:
             f"{who} would leave at once, and could take a confirmed broadcast with them. "
             f"Remove at most {most} in this epoch, and the rest in later ones"
         )
+    # A new member believes a closed epoch only from more members than can lie. A pair runs as crash:1.
+    staying, liars = before.n - len(leaving), max(model.liars for model in after.models) * (after.n > 2)
+    if after.closed_before and liars and staying < after.n and staying - next_f <= liars:
+        raise UnsafeChange(
+            f"only {staying} members would stay, and new ones need {next_f + liars + 1} to believe the closed "
+            "epochs. First add the new members under the present model, and make the rest of the change "
+            "when they are up"
+        )

@@ -1,5 +1,6 @@
 """Which epoch may follow which, in a program."""
 
+from contextlib import nullcontext
 from itertools import combinations, product
 from pathlib import Path
 
@@ -50,6 +51,25 @@ def test_a_safe_change_is_accepted_and_names_the_epoch_before(step):
 def test_an_unsafe_change_is_refused_with_the_safe_steps(step, message):
     with pytest.raises(InputError, match=message):
         change(*step)
+
+
+@pytest.mark.parametrize(
+    ("old", "old_fault", "new", "new_fault", "is_safe"),
+    [
+        ("ab", "crash:1", "abcd", "byzantine:1", False),
+        ("abcd", "byzantine:1", "abcdefg", "byzantine:2", False),
+        ("abcd", "byzantine:1", "abcdefg", "byzantine:1", True),
+        ("abcd", "byzantine:1", "abce", "byzantine:1", True),
+        ("abcd", "crash:3", "axyz", "crash:3", True),
+        ("a", "crash:0", "ab", "byzantine:1", True),
+    ],
+)
+@pytest.mark.parametrize("closes_now", [False, True])
+def test_enough_must_stay_to_vouch_for_closed_epochs(old, old_fault, new, new_fault, is_safe, closes_now):
+    group, _ = make_group("test", members(old), [old_fault])
+    group, _ = make_group("test", members(old), [old_fault], after=group, close=not closes_now)
+    with nullcontext() if is_safe else pytest.raises(InputError, match="First add the new members"):
+        make_group("test", members(new), [new_fault], after=group, close=closes_now)
 
 
 def test_a_program_gets_every_key_in_each_epoch_and_signs_each_number_once():
