@@ -5,10 +5,12 @@ import json
 import random
 import shutil
 import signal
+import subprocess
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import count
+from subprocess import PIPE
 from threading import Event
 
 import pytest
@@ -16,7 +18,7 @@ import pytest
 from rbfoundry.controller.events import Delivery
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
-from testbed.rollout import Device, all_to_all, exchange, fleet, settle, started
+from testbed.rollout import PATH, Device, all_to_all, exchange, fleet, settle, started
 from tests.controller.certificates.commands import run
 from tests.fleet.rollouts import inventory, roll  # noqa: F401
 
@@ -49,6 +51,23 @@ def test_groups_start_from_their_folders_and_deliver(tmp_path, ports):
         assert exchange(change["folder"], tmp_path) == 16
     again = fleet(inventory(tmp_path, lines), tmp_path, "--workers", "2")
     assert [change["state"] for change in again] == ["unchanged", "unchanged"]
+
+
+def test_the_start_script_runs_by_hand_on_pipes(tmp_path, roll, stack, ports):
+    roll(listed(named("ab", ports), "1 crash"))
+    nodes = [
+        stack.enter_context(
+            subprocess.Popen(
+                [home / "start", "--first-start"], env={"PATH": PATH}, stdin=PIPE, stdout=PIPE, text=True
+            )
+        )
+        for home in sorted((tmp_path / "out/west/epoch-1").iterdir())
+    ]
+    for node in nodes:
+        stack.callback(node.kill)
+    print("hello", file=nodes[0].stdin, flush=True)
+    event = next(event for event in map(json.loads, nodes[1].stdout) if "text" in event)
+    assert (event["event"], event["origin"], event["text"]) == ("delivery", "a", "hello")
 
 
 def test_one_reload_lets_a_controller_join_leave_or_change_its_key(tmp_path, roll, stack, ports):

@@ -40,7 +40,7 @@ def check_change(before: Certificate, after: Certificate) -> None:
     staying, liars = before.n - len(leaving), max(model.liars for model in after.models) * (after.n > 2)
     if after.closed_before and liars and staying < after.n and staying - next_f <= liars:
         raise UnsafeChange(
-            f"only {staying} members would stay, and new ones need {next_f + liars + 1} to believe the closed "
-            "epochs. First add the new members under the present model, and make the rest of the change "
-            "when they are up"
+            f"only {staying} members would stay, and new ones need {next_f + liars + 1} to believe the "
+            "closed epochs. First add the new members under the present model, and make the rest of the "
+            "change when they are up"
         )
