@@ -8,10 +8,14 @@ accepted with nobody left to confirm it.
 import hashlib
 import json
 import os
+import resource
 import shutil
 import sqlite3
+import subprocess
+import sys
 import tarfile
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -224,6 +228,17 @@ def _convert_until(steps):
         upgrade_folder(Path("copy"), "b")
     finally:
         os._exit(0)
+
+
+async def test_a_conversion_without_room_says_so_and_loses_nothing():
+    unpack("0.5.0")
+    command = sys.executable, "-m", "rbfoundry", "enrol", "c", "--keys", "c.keys", "--data", "c"
+    limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    done = subprocess.run(command, preexec_fn=limit, capture_output=True, text=True)
+    assert (done.returncode, "as much free space" in done.stderr) == (2, True), done.stderr
+    assert not Path("c/upgrade-draft").exists()
+    async with alone("c", "c") as node:
+        assert_same((await history(node))[0], recorded("c"))
 
 
 @every_release
