@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.live.audit import Record, audit
-from rbfoundry.live.orders import Decided, Delivered, read_log
+from rbfoundry.live.orders import Decided, Delivered, Proposed, read_log
 
 
 def log(payloads, kind="delivery"):
@@ -36,16 +36,25 @@ def test_faulty_nodes_are_held_to_less():
     assert found([], log("xy"), log("x"), liars=frozenset({0})) == {"totality"}
 
 
-def test_a_liars_id_names_one_payload_and_ends_with_one_version():
+def test_a_liars_id_names_one_payload_and_one_version():
     def got(payload, version, kind="delivery"):
         return Delivered(0, "n0", "id", payload, kind, version)
 
-    low, high, liar = got("x", "1"), got("x", "2"), frozenset({0})
-    assert found([], [low, got("x", "2", "replayed")], [high], liars=liar) == set()
-    assert found([], [low], [high], liars=liar) == {"consistency"}
+    low, liar = got("x", "1"), frozenset({0})
+    assert found([], [low], [low], liars=liar) == set()
+    assert found([], [low], [got("x", "2")], liars=liar) == {"consistency"}
     assert found([], [low], [got("y", "1")], liars=liar) == {"consistency"}
-    assert found([], [low, high], [high], liars=liar) == {"duplicate"}
-    assert "duplicate" in found([], [low, got("x", "2", "replayed")], [high])  # from a correct origin
+    assert found([], [low, low], [low], liars=liar) == {"duplicate"}
+    assert found([], [low, got("x", "1", "replayed")], [low], liars=liar) == {"duplicate"}
+
+
+def test_an_instance_that_nobody_decides_counts_though_the_programs_may_still_wait():
+    begun = [Proposed("s", 0)]
+    assert found([], [], [], held_up=True) == set()
+    assert found(begun, [], [], held_up=True) == {"validity"}
+    assert found(begun, [], [], held_up=True, crashers=frozenset({0})) == set()
+    assert found(log("a"), [], [], held_up=True) == set()
+    assert found(log("x"), [], [], held_up=True) == {"integrity"}
 
 
 @pytest.mark.parametrize(("uniform", "expected"), [(False, set()), (True, {"totality"})])

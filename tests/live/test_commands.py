@@ -42,14 +42,12 @@ def refusal(protocol, folder="one"):
     ).output
 
 
-def test_each_pair_has_its_own_key_and_each_epoch_new_ones(tmp_path):
+def test_each_member_has_its_own_key_and_keeps_it(tmp_path):
     provision()
     run("keys", "two", "e=127.0.0.1:7009", "--after", "one/group.json", "--remove", "b")
-    first = {name: Keys.load(tmp_path / f"one/{name}.keys").pairs for name in "abcd"}
-    assert all(first[one][other] == first[other][one] for one in "abcd" for other in "abcd")
-    keys = {key for pairs in first.values() for key in pairs.values()}
-    assert len(keys) == 6 + 4
-    assert keys.isdisjoint(Keys.load(tmp_path / "two/a.keys").pairs.values())
+    first = {name: Keys.load(tmp_path / f"one/{name}.keys").public for name in "abcd"}
+    assert len({*first.values(), Keys.load(tmp_path / "two/e.keys").public}) == 5
+    assert Keys.load(tmp_path / "two/a.keys").public == first["a"]
     second = Group.load(tmp_path / "two/group.json")
     assert (second.epoch, second.names, second.faults) == (2, list("acde"), ("byzantine:1",))
     for secret in ("one/a.keys", "foundry.key"):
@@ -94,7 +92,7 @@ def test_a_node_runs_only_what_is_proven_for_its_group(tmp_path):
     assert "not signed by" in refusal("other.bundle")
     run("keys", "five", "e=127.0.0.1:7009", "--after", "one/group.json")
     assert "needs n=5 with byzantine:1" in refusal("bracha.bundle", "five")
-    run("keys", "both", "--after", "one/group.json", "--fault", "byzantine:1", "--fault", "crash:1")
+    run("keys", "both", "--after", "one/group.json", "--fault=byzantine:1", "--fault=crash:1", "--discard")
     assert "needs n=4 with crash:1" in refusal("bracha.bundle", "both")
     assert not (tmp_path / "a").exists()
 

@@ -23,7 +23,7 @@ import os, resource
 from rbfoundry.live import actor
 honest = actor.Actor._write_log
 def write_log(self):
-    if self.machine.name != {name!r} or not any(type(line).__name__ == "Delivered" for line in self._lines):
+    if self._keys.member != {name!r} or not any(type(line).__name__ == "Decided" for line in self._lines):
         return honest(self)
     resource.setrlimit(resource.RLIMIT_FSIZE, (self._log.tell() + 10, -1))
     try:
@@ -32,6 +32,11 @@ def write_log(self):
         resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))
 actor.Actor._write_log = write_log
 actor._complain = lambda text: None
+"""
+PACED = """
+from dataclasses import replace
+from rbfoundry.live import actor
+actor._LIMITS = replace(actor._LIMITS, timing=replace(actor._TIMING, pace=1))
 """
 
 
@@ -63,8 +68,9 @@ def test_what_is_lacking_before_the_timeouts_have_passed_accuses_nobody(tmp_path
     async def run_timers(stage, *, to_the_end):
         if to_the_end:
             raise NodeLost("its machine is lost")
-        return []  # the held votes are still on their way
+        return []  # some batches are still waiting for their turn
 
+    plant(monkeypatch, PACED)
     monkeypatch.setattr(Stage, "run_timers", run_timers)
     result = run_live(source("ring"), Model.parse(7, "crash:3"), seed=1, folder=tmp_path, blind=True)
     assert (result.outcome, result.reason) == ("unfinished", "its machine is lost")

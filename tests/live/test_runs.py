@@ -52,7 +52,7 @@ def test_a_verified_protocol_is_confirmed(tmp_path, name, n, fault, seed):
     assert result.messages == result.expected_messages
     assert result.deliveries > 0
     assert result.placements_covered == result.placements > 0
-    assert {"change of epoch", "flood", *(["fork"] if n > 1 else [])} <= set(result.faults)
+    assert {"change of epoch", "flood", *(["fork"] if "byzantine" in fault else [])} <= set(result.faults)
     assert json.loads((tmp_path / "report.json").read_text()) == result.to_json()
     assert len(list(tmp_path.glob("node-*.jsonl"))) == n
     assert not (tmp_path / "nodes").exists()
@@ -164,76 +164,83 @@ BUGS = {
     "counts a sender twice": (
         {"integrity", "consistency", "totality"},
         """
-from rbfoundry.controller.machine.streams import Instance
+from rbfoundry.core.step import Node
 def receive(self, sender, kind, value):
     heard = self.received.get((kind, value), 0)
     self.received[kind, value] = heard | (~heard & heard + 1 if heard >> sender & 1 else 1 << sender)
     return True
-Instance.receive = receive
+Node.receive = receive
 """,
     ),
     "takes a first vote for the origin's": (
         {"integrity"},
         """
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import StreamName, Votes
-honest = Voting.on_votes
-def on_votes(self, peer, votes):
-    named = self._peers.get(StreamName.read(votes.stream).origin, peer)
-    for vote in votes.items:
-        honest(self, named if vote[1] == 0 else peer, Votes(votes.stream, [vote]))
-Voting.on_votes = on_votes
+honest = Voting.receive
+Voting.receive = lambda self, instance, rank, kind, hash: honest(self, instance, kind and rank, kind, hash)
 """,
     ),
     "goes quiet after delivery": (
         {"validity", "totality", "cost"},
         """
-from rbfoundry.controller.machine.streams import Instance
-honest = Instance.run
-Instance.run = lambda self, *step: ([], False) if self.delivered is not None else honest(self, *step)
+from rbfoundry.core.step import Node
+honest = Node.run
+Node.run = lambda self, *step: ([], False) if self.delivered is not None else honest(self, *step)
 """,
     ),
     "delivers a repeat": (
         {"duplicate"},
         """
-from rbfoundry.controller.machine import log, store
-honest = store.MemoryStore.get
-store.MemoryStore.get = lambda self, key: None if key.startswith(store.SEEN) else honest(self, key)
+from rbfoundry.controller.machine.chains import Chains
+Chains.has_passed = lambda self, lane, ref: ref.epoch == self._context.epoch.id and self.has_delivered(lane, ref)
 """,
     ),
     "gives a fork's payloads one id": (
         {"consistency"},
         """
-from rbfoundry.controller.machine.wire import Value
-Value.id = lambda self, flow: self.tag
+from rbfoundry.controller.machine import reader
+reader.line_id = lambda ref, index: f"{ref.place} {index}"
 """,
     ),
     "swaps two alarms": (
         {"order"},
         """
-from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.reader import Reader
 from msgspec.structs import replace
-honest = Machine.read
-def read(self, position):
-    events, position = honest(self, position)
-    return [replace(one, position=other.position) for one, other in zip(events[::-1], events)], position
-Machine.read = read
+honest = Reader.read
+def read(self):
+    events = honest(self)
+    return [replace(one, position=other.position) for one, other in zip(events[::-1], events)]
+Reader.read = read
 """,
     ),
     "never catches up": (
         {"catch-up"},
         """
-from rbfoundry.controller.machine.catchup import CatchUp
-honest = CatchUp.on_witness
-CatchUp.on_witness = lambda self, *said: self._order._doubt._first_start and honest(self, *said)
+from rbfoundry.controller.machine import rules, wire
+honest = rules.Rules.dispatch
+def dispatch(self, link, message):
+    if self.readers.first_start or not isinstance(message, wire.Batch):
+        honest(self, link, message)
+rules.Rules.dispatch = dispatch
 """,
     ),
     "cannot broadcast in a new epoch": (
         {"validity"},
         """
 from rbfoundry.controller.machine.origin import Origin
-honest = Origin._place_one
-Origin._place_one = lambda self, lane, stream: stream.name.epoch == 1 and honest(self, lane, stream)
+honest = Origin._sign
+Origin._sign = lambda self, *lane: self._context.epoch.id[0] == 1 and honest(self, *lane)
+""",
+    ),
+    "passes on nothing that it is handed": (
+        {"totality"},
+        """
+from rbfoundry.controller.machine.handover import Handovers
+def vouch(self, lane, ref, named):
+    del self.named[lane][ref]
+    self._deliveries.deliver(lane, ref)
+Handovers._vouch = vouch
 """,
     ),
     "sends a message too many": (
@@ -262,7 +269,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
     ("code", "seconds", "reason"),
     [
         (
-            "from rbfoundry.controller.machine.sealing import Sealing\nSealing.step = lambda *_: False\n",
+            "from rbfoundry.controller.machine.rules import Rules\nRules._tidy = lambda *_: None\n",
             120,
             "still had work to do",
         ),
@@ -272,7 +279,7 @@ def test_the_audit_catches_a_runtime_that(tmp_path, monkeypatch, bug):
             "not quiet after 2 seconds",
         ),
         (
-            "from rbfoundry.controller.machine.order import Order\nOrder._deliver = None\n",
+            "from rbfoundry.controller.machine.delivery import Deliveries\nDeliveries._deliver = None\n",
             120,
             "stopped on an error",
         ),
@@ -330,7 +337,7 @@ import os, pathlib
 from rbfoundry.live.faults import DisturbedMachine
 honest, deaths = DisturbedMachine.enter_phase, pathlib.Path({deaths!r})
 def enter_phase(self, number):
-    if self.name == "n3" and len(deaths.read_text()) < {times}:
+    if self.context.number == 3 and len(deaths.read_text()) < {times}:
         deaths.write_text(deaths.read_text() + "x")
         {death}
     honest(self, number)

@@ -1,37 +1,15 @@
-"""In the storm too, the protocol alone must finish every instance.
-
-A live run judges the storm by the sets that the programs got, because a member may fetch what it lacks. That
-would hide a runtime that loses votes. So here the members hear nothing of each other's progress until the
-clocks run, and just before that each instance is judged as the proof sees it.
-"""
+"""In the storm the protocol alone must finish every instance, though the change of epoch would cure any."""
 
 import pytest
 
 from rbfoundry.core.model import Model
 from rbfoundry.live import run_live
-from rbfoundry.live.audit import Record, audit
-from rbfoundry.live.orders import Decided, read_log
-from rbfoundry.live.script import Script
-from rbfoundry.live.stage import name_of
 from testbed.known import source
 from tests.live.planted import plant
 
-REPORTS_WAIT = """
-from rbfoundry.controller.machine.wire import Report
-from rbfoundry.live.faults import DisturbedMachine
-hear, move_clock, held = DisturbedMachine.on_section, DisturbedMachine.move_clock, []
-def on_section(self, peer, section):
-    early = isinstance(section, Report) and not self._now and self.voting._first_start
-    held.append((peer, section)) if early else hear(self, peer, section)
-def release(self, seconds):
-    while held:
-        hear(self, *held.pop(0))
-    move_clock(self, seconds)
-DisturbedMachine.on_section, DisturbedMachine.move_clock = on_section, release
-"""
 LOSES_VOTES_WITH_A_CONNECTION = """
 from rbfoundry.controller.machine.voting import Voting
-Voting.send_again = lambda *_: None
+Voting._repeat = lambda *_: None
 """
 GROUPS = [
     ("bracha", 7, "byzantine:2"),
@@ -39,46 +17,40 @@ GROUPS = [
     ("ring", 5, "crash:2"),
     ("majority-ack", 3, "crash:1,uniform"),
 ]
+NAIVE = "protocol naive\non broadcast: send M to all\non M from origin: deliver\n"
 
 
-@pytest.fixture
-def unfinished(monkeypatch):
-    """Is filled with what is wrong in the instances when the storm has gone quiet."""
-    findings, audit_at_rest = [], Script._audit_at_rest
-
-    async def audit_first(script):
-        stage = script._stage
-        if not script._disks:  # After the repair, the clocks have run.
-            await stage.settle()
-            logs = [
-                [each for each in read_log(log) if isinstance(each, Decided)] for log in await stage.logs()
-            ]
-            faulty = frozenset(stage.liars), frozenset(stage.crashers), stage.model.uniform
-            record = Record([*map(name_of, stage.nodes)], logs, script.broadcast, *faulty)
-            findings.extend(each for each in audit(record) if each.detail.startswith("in instance"))
-        return await audit_at_rest(script)
-
-    monkeypatch.setattr(Script, "_audit_at_rest", audit_first)
-    return findings
+def run(text, n, fault, seed, folder):
+    return run_live(text, Model.parse(n, fault), seed=seed, folder=folder / f"{seed}{fault}", blind=True)
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("name", "n", "fault"), GROUPS)
-def test_every_instance_is_finished_with_nothing_fetched(
-    tmp_path, monkeypatch, unfinished, name, n, fault, seed
+def test_every_instance_is_finished_with_nothing_fetched(tmp_path, name, n, fault, seed):
+    result = run(source(name), n, fault, seed, tmp_path)
+    assert result.outcome == "confirmed", result.summary()
+
+
+def test_a_runtime_that_loses_votes_is_caught(tmp_path, monkeypatch):
+    plant(monkeypatch, LOSES_VOTES_WITH_A_CONNECTION)
+    results = (run(source(name), n, fault, seed, tmp_path) for seed in range(3) for name, n, fault in GROUPS)
+    assert any(result.reason.startswith("in instance") for result in results)
+
+
+@pytest.mark.parametrize(
+    ("text", "n", "fault", "violation"),
+    [
+        (NAIVE, 7, "crash:2", "totality"),  # which vouching or a handover would mend
+        (source("wrong-init-from-anyone"), 4, "byzantine:1", "integrity"),  # which signatures would stop
+    ],
+    ids=["a partial broadcast", "a forgery"],
+)
+def test_the_runtime_hides_no_fault_that_the_drills_have_missed(
+    tmp_path, monkeypatch, text, n, fault, violation
 ):
-    plant(monkeypatch, REPORTS_WAIT)
-    result = run_live(source(name), Model.parse(n, fault), seed=seed, folder=tmp_path, blind=True)
-    assert (result.outcome, unfinished) == ("confirmed", [])
-
-
-def test_a_runtime_that_loses_votes_is_caught(tmp_path, monkeypatch, unfinished):
-    plant(monkeypatch, REPORTS_WAIT + LOSES_VOTES_WITH_A_CONNECTION)
+    monkeypatch.setattr("rbfoundry.live.audit.broken_drills", lambda *_: ())
     for seed in range(3):
-        for name, n, fault in GROUPS:
-            run_live(
-                source(name), Model.parse(n, fault), seed=seed, folder=tmp_path / f"{seed}{fault}", blind=True
-            )
-            if unfinished:
-                return
-    pytest.fail("no instance was seen to be unfinished")
+        result = run(text, n, fault, seed, tmp_path)
+        assert (result.outcome, result.violation) == ("violated", violation)
+        assert result.reason.startswith("in instance")
+        assert "change of epoch" not in result.faults

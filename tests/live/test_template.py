@@ -9,7 +9,6 @@ from tempfile import TemporaryDirectory
 import psutil
 import pytest
 
-from rbfoundry.live.orders import encode
 from rbfoundry.core.model import Model
 from rbfoundry.live import LocalHost, forker, orders, rehearsal, run_live_async
 from rbfoundry.system.processes import fork
@@ -35,7 +34,7 @@ class Watching(LocalHost):
     midway = None
 
     async def call(self, request):
-        if self.midway and encode(orders.Do("EndDrills")) in request:
+        if self.midway and orders.encode(orders.Do("EndDrills")) in request:
             midway, self.midway = self.midway, None
             midway()
         return await super().call(request)

@@ -130,8 +130,9 @@ def _audit_sets(record: Record, got: list[list[Delivered]]) -> Iterator[Finding]
 def _audit_correct(record: Record, node: int, got: list[Delivered]) -> Iterator[Finding]:
     by_origin: defaultdict[str, dict[str, Delivered]] = defaultdict(dict)
     for line in got:
-        if by_origin[line.origin].setdefault(line.id, line) is not line:
+        if line.id in by_origin[line.origin]:
             yield Finding("duplicate", f"node {node} delivered alarm {line.id} of {line.origin} again")
+        by_origin[line.origin].setdefault(line.id, line)
     for origin, name in enumerate(record.names):
         if origin in record.liars or not (name in by_origin or origin in record.broadcast):
             continue
