@@ -1,6 +1,7 @@
 """The one rule by which a controller's address is read. Resolves no name and opens no socket."""
 
 import re
+from functools import lru_cache
 from ipaddress import IPv4Address, IPv6Address
 
 from rbfoundry.core.errors import InputError
@@ -11,6 +12,7 @@ _NUMBER = re.compile(r"[0-9]+|0x[0-9a-f]*")
 _ZONE = re.compile(r"[\w.-]{1,32}", re.ASCII)
 
 
+@lru_cache(maxsize=256)
 def split_address(address: str) -> tuple[str, int]:
     """The host, in its usual spelling, and the port. Two spellings of one address give equal results."""
     match = _ADDRESS.fullmatch(address)

@@ -111,13 +111,15 @@ class Certificate(
     def _check_roster(self) -> None:
         if not 1 <= self.n <= MAX_NODES:
             raise InputError(f"n is {self.n}: expected a group of 1 to {MAX_NODES} nodes")
-        for at, one in enumerate(self.members):
-            for other in self.members[:at]:
-                if one.name == other.name or split_address(one.address) == split_address(other.address):
-                    repeated = one.name if one.name == other.name else one.address
-                    raise InputError(f"{repeated!r} is listed twice: expected each member to have its own")
-                if one.key == other.key:
-                    raise InputError(f"{other.name} and {one.name} have one key: expected each its own")
+        owners: dict[object, Entry] = {}  # by name, address and key
+        for one in self.members:
+            for value, shown in (one.name, one.name), (split_address(one.address), one.address):
+                if value in owners:
+                    raise InputError(f"{shown!r} is listed twice: expected each member to have its own")
+                owners[value] = one
+            if one.key in owners:
+                raise InputError(f"{owners[one.key].name} and {one.name} have one key: expected each its own")
+            owners[one.key] = one
 
     def _check_faults(self) -> None:
         if not self.models and not self.placements:

@@ -78,8 +78,10 @@ def _convert(folder: Path, member: str, group: str | None, resend: bool) -> Conv
             done = _write(history, draft)
             # Any page that stayed in the old log would be laid over the new database.
             db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        except BaseException:
+        except BaseException as error:
             shutil.rmtree(draft, ignore_errors=True)
+            if isinstance(error, InputError):  # The draft could not be opened.
+                raise OSError(str(error)) from None
             raise
     for name in f"{DATABASE}-wal", f"{DATABASE}-shm", "scratch.db":
         (folder / name).unlink(missing_ok=True)
