@@ -21,7 +21,7 @@ class Program:
     def __init__(self, label, world, clock):
         """`clock` gives the member's time in microseconds."""
         self.facts = world.record.programs[label] = facts.Program(label[0])
-        self.position = None
+        self.position = 0  # None once it has been refused
         self.paused = False
         self._label, self._world, self._clock = label, world, clock
         self._machine = self._reader = self._read_in = None
@@ -32,7 +32,7 @@ class Program:
         self._machine, self._read_in = machine, None
         self._waiting.clear()
         self._tickets.clear()
-        life.after = self.position if gives_position else None
+        life.after = self.position if gives_position and not life.first_start else None
         try:
             self._reader = machine.open_reader(life.after)
         except InputError:
@@ -94,12 +94,15 @@ class Program:
         """`number` is the certificate that the member has entered, if all that it has logged is on disk."""
         if self.paused:
             return
+        is_open = self._machine.started  # until then the reader may hold back what has been logged
         while taken := self._reader.read():
+            is_open = True
             for event in taken:
                 self.facts.events.append(self._fact(event))
             self.position = taken[-1].position
             self._machine.handled(self.position)
-        self._read_in = number or self._read_in
+        if number and is_open:
+            self._read_in = number
 
     def _fact(self, event):
         world = self._world

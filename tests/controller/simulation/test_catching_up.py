@@ -14,8 +14,8 @@ TWO_MBIT = 250_000
 
 
 def lagging(design="liar-4", keepers="d", lines=100, size=600, origins="a", share=20_000):
-    """c lacks those lines, and only the keepers have more of them than a share."""
-    world = short(design, keepers, share)
+    """c lacks those lines, and of its peers only the keepers have more of them than a share."""
+    world = short(design, keepers + "c", share)
     world.stop("c")
     sent = [line for origin in origins for line in world.send(origin, lines, size, gap=0.02 + size / 1e7)]
     world.run(4)
