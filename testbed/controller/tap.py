@@ -110,7 +110,13 @@ class Tap:
                 )
             case wire.Fetch(ref=ref):
                 return f"Fetch {self.name(ref.hash)} from {message.offset} above {message.above}"
-            case wire.Probe(ref=ref) | wire.Covered(ref=ref) | wire.More(ref=ref) | wire.Served(ref=ref) | wire.Cancel(ref=ref):
+            case (
+                wire.Probe(ref=ref)
+                | wire.Covered(ref=ref)
+                | wire.More(ref=ref)
+                | wire.Served(ref=ref)
+                | wire.Cancel(ref=ref)
+            ):
                 return f"{type(message).__name__} {self.name(ref.hash)}"
             case wire.Ask() | wire.Ready():
                 return f"{type(message).__name__} {message.certificate}.{message.round}"

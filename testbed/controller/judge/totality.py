@@ -41,8 +41,9 @@ def _survives(record, line, at):
 
 def _old_before(record, batches):
     """For each lane, the place before which these batches make everything old."""
-    places = {}
-    for batch in batches:
+    places, batches = {}, list(batches)
+    parents = {batch.parent for batch in batches}
+    for batch in (each for each in batches if each.hash not in parents):
         first = record.window(batch)[-1]
         if first.parent is not None:
             places[batch.lane] = max(first.place, places.get(batch.lane, first.place))
@@ -96,7 +97,9 @@ def counts_are_true(record, correct):
     A program that has lost its folder or its position may be told of lines that it has had.
     """
     lines = owed(record, correct)
-    forked = {batch.origin for batch in record.batches.values() if len(record.heads(batch.lane)) > 1}
+    forked = {
+        lane[0] for lane in {each.lane for each in record.batches.values()} if len(record.heads(lane)) > 1
+    }
     unsure = {record.programs[origin].name for origin in forked | record.liars}
     for member in correct:
         account, program = _Account(record, member), record.programs[member]
@@ -130,16 +133,16 @@ def all_are_answered(record, correct):
 def missed_has_a_cause(record):
     """At any moment: a `missed` takes a lane that has outgrown its share, a flood, or a closed epoch."""
     for member, program in record.honest():
-        for event in program.events:
-            if event.kind == MISSED:
-                signed = [
-                    batch
-                    for batch in record.batches.values()
-                    if batch.at <= event.at and event.origin in (record.programs[batch.origin].name, None)
-                ]
-                flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
-                if not (flooded or any(map(record.is_closed, signed)) or _old_before(record, signed)):
-                    raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
+        first = {event.origin: event for event in reversed(program.events) if event.kind == MISSED}
+        for event in first.values():
+            signed = [
+                batch
+                for batch in record.batches.values()
+                if batch.at <= event.at and event.origin in (record.programs[batch.origin].name, None)
+            ]
+            flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
+            if not (flooded or any(map(record.is_closed, signed)) or _old_before(record, signed)):
+                raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
 
 
 CHECKS = (missed_has_a_cause,)

@@ -100,19 +100,19 @@ def only_what_is_decided(record):
             raise Violation("decided", f"both sides of the fork at {batch} were delivered within its epoch")
 
 
-def _vouchers(record, batch, until):
-    """Those that have said that they have the batch, or one that follows it."""
-    return {
-        member
-        for hash, members in record.vouches.items()
-        if hash in record.batches and batch in record.ancestry(record.batches[hash])
-        for member, at in members.items()
-        if at <= until
-    }
+def _covered(record):
+    """For each batch, when each member first vouched for it or for a descendant."""
+    covered = {hash: dict(members) for hash, members in record.vouches.items()}
+    for batch in reversed(record.batches.values()):
+        parent = covered.setdefault(batch.parent, {})
+        for member, at in covered.setdefault(batch.hash, {}).items():
+            parent[member] = min(at, parent.get(member, at))
+    return covered
 
 
 def confirmed_by_a_quorum(record):
     """`confirmed` follows `accepted`, and comes only once a quorum has vouched for the line."""
+    covered = _covered(record)
     for member, program in record.honest():
         for each in {
             each.line and each.line.batch: each for each in program.sent if each.confirmed_at
@@ -120,7 +120,8 @@ def confirmed_by_a_quorum(record):
             if each.line is None:
                 raise Violation("confirmed", f"{member} confirmed a line that it has not accepted")
             batch = record.batches[each.line.batch]
-            vouchers = _vouchers(record, batch, each.confirmed_at) | record.liars | {member}
+            vouchers = {peer for peer, at in covered[batch.hash].items() if at <= each.confirmed_at}
+            vouchers |= record.liars | {member}
             numbers = {epoch[0] for epoch, at in program.entered.items() if at <= each.confirmed_at}
             possible = (record.certificates[number] for number in numbers if number >= batch.place[0])
             if not any(terms.faults.is_quorum(terms.roster, vouchers) for terms in possible):

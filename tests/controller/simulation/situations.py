@@ -55,6 +55,20 @@ def only_a_decides(world, liar):
     return batch
 
 
+def a_signs_a_slot_twice(world, holders):
+    """The holders have a line of a, and cannot serve it to a, which has lost its folder and sends another."""
+    world.cut("a" + holders, [label for label in world.roster if label not in "a" + holders])
+    lines = world.send("a")
+    world.lose_folder("a")
+    world.mend()
+    world.hold(world.honest, "a", trap=is_a(wire.Batch))
+    world.start("a")
+    lines += world.send("a")
+    world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
+    assert len(world.record.heads(("a", False))) == 2
+    return lines
+
+
 def rounds(world):
     return max(epoch[1] for _, program in world.record.honest() for epoch in program.entered)
 

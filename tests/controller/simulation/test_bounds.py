@@ -10,7 +10,7 @@ from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
 from testbed.controller import lies
 from testbed.controller.world import World
-from tests.controller.simulation.situations import SHARE, delay, liar_in, rounds, short
+from tests.controller.simulation.situations import SHARE, a_signs_a_slot_twice, delay, liar_in, rounds, short
 
 TIGHT = Limits(history_bytes=1, slots=8, vote_bytes=4000, payload_bytes=4000, heads=4)
 
@@ -29,6 +29,13 @@ def memory(member):
     return size
 
 
+def warmed_up():
+    """The caches of the log and of a's lane are full."""
+    world = short("liar-4", limits=TIGHT)
+    world.send("a", 1100, gap=0.006)
+    return world
+
+
 def growth(world, step, times):
     """How much more the fullest member takes after three times as many steps, in memory and on disk."""
     peaks = []
@@ -45,7 +52,7 @@ def growth(world, step, times):
 
 @pytest.mark.parametrize("peer", ["runs", "is cut off", "does not read", "has a program that does not read"])
 def test_steady_traffic_costs_only_a_hash_for_each_batch(peer):
-    world = short("liar-4", limits=TIGHT)
+    world = warmed_up()
     if peer == "is cut off":
         world.cut("d")
     elif peer == "does not read":
@@ -119,18 +126,17 @@ FLOODS = [
 
 @pytest.mark.parametrize("flood", FLOODS, ids=lambda flood: flood.__name__.strip("_"))
 def test_an_endless_flood_takes_a_bounded_share(flood):
-    world = short("liar-4", limits=TIGHT)
+    world = warmed_up()
     liar = liar_in(world, "d", quiet=False)
-    world.send("a", 3)
     world.change()
 
     def step():
         flood(liar, world)
         world.run(0.25)
 
-    in_memory, on_disk = growth(world, step, 100)
+    in_memory, on_disk = growth(world, step, 200)
     assert in_memory < 20_000
-    assert on_disk < 200 * 3 * 10 + 2 * SHARE
+    assert on_disk < 400 * 3 * 10 + 2 * SHARE
     assert delay(world, "a") < 0.05
     world.rest()
 
@@ -177,20 +183,12 @@ def test_a_clock_that_is_set_forward_earns_no_rounds():
 
 def test_a_liar_that_has_used_up_its_rounds_leaves_a_lost_folder_its_own():
     world = World.running("mixed-6")
-    liar = liar_in(world, "f")
+    liar = liar_in(world, "f", quiet=False)
+    liar.manners.votes = liar.manners.serves = ()
     world.every(0.5, lambda: liar.ask("abcde"))
     world.run(20)
     used = rounds(world)
-    world.cut("a", "cdef")
-    world.hold("b")
-    world.send("a")
-    world.stop("b")
-    world.lose_folder("a")
-    world.mend()
-    liar.manners.greets = "abcde"
-    world.start("a")
-    world.run(5)
-    lines = world.send("a")
+    lines = a_signs_a_slot_twice(world, "bc")
     world.rest()
-    assert lines[0] in world.got("c")
-    assert rounds(world) > used
+    assert sorted(world.got("d")) == lines
+    assert rounds(world) == used + 1

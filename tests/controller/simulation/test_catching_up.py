@@ -8,7 +8,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
-from tests.controller.simulation.situations import is_a, liar_in, short
+from tests.controller.simulation.situations import is_a, liar_in, rounds, short
 
 TWO_MBIT = 250_000
 
@@ -236,7 +236,9 @@ def test_a_skip_keeps_the_order_across_restarts_and_changes_of_the_origin():
     for turn in range(4):
         world.stop("a")
         world.start("a")
-        world.change() if turn % 2 else world.run(3)
+        world.run(3)
+        if turn % 2:
+            world.change()
         lines += world.send("a", 20, 600)
     slow_down(world, "abde", 60_000)
     world.rest()
@@ -276,9 +278,20 @@ def test_votes_for_which_there_was_no_room_come_again():
     world.run(3)
     world.hold("ab", "d")
     lines = world.send("a", 20)
-    world.mend()
-    world.run_until(lambda: world.got("d") == lines, 5)
     world.rest("c")
+    assert (world.got("d"), rounds(world)) == (lines, 0)
+
+
+def test_a_member_that_had_no_room_for_votes_does_not_wait_for_them_once_their_slots_are_stable():
+    world = World.running("liar-4")
+    world.stop("d")
+    world["d"].limits = Limits(slots=32, vote_bytes=1)
+    for label in "abc":
+        world.network.route("d", label).latency = 0.02
+    world.start("d")
+    world.run(0.5)
+    lines = world.send("a", 8, gap=0)
+    world.run_until(lambda: world.got("d") == lines, 0.2)
 
 
 @pytest.mark.parametrize("design", ["crash-4", "liar-4", "liar-5"])

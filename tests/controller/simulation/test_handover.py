@@ -233,8 +233,8 @@ def test_a_member_that_is_a_certificate_ahead_goes_on_broadcasting():
     world = World.running("crash-4")
     world.cut("a")
     world.change("liar-4", via="ab")
-    world.change("two-liars-7", "abcdefg", via="a")
-    world.crash("efg")
+    world.certify("two-liars-7", "abcdefg")
+    world.give_files("a")
     world.mend()
     world.run(3)
     assert delay(world, "a") < 0.1

@@ -18,7 +18,7 @@ def test_members_and_links_that_are_down_count_as_faults():
     assert [world[label].health().faults_left for label in world.roster] == [2] * 7
     for one, other in "ab", "cd", "ef", "ac", "eg":
         world.cut(one, other)
-    world.run(16)
+    world.run(10 + 3 * 3)  # it hears of a link, notices, and raises the alarm with a heartbeat each
     assert all(world[label].health().faults_left < 0 and world[label].alarms for label in world.roster)
     world.mend()
     world.cut("a", "bcd")
@@ -62,6 +62,7 @@ def test_a_member_that_cannot_fetch_says_so():
     world.crash("d")
     world.hold("c", trap=is_a(wire.Fetch))
     world.start("c")
+    world.run(10)
     for _ in range(20):
         world.run(1)
         assert world.shows("c", "c") != "up"
@@ -87,11 +88,13 @@ def test_a_new_member_warns_of_history_that_it_cannot_deliver_yet():
     world.crash("d")
     world.send("a", confirm=True)
     world.certify("liar-6", "abcdef")
-    world.cut("df", "abc")
+    world.hold("df", "e", trap=is_a(wire.Handover))
     world.start("def")
-    world.run(25)
-    assert world.got("e") or world["e"].health().warnings
+    world.run(20)
+    assert not world.got("e")
+    assert world["e"].health().warnings
     world.rest()
+    world.run(3)
     assert is_quiet(world, "e")
 
 

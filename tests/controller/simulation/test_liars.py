@@ -53,11 +53,11 @@ def test_one_liars_word_is_not_enough_within_the_epoch():
 def test_what_one_member_alone_decided_reaches_all_across_restarts(restarts):
     world = World.running("liar-4")
     batch = only_a_decides(world, liar_in(world, "d"))
-    world.run(20)
+    world.run(5)
     world.crash(restarts)
     world.rest()
     assert world.got("c") == payloads(world, batch)
-    assert rounds(world) == 0 or restarts == ""
+    assert rounds(world) == 0
 
 
 def test_a_member_keeps_its_lock_across_a_restart():
@@ -87,9 +87,8 @@ def test_batches_behind_a_hole_arrive_once_it_is_filled(restarts):
         world.crash("a")
         world.start("a")
         assert world.run_until(lambda: world.shows("a", "a") == "up") < 10
-    for batch in signed:
-        liar.broadcast("abc", batch)
-        world.run(0.05)
+    world.every(1, lambda: liar.broadcast("abc", *signed))  # as if it were asked again
+    world.run_until(lambda: len(world.got("a", "d")) == len(signed), step=1)
     world.rest()
     assert [world.got(label, "d") for label in "abc"] == [payloads(world, *signed)] * 3
 

@@ -7,6 +7,7 @@ from testbed.controller.world import World
 from tests.controller.simulation.situations import (
     ECHO,
     INIT,
+    a_signs_a_slot_twice,
     delay,
     is_a,
     liar_in,
@@ -77,21 +78,11 @@ def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock
 
 
 def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck():
-    """b and c are locked on a batch that they cannot show to a, which has forgotten it."""
     world = World.running("liar-4")
-    world.cut("a", "cd")
-    world.hold("b")
-    world.send("a")
-    world.stop("b")
-    world.lose_folder("a")
-    world.mend()
-    world.start("a")
-    world.run(3)
-    world.cut("a", "d")
-    world.hold("c", trap=is_a(wire.Vote))
-    lines = world.send("a")
-    world.rest(dead="")
-    assert all(lines[0] in world.got(label) for label in "abcd")
+    lines = a_signs_a_slot_twice(world, "bc")
+    world.rest()
+    assert all(sorted(world.got(label)) == lines for label in "abcd")
+    assert rounds(world) == 1
 
 
 @pytest.mark.parametrize("design", ["pair", "liar-4"])
