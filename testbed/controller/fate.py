@@ -149,7 +149,6 @@ class Fate:
             self.world[label].health()
         if self.world.unrecovered and self.world.all_are_up():
             self.world.note("all are up")
-            self.world.unrecovered.clear()
 
     # Devices.
 
@@ -319,7 +318,6 @@ class Fate:
         for wait in (0.01, 0.02, 0.6, 3, 3):
             world.run(wait)
             if world.all_are_up():
-                world.unrecovered.clear()
                 self._certify(None, world.roster, close=True)
                 world.give_files([self._any(world.honest)])
                 return

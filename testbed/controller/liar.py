@@ -152,6 +152,7 @@ class Liar:
         begun = (proof.certificate, proof.round, proof.bundle, proof.signatures) if proof else (0, 0, b"", [])
         folder = wire.Folder(bytes(16), self.key.sign(batches.FOLDER, bytes(16)))
         self.say([peer], wire.Hello(*begun, list(highest), folder, None))
+        self.say([peer], *(wire.CaughtUp(urgent, wire.NOWHERE) for urgent in (False, True)))
 
     def batch(self, hash):
         """Any that has been signed. Its body is None if no liar has seen it."""

@@ -35,7 +35,7 @@ class Member:
         self._uptime_offset = 0
         self._wake_at, self._syncing = inf, False
         self._signed, self._met = [], []  # of the commit that is being synced
-        self._hellos = []  # since the last commit
+        self._words = []  # the lanes whose origins have said `CaughtUp` since the last commit
 
     def clock(self):
         return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6)
@@ -55,7 +55,7 @@ class Member:
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
         )
         life = facts.Life(timeline.now, first_start=first_start, kept_until=self._kept_until)
-        self._kept_until, self._wake_at, self._syncing, self._hellos = None, inf, False, []
+        self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, life, gives_position)
         self.program.read()
         self._network.join(self)
@@ -160,8 +160,8 @@ class Member:
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
         for message in messages:
-            if type(message) is wire.Hello:
-                self._hellos.append(peer.label)
+            if type(message) is wire.CaughtUp:
+                self._words.append((peer.label, message.urgent))
         self.wake()
 
     # The runtime's loop.
@@ -184,14 +184,14 @@ class Member:
             self._committed(machine)
             return
         if not was_syncing:
-            self._met, self._hellos = self._hellos, []
-            self._record_hellos()
+            self._met, self._words = self._words, []
+            self._record_words()
         self._perform(machine)
 
     def _committed(self, machine):
         self._syncing = True
         self._signed += self._take_signatures()
-        self._met, self._hellos = self._hellos, []
+        self._met, self._words = self._words, []
         if self.sync_seconds or self.crash_in is not None:
             self._perform(machine)  # nothing that depends on the commit may leave yet
             if machine is not self.machine:
@@ -213,7 +213,7 @@ class Member:
         self._syncing = False
         self.store.sync()
         self._record_signatures()
-        self._record_hellos()
+        self._record_words()
         epoch = epoch or machine.epoch
         entered = self.program.facts.entered
         if epoch[0] and epoch not in entered:
@@ -232,9 +232,9 @@ class Member:
             self._world.tap.signed(self.label, *signed)
         self._signed = []
 
-    def _record_hellos(self):
-        for peer in self._met:
-            self.program.facts.lives[-1].met.setdefault(peer, self._timeline.now)
+    def _record_words(self):
+        for lane in self._met:
+            self.program.facts.lives[-1].met.setdefault(lane, self._timeline.now)
         self._met = []
 
     def _perform(self, machine, number=None):

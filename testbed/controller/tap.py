@@ -120,6 +120,6 @@ class Tap:
                 return f"{type(message).__name__} {self.name(ref.hash)}"
             case wire.Ask() | wire.Ready():
                 return f"{type(message).__name__} {message.certificate}.{message.round}"
-            case wire.Again():
+            case wire.Again() | wire.CaughtUp():
                 return repr(message)
         return type(message).__name__

@@ -98,7 +98,7 @@ class Life:
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
     refused: bool = False  # its `after` was refused, and it went on without
     ended_at: float | None = None
-    met: dict[str, float] = field(default_factory=dict)  # when it had each peer's first `Hello` on disk
+    met: dict[tuple, float] = field(default_factory=dict)  # by lane: when it had its origin's word on disk
 
 
 @dataclass

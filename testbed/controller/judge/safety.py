@@ -199,7 +199,7 @@ def replays(record):
         if event.kind == DELIVERY and removal and (event.logged_in or 0) >= removal.number:
             raise Violation("replayed", f"{batch} is a delivery at {member} after its key was removed")
         if event.kind == REPLAYED and not (predates or (removal and removal.at <= event.at)):
-            until = _doubtful_until(record.programs[member].lives[: event.life + 1], member, batch.origin)
+            until = _doubtful_until(record.programs[member].lives[: event.life + 1], member, batch.lane)
             if until is not None and batch.origin in record.liars:
                 continue
             if until is None or all(
@@ -208,7 +208,7 @@ def replays(record):
                 raise Violation("replayed", f"{batch} is new to {member}, and yet was replayed")
 
 
-def _doubtful_until(lives, member, origin):
+def _doubtful_until(lives, member, lane):
     """What was signed after this time is new for certain. None if the program has always had a position."""
     doubts = [
         index
@@ -217,9 +217,9 @@ def _doubtful_until(lives, member, origin):
     ]
     if not doubts:
         return None
-    if origin == member:
+    if lane[0] == member:
         return lives[doubts[-1]].at
-    return next((life.met[origin] for life in lives[doubts[-1] :] if origin in life.met), NEVER)
+    return next((life.met[lane] for life in lives[doubts[-1] :] if lane in life.met), NEVER)
 
 
 def closing_is_final(record):

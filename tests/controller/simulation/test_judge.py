@@ -180,9 +180,9 @@ def a_needless_replay(s):
 
 
 @ends_in("replayed")
-def a_replay_of_what_followed_the_hello(s):
+def a_replay_of_what_followed_its_origins_word(s):
     s.restart("c")
-    s.c.lives[-1].met["a"] = s.tick()
+    s.c.lives[-1].met["a", False] = s.tick()
     s.give("ab", batch := s.sign("a"))
     s.give("c", batch, kind=REPLAYED)
 

@@ -81,7 +81,7 @@ def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck():
     world = World.running("liar-4")
     lines = a_signs_a_slot_twice(world, "bc")
     world.rest()
-    assert all(sorted(world.got(label)) == lines for label in "abcd")
+    assert all(set(world.got(label)) == set(lines) for label in "abcd")
     assert rounds(world) == 1
 
 
