@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 
@@ -17,6 +18,7 @@ from rbfoundry.core.errors import InputError
 __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
 
 _EVENTS_AT_ONCE = 256
+_READING_SECONDS = 0.01  # at a stretch. With less, a reader falls behind a member that is busy.
 
 
 class Controller(Driver):
@@ -112,7 +114,7 @@ class Controller(Driver):
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
         if not self._readable:
             raise self._stopped()
-        reader, unbroken = self.machine.open_reader(after, from_oldest=not bookmarked), 0
+        reader, began = self.machine.open_reader(after, from_oldest=not bookmarked), time.monotonic()
         self.wake()
         while self._readable:
             try:
@@ -122,15 +124,15 @@ class Controller(Driver):
                 break
             if events:
                 yield events
-                if (unbroken := unbroken + size) >= _EVENTS_AT_ONCE:
-                    unbroken = 0
+                if time.monotonic() - began > _READING_SECONDS:
                     await asyncio.sleep(0)  # a long history must not keep the member from its peers
+                    began = time.monotonic()
             elif not self._running:
                 raise self._stopped()
             else:
-                unbroken = 0
                 self._news.clear()
                 await self._news.wait()
+                began = time.monotonic()
         if self._failure is not None:
             raise self._stopped()
 
@@ -147,7 +149,7 @@ class Controller(Driver):
         The present epoch runs on until a quorum is ready. If the files are refused, nothing changes.
         """
         if keys.public != self._keys.public:
-            raise InputError(f"{self._keys.member} has another key now: start it anew, on an empty folder")
+            raise InputError(f"{self._keys.member} has another key now: restart it")
         self.check_bundle(bundle, group)
         self._check_running()
         self.machine.reconfigure(group.chain, bundle)

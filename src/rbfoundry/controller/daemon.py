@@ -62,6 +62,7 @@ class Daemon:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
+        intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)
         try:
             async with AsyncExitStack() as services:
                 # A start that cannot listen must leave the folder as it was, or it would be no first start.
@@ -74,7 +75,8 @@ class Daemon:
                     services.callback(serve_metrics(controller, port).close)
                 if local:
                     await services.enter_async_context(listener.serving(local))
-                await self._serve(controller, printer)
+                await self._serve(controller, printer, intake)
+            intake.finish()
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
             if not await printer.drain() and printer.error is None:
@@ -84,16 +86,13 @@ class Daemon:
                 f"the controller stopped, as its output cannot be written: {printer.error.strerror}"
             )
 
-    async def _serve(self, controller: Controller, printer: Printer) -> None:
+    async def _serve(self, controller: Controller, printer: Printer, intake: Intake) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller))
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
-                intake = Intake(
-                    controller, printer, options.marks, binary=options.binary, confirm=options.confirm
-                )
                 following = asyncio.create_task(printer.follow_reader(self._stop))
                 pipes.push_async_callback(asyncio.wait_for, following, None)
                 pipes.callback(intake.close)

@@ -83,5 +83,5 @@ class Feed:
         self._room.set()
         if isinstance(result, str):
             self._on_answer(Accepted(broadcast.line, result), broadcast.confirm)
-        elif not (isinstance(result, ControllerStopped) and result.__cause__):  # or it may be on the disk
+        elif not isinstance(result, ControllerStopped):  # A stop is no reason not to send it again.
             self._on_answer(Refused(broadcast.line, str(result)), False)

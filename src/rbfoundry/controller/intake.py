@@ -51,6 +51,12 @@ class _Answers:
                 self._reply(reply)
             replies = self._held.pop(self._answered + 1, None)
 
+    def finish(self) -> None:
+        """After a clean stop. No line that was broadcast stays unanswered, so those before it are refused."""
+        last = max(self._held_lines.values(), default=0)
+        while self._answered < last:
+            self.give(Refused(self._answered + 1, "the node stopped before it had room for this line"), False)
+
     def confirm(self, broadcast_id: str) -> None:
         if (line := self._held_lines.get(broadcast_id)) is None:
             self._reply(Confirmed(broadcast_id))
@@ -69,13 +75,16 @@ class Intake:
         ahead = _AHEAD_BYTES if marks.urgent is None else _URGENT_AHEAD_BYTES
         self._feed = Feed(controller, marks, self._answers.give, ahead)
         self._input, self._begins_inside_a_line = Input(0, controller.folder / "input"), False
-        controller.on_confirmed = self._answers.confirm
 
     def start(self) -> None:
+        self._controller.on_confirmed = self._answers.confirm
         threading.Thread(target=self._read, daemon=True).start()
 
     def close(self) -> None:
         self._input.close()
+
+    def finish(self) -> None:
+        self._answers.finish()
 
     def _read(self) -> None:
         """The node goes on running when its input ends: the others still need it."""

@@ -41,9 +41,9 @@ main()
 class Pair:
     """`got` is what a has delivered. `socket` has a short path, as a Unix socket must."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, **fields):
         self.folder, self.processes, self.got, self.events = folder, [], [], {}
-        self.listening, self.operator = socket.create_server(("127.0.0.1", 0)), Operator()
+        self.listening, self.operator = socket.create_server(("127.0.0.1", 0)), Operator(**fields)
         self._short = tempfile.TemporaryDirectory()
         self.socket = Path(self._short.name) / "b"
         self.client = NodeClient(self.socket, timeout=PATIENCE_SECONDS)

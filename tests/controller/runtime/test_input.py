@@ -153,14 +153,22 @@ async def test_a_stop_answers_every_line_truly_for_as_long_as_the_reader_takes_s
                 node.terminate()
             data += piece
             await asyncio.sleep(0.05)
-        assert answers(data) == list(range(1, 30_003))
-        written = zip([*lines, b"ALARM", b"last"], verdicts(data), strict=True)
-        accepted = [line for line, verdict in written if verdict == "accepted"]
-        assert accepted == [*lines, b"ALARM"]
+        assert answers(data) == list(range(1, 30_002))
+        assert set(verdicts(data)) == {"accepted"}
         heal()
         await write(await pair.start(stdin=subprocess.PIPE, stdout=subprocess.DEVNULL), [b"next"])
         await until(lambda: b"next" in pair.got and b"ALARM" in pair.got)
-        assert sorted(pair.got) == sorted([*accepted, b"next"])
+        assert sorted(pair.got) == sorted([*lines, b"ALARM", b"next"])
+
+
+async def test_a_stop_answers_an_urgent_line_even_if_those_before_it_found_no_room(tmp_path):
+    async with Pair(tmp_path, share=100_000) as pair:
+        node, data, _ = await cut_off_with_a_full_window(pair, numbered(20, "line", 10_000))
+        await read_until(node.stdout.fileno(), data, lambda: b'"unconfirmed":10,' in data)
+        node.terminate()
+        data += await asyncio.to_thread(node.stdout.read)
+        assert answers(data) == list(range(1, 22))
+        assert verdicts(data) == ["accepted"] * 9 + ["refused"] * 11 + ["accepted"]
 
 
 @given(st.lists(st.text("ab é", max_size=4).map(str.encode)), st.booleans(), st.booleans(), st.integers(3, 9))
