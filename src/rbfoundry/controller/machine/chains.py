@@ -17,7 +17,7 @@ from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.marks import Marks
 from rbfoundry.controller.machine.wire import Header, Malformed, Ref, pack
 
-_CACHED = 160  # records of each lane
+_CACHED = 96  # records of each lane
 _records = msgspec.msgpack.Decoder(Record)
 _headers = msgspec.msgpack.Decoder(Header)
 
@@ -34,7 +34,9 @@ class Chains:
 
     def check_header(self, lane: Lane, ref: Ref, header: Header) -> None:
         self._origin(lane, header)
-        if not is_placed_well(header):
+        if not is_placed_well(header) or (
+            header.parent and not self._context.chain.get(header.parent.certificate)
+        ):
             raise Malformed("a batch that does not follow its parent")
         if not self._context.world.verify(lane.key, BATCH, ref.hash, header.signature):
             raise Malformed("a batch that its origin has not signed")
@@ -149,7 +151,7 @@ class Chains:
 
     def _continues(self, lane: Lane, record: Record) -> bool:
         epoch, header = self._context.epoch, record.header
-        if epoch is None or (header.certificate, header.round) > epoch.id:  # a handover could not name it
+        if epoch is None or (header.certificate, header.round) != epoch.id:  # only a rule may make it a head
             return False
         if header.parent is None or record.signed_here:  # an origin signs on a head
             return True
@@ -173,17 +175,20 @@ class Chains:
         elif self._store.scan(rows.place_key(rows.RECORD, lane.id, ref.place), limit=1) or (
             self.marks.has_any(lane, ref) and not self.marks.has(lane, ref)
         ):
-            record.fork = True
-            state.fork_bytes += min(record.weight, self._context.share)
-            if lane not in self._forked:
-                self._forked.add(lane)
-                self._context.alarm(
-                    f"{lane.name} has signed two batches for one place: it lies or lost its folder"
-                )
+            self.count_fork(lane, record)
         state.kept_bytes += record.weight
         if lane.own:
             self._store.put(rows.OWN + ref.hash, pack((lane.id, ref)))
         lane.changed()
+
+    def count_fork(self, lane: Lane, record: Record) -> None:
+        record.fork = True
+        lane.state.fork_bytes += min(record.weight, self._context.share)
+        if lane not in self._forked:
+            self._forked.add(lane)
+            self._context.alarm(
+                f"{lane.name} has signed a fork of its chain: it lies, or has lost its folder"
+            )
 
     def hold(self, lane: Lane, ref: Ref, record: Record, anchor: Ref | None) -> None:
         """`anchor` is the nearest ancestor that may be a head."""

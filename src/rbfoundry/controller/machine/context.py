@@ -51,6 +51,8 @@ class Context:
         self.busy_links: dict[Link, None] = {}
         self.agenda = Agenda()
         self.lanes: dict[int, Lane] = {}
+        self.quorum_since = math.inf  # when a quorum of the epoch was last joined
+        self.levels_changed = False  # whether a status may have to say something new about `level`
         self.heard = False  # rule 12: enough peers have spoken since the start
         self.chain = chain
         self._last_numbered = 0
@@ -67,7 +69,7 @@ class Context:
                     self.joined = certificate.number
                     self.numbered.append(member.key)
                 elif member.key != self.keys.public and member.key not in self.peers:
-                    self.peers[member.key] = Peer(member.key, len(self.numbered), member.name)
+                    self.peers[member.key] = Peer(member.key, len(self.numbered), member.name, self.now)
                     self.numbered.append(member.key)
         self._last_numbered = chain.latest.number
 

@@ -1,24 +1,46 @@
 """Rule 5: delivering a batch first delivers its undelivered ancestors, or skips those that it cannot have.
 
-It also finds which places a stable batch makes old. A long chain is delivered over several ticks. If the
-member stops in between, the next attempt goes on from the last batch that was delivered.
+What comes before the batch's window is fetched a stretch at a time, oldest first, so a long gap takes little
+disk. A long chain is delivered over several ticks. If the member stops in between, the next attempt goes on
+from the last batch that was delivered. This module also finds which places a stable batch makes old.
 """
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Generator, Iterator
+from typing import NamedTuple
 
-from rbfoundry.controller.machine.batches import MAX_LINES
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.wire import Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
+_MOST_SETBACKS = 2
+
+
+class _Path(NamedTuple):
+    """The undelivered batches on disk that lead to a batch."""
+
+    waypoints: list[Ref]  # highest first
+    before: Ref | None  # the parent of the lowest
+    lines: int  # the running total at that parent
+    gap: bool  # that parent has been neither delivered nor skipped
+
+
+class _Chase(NamedTuple):
+    """The last gap in a lane."""
+
+    lines: float = math.inf
+    ended_at: float = -math.inf
+    setbacks: int = 0  # how many gaps in a row have been no shorter than the one before
 
 
 class Deliveries:
-    def __init__(self, context: Context, chains: Chains, log: Log) -> None:
-        self._context, self._chains, self._log = context, chains, log
+    def __init__(self, context: Context, chains: Chains, fetching: Fetching, log: Log) -> None:
+        self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
+        self._chases: dict[Lane, _Chase] = {}
 
     def deliver(
         self,
@@ -27,17 +49,21 @@ class Deliveries:
         header: Header | None = None,
         when_stable: Callable[[], None] | None = None,
     ) -> None:
-        """The batch is held, or its place is old, skipped or forgotten.
+        """The batch has been held, delivered or skipped, or else this is its signed header.
 
-        `when_stable` says that it is stable, and is called once it has been delivered or skipped.
+        `when_stable` says that it is stable, and is called once it has been delivered or skipped. One that
+        is not stable is left for later if delivering it would take a skip.
         """
         lane.tasks.append(self._deliver(lane, ref, header, when_stable))
-        self.advance(lane)
+        if len(lane.tasks) == 1:
+            self.advance(lane)
 
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
-            for _ in lane.tasks[0]:
+            for waits in lane.tasks[0]:
                 lane.steps -= 1
+                if waits:
+                    return
                 if lane.steps <= 0:
                     lane.wake(self._context.now)
                     return
@@ -45,48 +71,86 @@ class Deliveries:
 
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
-    ) -> Iterator[None]:
+    ) -> Iterator[bool]:
+        lane.walks = True
+        path = yield from self._find(lane, head, header)
+        if path.gap and path.before and when_stable:
+            yield from self._fill(lane, path.before, path.lines - lane.state.lines)
+            path = yield from self._find(lane, head, header)
+        if when_stable or not path.gap:
+            yield from self._follow(lane, path)
+        lane.walks = False
+        if when_stable:
+            self._age(lane, head)
+            when_stable()
+        lane.stir()
+
+    def _find(self, lane: Lane, head: Ref, header: Header | None) -> Generator[bool, None, _Path]:
         chains = self._chains
-        # Walk back to what has been delivered. `lines` is the running total at `ref`, or else a bound on it.
         ref: Ref | None = head
-        lines = header.lines if header else (head.slot + 1) * MAX_LINES
-        child, waypoints, length = None, [], 0
+        waypoints: list[Ref] = []
+        child, length, lines = None, 0, header.lines if header else 1
         while ref is not None and not chains.has_passed(lane, ref):
             record = chains.record(lane, ref)
-            if chains.marks.may_have_forgotten(lane, ref):
-                self._log.add_missed(lane, lines)
-                break
-            if record is None or (child and not child.follows(record)):
-                self._skip(lane, ref, lines)
-                break
+            if (
+                record is None
+                or (child and not child.follows(record))
+                or chains.marks.may_have_forgotten(lane, ref)
+            ):
+                return _Path(waypoints, ref, lines, gap=True)
             if length % _STRIDE == 0:
                 waypoints.append(ref)
             child, ref, length = record, record.header.parent, length + 1
             lines = record.header.lines - record.count
             if length > 1:
-                yield
-        for waypoint in reversed(waypoints):
-            stretch = []
-            at: Ref | None = waypoint
-            while at is not None and at != ref and (record := chains.record(lane, at)):
-                stretch.append(at)
-                at = record.header.parent
-            for at in reversed(stretch):
-                self._deliver_one(lane, at)
-                if at != head:
-                    yield
-            ref = waypoint
-        if when_stable:
-            self._age(lane, head)
-            when_stable()
-        lane.stir()
+                yield False
+        return _Path(waypoints, ref, lines, gap=False)
+
+    def _follow(self, lane: Lane, path: _Path) -> Iterator[bool]:
+        chains, done = self._chains, path.before
+        if path.gap and done and chains.marks.may_have_forgotten(lane, done):  # rule 10
+            self._log.add_missed(lane, path.lines)
+        elif path.gap and done:
+            self._skip(lane, done, path.lines)
+        for waypoint in reversed(path.waypoints):
+            stride = []
+            ref: Ref | None = waypoint
+            while ref is not None and ref != done and (record := chains.record(lane, ref)):
+                stride.append(ref)
+                ref = record.header.parent
+            for ref in reversed(stride):
+                self._deliver_one(lane, ref)
+                if ref != path.waypoints[0]:
+                    yield False
+            done = waypoint
+
+    def _fill(self, lane: Lane, last: Ref, lines: int) -> Iterator[bool]:
+        """Deliver what the peers still have of a gap, unless the origin keeps outpacing them."""
+        context, chase = self._context, self._chases.get(lane, _Chase())
+        lost_ground = lines >= chase.lines and context.now < chase.ended_at + context.timing.overdue
+        setbacks = chase.setbacks + 1 if lost_ground else 0
+        if setbacks < _MOST_SETBACKS:
+            lane.fills_gap, lane.walks, context.levels_changed = True, False, True
+            stretches = yield from self._fetching.trace(lane, last)
+            begun = False
+            for ref, length in reversed(stretches):
+                whole = yield from self._fetching.stretch(lane, ref, length)
+                if begun and not whole:  # the holders prune faster than they serve
+                    break
+                if self._chains.record(lane, ref):
+                    begun = lane.walks = True
+                    yield from self._follow(lane, (yield from self._find(lane, ref, None)))
+                    self._age(lane, ref)
+                    lane.walks = False
+            lane.fills_gap, lane.walks, context.levels_changed = False, True, True
+        self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state = lane.state
         count = lines
         if ref.place > state.delivered:
             count -= state.lines if lines > state.lines else 0
-            state.delivered, state.lines = ref.place, lines
+            state.delivered, state.lines, state.last = ref.place, lines, None
         state.skipped = ref.place
         lane.changed()
         self._log.add_missed(lane, count)
@@ -100,12 +164,24 @@ class Deliveries:
         if parent := record.header.parent:
             chains.drop_head(lane, parent)
             self._set_jump(lane, record, parent)
+        if ref[:3] > state.delivered:
+            self._abandon(lane, state.last, parent)
+            state.delivered, state.lines, state.last = ref.place, record.header.lines, ref
+        elif not record.fork:
+            chains.count_fork(lane, record)
         chains.save(lane, ref, record)
         chains.marks.add(lane, ref)
-        if ref[:3] > state.delivered:
-            state.delivered, state.lines = ref.place, record.header.lines
         state.newest = max(state.newest, (ref.certificate, record.time))
         lane.changed()
+
+    def _abandon(self, lane: Lane, ref: Ref | None, parent: Ref | None) -> None:
+        """A later epoch's batch may pass a branch by without meeting it at any place. That is a fork."""
+        while ref and (parent is None or ref.place > parent.place):
+            if (record := self._chains.record(lane, ref)) is None or record.fork:
+                return
+            self._chains.count_fork(lane, record)
+            self._chains.save(lane, ref, record)
+            ref = record.header.parent
 
     def _set_jump(self, lane: Lane, record: Record, parent_ref: Ref) -> None:
         """Myers's skew-binary scheme: two jumps of equal length and one step are merged into one jump."""

@@ -19,6 +19,8 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Ask, EpochId, Hello, Malformed, Ready
 from rbfoundry.core.errors import InputError
 
+_EARNINGS = 1000  # how often the accounts are saved while one round is earned
+
 
 class Proof(msgspec.Struct, frozen=True, array_like=True):
     epoch: EpochId = (0, 0)
@@ -31,7 +33,7 @@ class _Rounds(msgspec.Struct, array_like=True):
 
     granted: EpochId = (0, 0)  # the last round that this member has agreed to
     asked: EpochId = (0, 0)
-    left: dict[bytes, tuple[float, float]] = {}  # by key, this member's too: how many rounds, and as of when
+    used: dict[bytes, float] = {}  # by key, this member's too: the rounds that it has yet to earn back
 
 
 def stored_chain(store: Store, given: Chain) -> Chain:
@@ -47,6 +49,7 @@ class Epochs:
         self.coming = self.proof  # the newest proof that it has seen
         self.out_of_rounds = False
         self._rounds = rows.read_note(self._store, "rounds", _Rounds, _Rounds())
+        self._earned_at = context.now
         self._given: dict[int, bytes] = {}  # by certificate: the bundle that came with it
         self._ready: dict[EpochId, dict[bytes, Ready]] = {}  # by key, this member's too
         self._quorums: dict[int, Quorums] = {}
@@ -221,12 +224,21 @@ class Epochs:
         context = self._context
         if not context.running.quorums.has_liars:
             return True
-        most, now = context.limits.rounds, context.world.time_ns() / 1e9
-        left, since = self._rounds.left.get(key, (most, now))
-        left = min(most, left + max(0.0, now - since) / context.timing.grant)
-        enough = left >= saved + 1
-        self._rounds.left[key] = left - enough, now
-        return enough
+        used = self._rounds.used.get(key, 0.0)
+        if used + 1 + saved > context.limits.rounds:
+            return False
+        self._rounds.used[key] = used + 1
+        return True
+
+    def earn(self) -> None:
+        """Only the time for which this member has run counts, so no clock can be set to earn rounds."""
+        context, rounds = self._context, self._rounds
+        earned = (context.now - self._earned_at) / context.timing.grant
+        if earned >= 1 / _EARNINGS:
+            self._earned_at = context.now
+            if rounds.used:
+                rounds.used = {key: used - earned for key, used in rounds.used.items() if used > earned}
+                rows.write_note(self._store, "rounds", rounds)
 
     # Changing.
 

@@ -83,7 +83,6 @@ class Handovers:
         self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
         self._store, self._confirm = context.store, confirm
         self.named: dict[Lane, dict[Ref, Named]] = {}
-        self.changed = False  # whether `is_level` may have, for some link
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
         self._writing: dict[Link, _Writing] = {}
         self._forgetting: Iterator[None] | None = None
@@ -154,7 +153,7 @@ class Handovers:
 
     def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
         del self.named[lane][ref]
-        self.changed = True
+        self._context.levels_changed = True
         for link, writing in self._writing.items():
             if len(writing.fresh) < MAX_HEADERS // 2:
                 writing.fresh.append(named.header)
@@ -170,8 +169,9 @@ class Handovers:
         """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
         return self._chains.has_delivered(lane, ref) or (lane.is_skipped(ref) and not self._is_closed(ref))
 
-    def covers(self, lane: Lane, ref: Ref) -> bool:
-        return self._find(lane, ref) is not None or self._is_past(lane, ref)
+    def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
+        if self._find(lane, ref) or self._is_past(lane, ref):
+            link.say(Covered(lane.id, ref))
 
     def on_more(self, link: Link, more: More) -> None:
         self._writing[link].pages[self._context.lane(more.lane)] = more.ref
@@ -210,7 +210,7 @@ class Handovers:
         for id, ref in handover.more:
             self._note_rest(link, context.lane(id), ref)
         link.handed_over |= handover.complete
-        self.changed = True
+        self._context.levels_changed = True
 
     def _on_named(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
         if self.on_covered(link, lane, ref):
@@ -264,9 +264,9 @@ class Handovers:
                 self._probe(lane, named)
             elif (
                 chains.holds(lane, ref)
+                or lane.is_old(ref)
                 or chains.has_passed(lane, ref)
                 or chains.marks.may_have_forgotten(lane, ref)
-                or (lane.is_old(ref) and named.want.tried and not named.want.job)
             ):
                 self._vouch(lane, ref, named)
             else:
@@ -323,7 +323,7 @@ class Handovers:
 
     def is_level(self, link: Link) -> bool:
         """Whether this member vouches for all that the peer has handed over, as far as it may."""
-        if not link.handed_over:
+        if not link.handed_over or any(lane.fills_gap for lane in self._context.lanes.values()):
             return False
         for reading in self._reading[link].values():
             if any(ref and not self._is_closed(ref) for ref in (reading.rest, reading.put_off)):

@@ -58,6 +58,7 @@ class Watch:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._origin, self._log = origin, log
         self.started = False
+        self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
         self._raised: set[str] = set()
@@ -76,7 +77,7 @@ class Watch:
             for other in ranks(peer.link.down & up & ~peer.bit)
         }
         faults_left = quorums.faults_left(up & ~cover(broken, max(0, quorums.faults_left(up))))
-        warnings = self._warnings(faults_left)
+        warnings, self.changed = self._warnings(faults_left), False
         traffic = [peer.traffic for peer in context.peers.values()]
         return Health(
             member=context.chain.name_of(context.keys.public) or "",
@@ -99,7 +100,8 @@ class Watch:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
-        return "behind" if hangs or outdated or self._is_stalled() else "up"
+        fills = any(lane.fills_gap for lane in context.lanes.values())
+        return "behind" if hangs or outdated or fills or self._lacks(context.timing.stall) else "up"
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link
@@ -122,10 +124,10 @@ class Watch:
                 return "behind"
         return "up" if link.level else "behind"
 
-    def _is_stalled(self) -> bool:
+    def _lacks(self, seconds: float) -> bool:
         """Whether it has long lacked a batch for which an honest set of the connected peers vouches."""
         context = self._context
-        due, is_honest = context.now - context.timing.overdue, context.running.quorums.is_honest
+        due, is_honest = context.now - seconds, context.running.quorums.is_honest
         present = sum(link.peer.bit for link in context.links)
         return any(
             tally.lacking_since <= due and is_honest(tally.counted[ref] & present)
@@ -150,7 +152,7 @@ class Watch:
             OUTSIDE: faults_left < 0,
             OVERDUE: self._origin.waiting_since <= due,
             UNSHARED: unshared,
-            STALLED: bool(context.epoch) and self._is_stalled(),
+            STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
             HUNG: self.syncing_since <= due,
             MISSED: self._log.missed,
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),

@@ -1,5 +1,6 @@
 """The state of rule 2: a lane's open slots, the instance in each, and the batches that have votes in it."""
 
+import math
 from functools import lru_cache
 
 import msgspec
@@ -61,13 +62,15 @@ class Slots:
         self.most_batches = len(plan.protocol.types) * (plan.protocol.n if relays else 1) + 2
         self.instances: dict[int, Instance] = {}
         self.base = tally.saved.stable_slots  # the instances below it have been dropped
-        self.moved = self.base, self.base
+        self.moved = self.base, self.base, tally.version
         self.decided: dict[int, Ref] = {}  # those that wait for their parents
         self.dropped: dict[Peer, tuple[int, int]] = {}  # the slots in which its votes had no room
-        self.introduced: dict[Peer, int] = {}  # how many candidates it was the first to send
-        self.stored: dict[Peer, int] = {}  # their bytes, until they are decided
+        self.introduced: dict[Peer, int] = {}  # how many undecided candidates it was the first to send
+        self.stored: dict[Peer, int] = {}  # their bytes
         self.waiting: dict[Peer, dict[Candidate, None]] = {}  # those that it has voted for, and are not held
         self.look_at: dict[Peer, float] = {}  # when one of those is next due
+        self.paced: set[int] = set()  # the slots that wait for their turn
+        self.paced_until = -math.inf
         self._receivers: dict[int, list[Peer]] = {}
 
     def receivers(self, ranks: int) -> list[Peer]:
@@ -82,7 +85,11 @@ class Slots:
             candidate.stored = size
 
     def release(self, candidate: Candidate) -> None:
-        self.charge(candidate, 0)
+        """It no longer counts against the peer that introduced it."""
+        if candidate.introducer:
+            self.charge(candidate, 0)
+            self.introduced[candidate.introducer] -= 1
+            candidate.introducer = None
 
     def stop_waiting(self, candidate: Candidate) -> None:
         for peer in candidate.want.sources if candidate.want else ():
@@ -96,15 +103,14 @@ class Slots:
     def forget(self, candidate: Candidate) -> None:
         self.release(candidate)
         self.stop_waiting(candidate)
-        if candidate.introducer:
-            self.introduced[candidate.introducer] -= 1
 
 
 class Instance:
-    __slots__ = ("candidates", "cast", "lane", "node", "slot", "slots", "told")
+    __slots__ = ("begun", "candidates", "cast", "lane", "node", "slot", "slots", "told")
 
     def __init__(self, slots: Slots, slot: int) -> None:
         self.slots, self.lane, self.slot = slots, slots.lane, slot
+        self.begun = False  # it has had its turn in the lane's pace
         self.node: Node[bytes] = Node(slots.program)
         self.candidates: dict[bytes, Candidate] = {}
         self.cast: list[tuple[bytes, int, int]] = []  # this member's votes: hash, type and receiving ranks

@@ -18,7 +18,7 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     time: int  # the highest of theirs
     held: bool = False  # its window is known to be on disk, as far as that is not old
     signed_here: bool = False
-    fork: bool = False  # another batch was at its place first
+    fork: bool = False  # it counts toward rule 9: another batch was at its place first, or has passed it by
     entry: int = 0  # its entry in the log, once it has been delivered
     # A delivered batch points at a far ancestor, so that any ancestor is a logarithmic number of steps away.
     jump: Ref | None = None
@@ -38,6 +38,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     reach: Place = NOWHERE  # the highest place of any batch that has been kept
     delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
     lines: int = 0  # the running total there
+    last: Ref | None = None  # the batch that was delivered there
     newest: tuple[int, int] = (0, 0)  # the certificate and time of the highest version delivered
     skipped: Place = NOWHERE  # nothing at or before it is delivered any more
     old_before: Place = NOWHERE
@@ -55,7 +56,11 @@ class Lane:
         self.caught_up = False  # rule 12: until then the member neither signs nor votes here
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
-        self.tasks: deque[Iterator[None]] = deque()  # deliveries, one at a time
+        self.tasks: deque[Iterator[bool]] = deque()  # deliveries; each yields whether it must now wait
+        self.fills_gap = False  # the first of those is at work on what comes before its window
+        self.walks = False  # it is in the middle of batches that must not be pruned
+        self.progressed_at = -math.inf  # when fetching last made progress
+        self._fetched = 0  # bytes since then
         self.steps = 0  # how many more rows it may work through in this tick
         self.due = math.inf
         self._agenda = agenda
@@ -69,6 +74,11 @@ class Lane:
 
     def is_skipped(self, ref: Ref) -> bool:
         return ref[:3] <= self.state.skipped
+
+    def note_progress(self, size: int, enough: int, now: float) -> None:
+        self._fetched += size
+        if self._fetched >= enough:
+            self._fetched, self.progressed_at = 0, now
 
     def stir(self) -> None:
         """Something has happened that the rules must look at in this tick."""

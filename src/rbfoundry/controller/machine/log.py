@@ -18,7 +18,7 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Ref, pack
 
 _LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds
-_RECENT = 1024  # entries that are also in memory
+_RECENT = 96  # entries that are also in memory
 
 
 class Lines(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):

@@ -122,9 +122,14 @@ class Origin:
         if len(queue.waiting) == 1:
             lane.stir()
 
-    def begin_epoch(self) -> None:
+    def begin_epoch(self, new_certificate: bool) -> None:
+        """A clock that has run ahead bears on versions only until the next certificate."""
         for queue in self._queues:
             queue.unstarted.clear()
+        if new_certificate:
+            self._time = 0
+            for queue in self._queues:
+                queue.waiting = deque(line._replace(time=line.clock) for line in queue.waiting)
 
     def resume(self, lane: Lane) -> None:
         """Go on with the unconfirmed batches of this epoch, whether this folder or a lost one signed them."""

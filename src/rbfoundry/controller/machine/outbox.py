@@ -4,6 +4,7 @@ Only short answers wait as bytes. Votes, statuses, handovers and bodies wait as 
 written when the link has room. So a link that takes nothing costs a bounded amount of memory.
 """
 
+import math
 from collections import deque
 
 from msgspec import Raw
@@ -31,13 +32,14 @@ class Frame:
 class Peer:
     """Another key of the group, present or former."""
 
-    def __init__(self, key: bytes, number: int, name: str) -> None:
+    def __init__(self, key: bytes, number: int, name: str, now: float) -> None:
         self.key, self.number, self.name = key, number, name
         self.link: Link | None = None
         self.index = -1  # in the running epoch's roster
         self.bit = 0  # the same as a mask, or 0 if it is not in that roster
         self.liar = False
         self.refused = False
+        self.away_since = now
         self.traffic = Traffic()
 
 
@@ -54,6 +56,9 @@ class Link:
         self.epoch: EpochId | None = None
         self.bundle = b""
         self.status_due = False
+        self.pieces = self.told_pieces = 0  # how many it has sent, and how many have been acknowledged
+        self.slow_at = -math.inf  # when it last failed to make progress as a source
+        self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.begin_epoch(common=False)
 
     def begin_epoch(self, common: bool) -> None:
@@ -68,6 +73,10 @@ class Link:
         data = pack(message)
         self.queue.append(data)
         self.queued_bytes += len(data)
+        self.wake()
+
+    def send_status(self) -> None:
+        self.status_due = True
         self.wake()
 
     def wake(self) -> None:

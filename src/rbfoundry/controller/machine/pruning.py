@@ -1,5 +1,7 @@
 """Rules 6, 9 and 10 as they bear on the disk: dropping old batches, and giving up a lane full of forks."""
 
+import math
+
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
@@ -16,7 +18,9 @@ class Pruning:
     def __init__(self, context: Context, chains: Chains, log: Log) -> None:
         self._context, self._chains, self._log = context, chains, log
         self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
-        self._checked_at = 0  # the log's last entry when the disk last had room
+        self._checked_at = 0  # the log's last event when there was last nothing to do
+        # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
+        self._read, self._next_read, self._next_at = log.last, log.last, 0.0
 
     def advance(self, lane: Lane) -> None:
         context, state = self._context, lane.state
@@ -25,7 +29,7 @@ class Pruning:
         if lane.key not in certificate.index and state.old_before < closed:
             state.old_before = closed
             lane.changed()
-        if state.fork_bytes >= FORK_SHARES * context.share and not lane.given_up and not lane.tasks:
+        if state.fork_bytes >= FORK_SHARES * context.share and not lane.given_up and not lane.walks:
             self._bare.pop(lane, None)
             if self._prune(lane):
                 lane.wake(context.now)
@@ -52,19 +56,25 @@ class Pruning:
             held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
         excess = sum(held.values()) + self._log.imported_bytes - context.limits.history_bytes
         if excess > 0:
+            if context.now >= self._next_at:
+                self._read, self._next_read = self._next_read, self._log.durable
+                self._next_at = context.now + context.timing.save
             if self._log.imported_bytes:
                 self._log.prune_imported(excess)
                 context.wake(context.now)
                 return
             fair = context.limits.history_bytes // max(1, sum(map(bool, held.values())))
-            crowded = [lane for lane in context.lanes.values() if held[lane.key] > fair and not lane.tasks]
+            crowded = [lane for lane in context.lanes.values() if held[lane.key] > fair and not lane.walks]
             for lane in sorted(crowded, key=lambda lane: (-held[lane.key], -lane.state.kept_bytes)):
                 if self._prune(lane, min(excess, held[lane.key] - fair)):
                     context.wake(context.now)
                     return
+            if self._read < self._log.last:
+                context.wake(self._next_at)
+                return
         self._checked_at = self._log.last
 
-    def _prune(self, lane: Lane, wanted: float = float("inf")) -> bool:
+    def _prune(self, lane: Lane, wanted: float = math.inf) -> bool:
         """Drop old batches, lowest first, until `wanted` bytes are free. Returns whether it did."""
         state, freed = lane.state, 0
         if self._bare.get(lane) == state.old_before:
@@ -72,8 +82,10 @@ class Pruning:
         for ref, record in self._chains.lowest(
             rows.RECORD, lane, int(min(_AT_ONCE, wanted / LEAST_WEIGHT + 1))
         ):
-            if freed >= wanted or not lane.is_old(ref):
+            if not lane.is_old(ref):
                 break
+            if freed >= wanted or (record.entry > self._read and wanted < math.inf):
+                return bool(freed)
             freed += record.weight
             self._chains.drop(lane, ref, record)
             self._log.drop(record.entry)

@@ -18,6 +18,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
+_MOST_REPLAYS = 8
 
 
 class Doubt(msgspec.Struct):
@@ -35,7 +36,9 @@ class Readers:
         self.offered = log.last  # the last event that the program may have had
         self.opened = self.saved = 0  # how many doubts have been written, and how many are on disk
         self._seen: dict[int, Place] = {}
-        self._doubt = rows.read_note(context.store, "doubt", Doubt, Doubt())
+        # The last counts. The others come back into force as newcomers finish their replays.
+        self._doubts = [rows.read_note(context.store, "doubt", Doubt, Doubt())]
+        self._suspect = not (first_start or context.lanes)  # the folder may lack what programs have had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._save_at: float | None = None
         for urgent in (False, True):
@@ -45,15 +48,30 @@ class Readers:
         log = self.log
         if after is not None:
             if not log.has_given_out(after):
+                self._suspect = True
                 raise InputError(
                     f"the position is {after}: expected one that this disk can have given out, "
                     f"the last of which is {log.position(log.last)}. "
                     "If the disk is new or an old copy, start without a position"
                 )
             return Reader(self, log.number(after), self._doubt, blind=False)
-        self._doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
+        doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
+        if from_oldest and not self._suspect:
+            self._doubts = [*self._doubts[-_MOST_REPLAYS:], doubt]
+        else:
+            self._doubts = [doubt]
         self._save_doubt()
-        return Reader(self, 0 if from_oldest else self._handled, self._doubt, blind=True)
+        return Reader(self, 0 if from_oldest else self._handled, doubt, blind=True, visits=from_oldest)
+
+    @property
+    def _doubt(self) -> Doubt:
+        return self._doubts[-1]
+
+    def end_replay(self, doubt: Doubt) -> None:
+        """A newcomer has read the whole log, so it cannot come back with a position from its replay."""
+        if any(each is doubt for each in self._doubts[1:]):
+            self._doubts = [each for each in self._doubts if each is not doubt]
+            self._save_doubt(waits=False)
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -75,18 +93,18 @@ class Readers:
                 self._save_doubt()
 
     def deny_first_start(self) -> None:
-        self.first_start = False
+        self.first_start, self._suspect, self._doubts = False, True, [self._doubt]
         self._doubt.lanes = True
         self._save_doubt()
 
-    def _save_doubt(self) -> None:
+    def _save_doubt(self, waits: bool = True) -> None:
         context, doubt = self.context, self._doubt
         doubt.bounds = self.bounds | doubt.bounds
         numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
         if doubt.keys is None and all({2 * each, 2 * each + 1} <= doubt.bounds.keys() for each in numbers):
             doubt.keys = len(context.numbered)
         rows.write_note(context.store, "doubt", doubt)
-        self.opened += 1
+        self.opened += waits
 
     def handled(self, position: int) -> float:
         """Returns when it will be saved."""
@@ -109,9 +127,10 @@ class Readers:
 
 
 class Reader:
-    def __init__(self, readers: Readers, done: int, doubt: Doubt, blind: bool) -> None:
+    def __init__(self, readers: Readers, done: int, doubt: Doubt, blind: bool, visits: bool = False) -> None:
         self._readers, self._log = readers, readers.log
         self._done, self._doubt, self._blind = done, doubt, blind
+        self._visits = visits  # it has nothing to do with the position that `handled` saves
         self._lines: tuple[int, Lines, list[Line]] | None = None  # the entry that it is in the middle of
         self._newest = (0, 0)
 
@@ -131,7 +150,10 @@ class Reader:
             event = self._next()
             size += 0 if isinstance(event, Missed) else len(event.payload)
             events.append(event if isinstance(event, Missed) or not event.expires else as_of(event, now))
-        readers.offered = max(readers.offered, self._done)
+        if not self._visits:
+            readers.offered = max(readers.offered, self._done)
+        elif not events and self._done >= self._doubt.through:
+            readers.end_replay(self._doubt)
         return events
 
     def _next(self) -> Event:

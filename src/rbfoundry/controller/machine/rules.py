@@ -5,7 +5,7 @@
 | 1, accept | `origin` |
 | 2, decide | `voting`, `instance` |
 | 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
-| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `serving` |
+| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles` |
 | 8 and 10, hand over and close | `handover` |
@@ -36,6 +36,7 @@ from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, 
 from rbfoundry.controller.machine.pruning import Pruning
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.serving import Serving
+from rbfoundry.controller.machine.sources import Sources
 from rbfoundry.controller.machine.starting import Starting, load_identity
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
@@ -67,9 +68,10 @@ class Rules:
         self.log = Log(context, jumps=not first_start)
         chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
         self.readers = Readers(context, chains, self.log, first_start)
-        self.deliveries = Deliveries(context, chains, self.log)
+        self.sources, self.serving = Sources(context, chains), Serving(context, chains)
+        self.fetching = Fetching(context, chains, self.sources)
+        self.deliveries = Deliveries(context, chains, self.fetching, self.log)
         self.pruning = Pruning(context, chains, self.log)
-        self.fetching, self.serving = Fetching(context, chains), Serving(context, chains)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
         self.handovers = Handovers(context, chains, self.deliveries, self.fetching, self._confirm)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
@@ -100,7 +102,7 @@ class Rules:
     # Epochs and links.
 
     def _set_epoch(self, epoch: Epoch) -> None:
-        self.context.epoch = epoch
+        self.context.epoch, self.context.quorum_since = epoch, math.inf
         for peer in self.context.peers.values():
             peer.index = epoch.certificate.index.get(peer.key, -1)
             peer.bit = 1 << peer.index if peer.index >= 0 else 0
@@ -118,7 +120,7 @@ class Rules:
         elif epoch := epochs.open(epochs.coming):
             self.voting.end_epoch()
             self.vouching.end_epoch()
-            self.origin.begin_epoch()
+            self.origin.begin_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             epochs.commit()
             for link in list(context.links):
                 link.begin_epoch(common=False)
@@ -161,10 +163,10 @@ class Rules:
         self.epochs.bundles.ask(link)
 
     def close_link(self, link: Link) -> None:
-        link.peer.link = None
+        link.peer.link, link.peer.away_since = None, self.context.now
         del self.context.links[link]
         self.context.busy_links.pop(link, None)
-        for part in (self.voting, self.vouching, self.handovers, self.fetching, self.serving):
+        for part in (self.voting, self.vouching, self.handovers, self.sources, self.serving):
             part.on_disconnect(link)
         self.on_links_changed()
 
@@ -173,8 +175,9 @@ class Rules:
         self.close_link(link)
 
     def on_links_changed(self) -> None:
-        context, vouching = self.context, self.vouching
-        vouching.quorum_since = min(vouching.quorum_since, context.now) if context.has_quorum() else math.inf
+        context = self.context
+        context.quorum_since = min(context.quorum_since, context.now) if context.has_quorum() else math.inf
+        self.watch.changed = True
         context.stir_all()
 
     def _greet(self, link: Link) -> None:
@@ -227,15 +230,20 @@ class Rules:
                 if link.common:
                     self.vouching.on_status(link, message)
                     link.introduced = True
+                    self.watch.changed |= link.down != message.down
                     link.started, link.level, link.down = message.started, message.level, message.down
             case wire.Batch():
                 lane, ref = context.lane(message.header.lane), ref_of(context.group, message.header)
-                if not self.fetching.on_batch(link, lane, ref, message) and link.common:
+                link.pieces += 1
+                link.wake()
+                if not self.sources.on_batch(link, lane, ref, message) and link.common:
                     self.voting.on_pushed(link.peer, lane, ref, message)
             case wire.Fetch():
                 self.serving.on_fetch(link, message)
             case wire.Served():
-                self.fetching.on_served(link, message)
+                self.sources.on_served(link, message)
+            case wire.Received():
+                self.serving.on_received(link, message)
             case wire.Cancel():
                 self.serving.on_cancel(link, message)
             case Hello():
@@ -261,10 +269,7 @@ class Rules:
             case wire.Probe() | wire.Covered():
                 lane, ref = context.lane(message.lane), message.ref
                 part = self.vouching if ref.epoch >= context.running.id else self.handovers
-                if isinstance(message, wire.Covered):
-                    part.on_covered(link, lane, ref)
-                elif part.covers(lane, ref):
-                    link.say(wire.Covered(lane.id, ref))
+                (part.on_covered if isinstance(message, wire.Covered) else part.on_probe)(link, lane, ref)
             case wire.Again():
                 self.voting.on_again(link, message)
             case wire.Handover():
@@ -285,6 +290,8 @@ class Rules:
             if beats:
                 self._beat()
             self._apply_rules()
+            if self.watch.changed:
+                self.watch.health()  # for its alarms
         for link in list(context.busy_links):
             self._write(link)
         if context.agenda.stirred and not self.removed:
@@ -293,10 +300,9 @@ class Rules:
 
     def _beat(self) -> None:
         self.vouching.tell_all()
-        self.watch.health()  # for its alarms
-        for lane in self.context.lanes.values():
-            if lane.state.staged_bytes:
-                self.fetching.sweep(lane)
+        self.watch.changed = True
+        self.fetching.sweep()
+        self.epochs.earn()
 
     def _apply_rules(self) -> None:
         context, stirred = self.context, self.context.agenda.stirred
@@ -364,12 +370,11 @@ class Rules:
         ):
             self.watch.started = True
             self.vouching.tell_all()
-        if handovers.changed:
-            handovers.changed = False
+        if context.levels_changed:
+            context.levels_changed = False
             for link in context.common_links():
                 if link.told_level != handovers.is_level(link):
-                    link.status_due = True
-                    link.wake()
+                    link.send_status()
         if epoch.certificate.closed_before and self.watch.started:
             handovers.forget()
 
@@ -385,6 +390,9 @@ class Rules:
                 frame.add(pack(wire.Certified(certificate.to_bytes())))
                 link.known = certificate.number
         link.fill(frame)
+        if link.pieces != link.told_pieces:
+            link.told_pieces = link.pieces
+            frame.add(pack(wire.Received(link.pieces)))
         if link.common:
             self.voting.fill(link, frame, urgent=True)
             self.handovers.fill(link, frame)
@@ -393,7 +401,8 @@ class Rules:
             frame.add(pack(self._status(link)))
         if link.common:
             self.voting.fill(link, frame, urgent=False)
-        self.serving.fill(link, frame)
+        if link in self.serving.flows:
+            self.serving.fill(link, frame)
         if frame.parts:
             data = pack(frame.parts)
             context.effects.frames.append((link.peer.key, data))

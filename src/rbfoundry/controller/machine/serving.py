@@ -1,9 +1,13 @@
 """Sending bodies: the answers to `Fetch`, and an origin's own large batches.
 
 Each link sends one body at a time, in the order asked, with urgent lanes first. Bodies stay on disk until the
-link has room for them.
+link has room for them. The queues of a slow network lie outside the member, where a vote cannot pass a body.
+So the receiver acknowledges each frame of pieces, and the sender keeps only as much in flight as adds little
+to the round trip.
 """
 
+import math
+from collections import deque
 from collections.abc import Iterator
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
@@ -11,68 +15,116 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ref, Served, pack
+from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Received, Ref, Served, pack
 
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
+_LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
+_TARGET = 0.06  # seconds by which bodies may lengthen the round trip
 
-_Queue = dict[tuple[int, Ref], Iterator[bytes]]
+_Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
+
+
+class _Flow:
+    """The bodies on one link."""
+
+    def __init__(self) -> None:
+        self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
+        self.window = _LEAST_WINDOW
+        self.pieces = self.in_flight = 0
+        self.frames: deque[tuple[int, int, float]] = deque()  # the count of pieces after it, bytes, and time
+        self.round_trip = math.inf  # the shortest
+        self.cut_at = -math.inf
+
+    def acknowledge(self, pieces: int, now: float) -> None:
+        filled = 2 * self.in_flight >= self.window
+        while self.frames and self.frames[0][0] <= pieces:
+            _, size, sent_at = self.frames.popleft()
+            self.in_flight -= size
+            self.round_trip = min(self.round_trip, now - sent_at)
+            delay = now - sent_at - self.round_trip
+            if delay > _TARGET and sent_at >= self.cut_at:
+                self.window, self.cut_at = max(_LEAST_WINDOW, self.window // 2), now
+            elif delay < _TARGET / 2 and filled:
+                self.window = min(_MOST_WINDOW, self.window + size)
 
 
 class Serving:
     def __init__(self, context: Context, chains: Chains) -> None:
         self._context, self._chains = context, chains
-        self._waiting: dict[Link, tuple[_Queue, _Queue]] = {}  # ordinary and urgent
+        self.flows: dict[Link, _Flow] = {}
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
-        if (lane.id, ref) not in self._queue(link, lane.id):
-            self._add(link, lane, ref, self._pieces(lane, ref, 0))
+        flow = self._flow(link)
+        if (lane.id, ref) not in flow.queues[lane.urgent]:
+            self._add(link, lane, ref, self._pieces(flow, lane, ref, 0))
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:
         lane = self._context.lane(fetch.lane)
-        self._add(link, lane, fetch.ref, self._answer(lane, fetch))
+        if self._chains.record(lane, fetch.ref):
+            self._add(link, lane, fetch.ref, self._answer(self._flow(link), lane, fetch))
+        else:
+            link.say(Served(lane.id, fetch.ref))
 
     def on_cancel(self, link: Link, cancel: Cancel) -> None:
-        self._queue(link, cancel.lane).pop((cancel.lane, cancel.ref), None)
+        self._flow(link).queues[cancel.lane & 1].pop((cancel.lane, cancel.ref), None)
+
+    def on_received(self, link: Link, received: Received) -> None:
+        flow = self._flow(link)
+        flow.acknowledge(received.pieces, self._context.now)
+        if any(flow.queues):
+            link.wake()
 
     def on_disconnect(self, link: Link) -> None:
-        self._waiting.pop(link, None)
+        self.flows.pop(link, None)
 
     def fill(self, link: Link, frame: Frame) -> None:
-        for queue in reversed(self._waiting.get(link, ())):
-            while queue and frame.room > 0:
+        flow = self.flows[link]
+        before = flow.in_flight
+        for queue in reversed(flow.queues):
+            while queue and frame.room > 0 and flow.in_flight < flow.window:
                 key = next(iter(queue))
                 if (message := next(queue[key], None)) is None:
                     del queue[key]
-                else:
-                    frame.add(message, LEAST_WEIGHT)
+                    continue
+                data = pack(message)
+                frame.add(data, LEAST_WEIGHT)
+                if isinstance(message, Batch):
+                    flow.pieces += 1
+                    flow.in_flight += len(data)
+        if flow.in_flight > before:
+            flow.frames.append((flow.pieces, flow.in_flight - before, self._context.now))
 
-    def _queue(self, link: Link, lane: int) -> _Queue:
-        return self._waiting.setdefault(link, ({}, {}))[lane & 1]
+    def _flow(self, link: Link) -> _Flow:
+        if (flow := self.flows.get(link)) is None:
+            flow = self.flows[link] = _Flow()
+        return flow
 
-    def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[bytes]) -> None:
-        queue = self._queue(link, lane.id)
+    def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
+        queue = self._flow(link).queues[lane.urgent]
         queue[lane.id, ref] = messages
         if len(queue) > _MOST_WAITING:
             del queue[next(iter(queue))]
         link.wake()
 
-    def _answer(self, lane: Lane, fetch: Fetch) -> Iterator[bytes]:
+    def _answer(self, flow: _Flow, lane: Lane, fetch: Fetch) -> Iterator[Batch | Served]:
         ref: Ref | None = fetch.ref
         offset, left = fetch.offset, ANSWER_BYTES
         while ref and left > 0 and (record := self._chains.record(lane, ref)):
-            yield from self._pieces(lane, ref, offset)
+            if fetch.bodies:
+                yield from self._pieces(flow, lane, ref, offset)
+            else:
+                yield Batch(record.header, 0, 0, b"")
+            left -= record.weight if fetch.bodies else LEAST_WEIGHT
             parent = record.header.parent
-            ref, offset, left = (
-                parent if parent and parent.place > fetch.above else None,
-                0,
-                left - record.weight,
-            )
-        yield pack(Served(lane.id, fetch.ref))
+            ref, offset = parent if parent and parent.place > fetch.above else None, 0
+        yield Served(lane.id, fetch.ref)
 
-    def _pieces(self, lane: Lane, ref: Ref, offset: int) -> Iterator[bytes]:
+    def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch]:
         record, body = self._chains.record(lane, ref), self._chains.body(lane, ref)
         if record and body:
-            size = self._context.limits.piece_bytes
-            for at in range(min(offset, len(body) - 1), len(body), size):
-                yield pack(Batch(record.header, len(body), at, body[at : at + size]))
+            at = min(offset, len(body) - 1)
+            while at < len(body):
+                size = min(self._context.limits.piece_bytes, max(_LEAST_WINDOW, flow.window - flow.in_flight))
+                yield Batch(record.header, len(body), at, body[at : at + size])
+                at += size

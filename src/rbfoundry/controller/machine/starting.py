@@ -127,7 +127,7 @@ class Starting:
         return True
 
     def _patience(self, lane: Lane) -> float:
-        return max(self._heard_at, self._fetching.progressed_at(lane)) + self._context.timing.stall
+        return max(self._heard_at, lane.progressed_at) + self._context.timing.stall
 
     def listen(self) -> None:
         context = self._context
@@ -173,6 +173,8 @@ class Starting:
             )
         _, slots, refs = self._goals[lane]
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
+        if lane.tasks:
+            return False
         if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False

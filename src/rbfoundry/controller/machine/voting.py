@@ -4,7 +4,7 @@ It keeps true what the proof assumes of a correct node.
 
 - *It never forgets.* An instance is saved whenever it acts, before its votes leave.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
-  had no room for them. The lowest unstable slot always has room, so each slot gets its turn.
+  had no room for them. The lowest undecided slot always has room, so each slot gets its turn.
 - *A message holds its value.* A vote counts only once the batch is held, so every correct voter can serve it.
 """
 
@@ -24,6 +24,7 @@ from rbfoundry.controller.machine.wire import Again, Batch, Inline, Malformed, R
 from rbfoundry.core.step import LocalRule
 
 _CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
+_HASTE = 0.87  # of the pace, so that a lane that has been held up catches up
 
 
 class Voting:
@@ -140,7 +141,11 @@ class Voting:
     def act(self, instance: Instance, hash: bytes, rules: tuple[LocalRule, ...]) -> None:
         """Once a batch is decided no other is acted on, since votes for another cannot help to spread it."""
         node = instance.node
-        if instance.lane.caught_up and node.delivered in (None, hash):
+        if (
+            instance.lane.caught_up
+            and node.delivered in (None, hash)
+            and (instance.begun or self._begin(instance))
+        ):
             sends, decided = node.run(rules, hash)
             if decided:
                 self.decide(instance, hash)
@@ -167,12 +172,39 @@ class Voting:
         instance.slots.release(candidate)
         instance.lane.stir()
 
+    def _begin(self, instance: Instance) -> bool:
+        """Among liars, a lane gets hardly more instances a second than a correct origin can start."""
+        context, slots = self.context, instance.slots
+        if slots.epoch.quorums.has_liars and not instance.lane.own:
+            pace = context.timing.pace * _HASTE
+            slots.paced_until = max(slots.paced_until, context.now - context.limits.slots * pace)
+            if slots.paced_until > context.now or (slots.paced and min(slots.paced) < instance.slot):
+                slots.paced.add(instance.slot)
+                instance.lane.stir()
+                return False
+            slots.paced_until += pace
+        instance.begun = True
+        return True
+
+    def _release_paced(self, slots: Slots) -> None:
+        while slots.paced and slots.paced_until <= self.context.now:
+            slot = min(slots.paced)
+            slots.paced.remove(slot)
+            if instance := slots.instances.get(slot):
+                self._act_on_all(instance)
+        if slots.paced:
+            slots.lane.wake(slots.paced_until)
+
     def resume(self, lane: Lane) -> None:
         """The member has caught up, so it takes the steps that it had put off."""
-        for instance in list(self.lanes[lane].instances.values()) if lane in self.lanes else ():
-            for hash, candidate in list(instance.candidates.items()):
-                if candidate.held:
-                    self.act(instance, hash, instance.node.program.rules)
+        if slots := self.lanes.get(lane):
+            for slot in sorted(slots.instances):
+                self._act_on_all(slots.instances[slot])
+
+    def _act_on_all(self, instance: Instance) -> None:
+        for hash, candidate in list(instance.candidates.items()):
+            if candidate.held:
+                self.act(instance, hash, instance.node.program.rules)
 
     # Getting the batches.
 
@@ -188,9 +220,7 @@ class Voting:
             or sum(each.introducer is peer for each in instance.candidates.values()) >= slots.most_batches
         ):
             return None
-        limits, lowest = self.context.limits, slots.tally.saved.stable_slots
-        crowded = slots.introduced.get(peer, 0) * _CANDIDATE_BYTES >= limits.vote_bytes
-        if ref.slot >= lowest + limits.slots or (crowded and ref.slot > lowest):
+        if ref.slot >= self._room(slots, peer):
             if asks_again:
                 start, stop = slots.dropped.get(peer, (ref.slot, ref.slot))
                 slots.dropped[peer] = min(start, ref.slot), max(stop, ref.slot + 1)
@@ -200,6 +230,13 @@ class Voting:
         if self.chains.attach(slots.lane, ref):
             self._on_held(instance, candidate)
         return instance, candidate
+
+    def _room(self, slots: Slots, peer: Peer) -> int:
+        """The first slot in which the peer has no room for a new batch."""
+        limit = self.limit(slots.lane)
+        if slots.introduced.get(peer, 0) * _CANDIDATE_BYTES < self.context.limits.vote_bytes:
+            return limit
+        return min(limit, slots.tally.own_slots + 1)
 
     def on_pushed(self, peer: Peer, lane: Lane, ref: Ref, batch: Batch) -> None:
         """A piece that nobody asked for. An origin sends its large batches to all."""
@@ -213,7 +250,11 @@ class Voting:
             instance, candidate = found
             want = candidate.want = candidate.want or Want(ref, context.now + context.timing.lag)
             want.sources[peer] = None
-            want.due += self._fetching.take(peer, lane, ref, batch) / context.limits.progress_bytes
+            # The origin's uplink serves everyone at once. While it makes progress, nobody else is asked.
+            size = self._fetching.sources.take(peer, lane, ref, batch) * context.running.certificate.n
+            want.due = min(
+                want.due + size / context.limits.progress_bytes, context.now + context.timing.stall
+            )
             if batch.offset + len(batch.data) == batch.length:
                 want.due = min(want.due, context.now + context.timing.lag)
                 slots.look_at.clear()
@@ -221,7 +262,7 @@ class Voting:
 
     def _may_store(self, slots: Slots, peer: Peer, ref: Ref) -> bool:
         roomy = slots.stored.get(peer, 0) < self.context.limits.payload_bytes
-        return roomy or ref.slot <= slots.tally.saved.stable_slots
+        return roomy or ref.slot <= slots.tally.own_slots
 
     def _want(self, slots: Slots, candidate: Candidate, peer: Peer) -> None:
         context = self.context
@@ -280,9 +321,12 @@ class Voting:
             for instance in [each for slot, each in slots.instances.items() if slot < base]:
                 self._drop(instance)
             slots.base = base
-        if slots.moved != (moved := (slots.base, tally.saved.stable_slots)):
+        if slots.paced:
+            self._release_paced(slots)
+        if slots.moved != (moved := (slots.base, tally.saved.stable_slots, tally.version)):
             slots.moved = moved
             slots.look_at.clear()
+        if slots.dropped:
             self._ask_again(lane, slots)
         for peer, waiting in slots.waiting.items():
             if (due := slots.look_at.get(peer, -math.inf)) > self.context.now:
@@ -295,14 +339,17 @@ class Voting:
                 slots.look_at[peer] = self._fetching.pursue(lane, ("vote", peer), wants)
 
     def _ask_again(self, lane: Lane, slots: Slots) -> None:
-        limit = self.limit(lane)
+        tally = slots.tally
         for peer, (start, stop) in list(slots.dropped.items()):
-            if start < limit:
+            room = self._room(slots, peer)
+            if start < room:
                 del slots.dropped[peer]
-                if stop > limit:
-                    slots.dropped[peer] = limit, stop
-                if stop > slots.base and peer.link and peer.link.common:
-                    peer.link.say(Again(lane.id, start, min(stop, limit)))
+                if stop > room:
+                    slots.dropped[peer] = room, stop
+                if min(stop, room) > slots.base and peer.link and peer.link.common:
+                    peer.link.say(Again(lane.id, start, min(stop, room)))
+        if tally.own_slots >= self.limit(lane):  # only the peers' statuses can open more slots
+            self.vouching.ask_about(lane, tally.saved.tips[-1])
 
     def _drop(self, instance: Instance) -> None:
         slots, lane = instance.slots, instance.lane
@@ -327,6 +374,12 @@ class Voting:
 
     def on_disconnect(self, link: Link) -> None:
         self._owed.pop(link, None)
+        for lane, slots in self.lanes.items():
+            if lane.key == link.peer.key:  # it is sending no more pieces
+                slots.look_at.clear()
+                for waiting in slots.waiting.values():
+                    for want in (each.want for each in waiting if each.want):
+                        want.due = min(want.due, self.context.now)
 
     def on_again(self, link: Link, again: Again) -> None:
         lane = self.context.lane(again.lane)

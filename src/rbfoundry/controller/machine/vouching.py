@@ -19,7 +19,7 @@ from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import MAX_TIPS, Malformed, Probe, Ref, Status, pack
+from rbfoundry.controller.machine.wire import MAX_TIPS, Covered, Malformed, Probe, Ref, Status, pack
 
 _KEPT_PROBES = 4  # for batches that are no longer anybody's tip
 
@@ -46,6 +46,7 @@ class Tally:
         self.heard: dict[Peer, int] = {}  # that count at each peer's last
         self.answers: dict[Ref, int] = {}  # to probes, as masks
         self.probed: dict[Ref, int] = {}  # the count at the last probe
+        self.awaited: dict[Peer, int] = {}  # the slots that peers have asked about too early
         self.probe_at = math.inf
         self.turn = 0
         self.stale = True  # the vouches must be added up again
@@ -84,7 +85,6 @@ class Vouching:
         self._confirm = confirm
         self.tallies: dict[Lane, Tally] = {}
         self.stuck: set[Lane] = set()  # rule 11
-        self.quorum_since = math.inf
         self._said: dict[Link, dict[Lane, int]] = {}  # the versions of the tips that each link has had
         self._unsaved: dict[Lane, None] = {}
 
@@ -112,7 +112,6 @@ class Vouching:
     def end_epoch(self) -> None:
         rows.clear(self._context.store, rows.TIPS)
         self.tallies, self.stuck, self._said, self._unsaved = {}, set(), {}, {}
-        self.quorum_since = math.inf
 
     def tally(self, lane: Lane) -> Tally:
         if (tally := self.tallies.get(lane)) is None:
@@ -156,6 +155,10 @@ class Vouching:
             tally.split_at = min(tally.split_at, context.now)
         saved.tips = tips[-MAX_TIPS:]
         self._note_tips(lane, tally)
+        for peer in [peer for peer, slot in tally.awaited.items() if slot <= ref.slot]:
+            del tally.awaited[peer]
+            if peer.link:
+                peer.link.send_status()
         record = chains.record(lane, ref)
         step = max(1, context.limits.slots // 2)
         if (ref.slot + 1) // step > tally.told_slots // step or (
@@ -165,8 +168,7 @@ class Vouching:
         elif not lane.own and (link := context.peers[lane.key].link):
             for _ in range(min(ref.slot + 1 - before, step) or 1):
                 if record and record.header.asks:
-                    link.status_due = True
-                    link.wake()
+                    link.send_status()
                 record = record and record.header.parent and chains.record(lane, record.header.parent)
 
     def _note_tips(self, lane: Lane, tally: Tally) -> None:
@@ -179,8 +181,7 @@ class Vouching:
 
     def tell_all(self) -> None:
         for link in self._context.links:
-            link.status_due = True
-            link.wake()
+            link.send_status()
         for lane, tally in self.tallies.items():
             if tally.saved.tips and tally.told_slots != tally.own_slots:
                 record = self._chains.record(lane, tally.saved.tips[-1])
@@ -221,6 +222,12 @@ class Vouching:
             tally.heard[peer], tally.stale = tally.news, True
             lane.stir()
 
+    def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
+        if self.covers(lane, ref):
+            link.say(Covered(lane.id, ref))
+        elif ref.slot >= (tally := self.tally(lane)).own_slots:
+            tally.awaited[link.peer] = ref.slot
+
     def on_covered(self, link: Link, lane: Lane, ref: Ref) -> None:
         tally = self.tallies.get(lane)
         if tally and ref in tally.answers:
@@ -243,7 +250,7 @@ class Vouching:
         if tally.stale:
             tally.stale = False
             self._count(lane, tally)
-        if tally.lacking or tally.following:
+        if (tally.lacking or tally.following) and not lane.fills_gap:
             self._follow(lane, tally)
         self._probe(lane, tally)
         self._watch(lane, tally)
@@ -254,8 +261,6 @@ class Vouching:
         if want is None:
             want = tally.following = Want(tally.lacking[0], context.now + context.timing.lag)
         elif want.job is None and (want.tried or not want.has_source()):
-            if want.tried and lane.is_old(want.ref):  # a skip needs the signed header, which a handover has
-                tally.split_at = min(tally.split_at, context.now)
             if not tally.lacking:
                 tally.following = None
                 return
@@ -308,6 +313,8 @@ class Vouching:
                     self.vouch(lane, ref)
                 if ref in saved.tips or self.covers(lane, ref):
                     mask |= me
+                elif quorums.is_honest(mask) and lane.is_old(ref):  # a skip needs the header, so a handover
+                    tally.split_at = min(tally.split_at, context.now)
                 elif quorums.is_honest(mask):
                     tally.lacking.append(ref)
             if mask & me and quorums.is_quorum(mask):
@@ -410,7 +417,7 @@ class Vouching:
             since = min(
                 since, max(first, tally.settled_at) if ref.slot >= tally.saved.stable_slots else first
             )
-        due = max(since, self.quorum_since) + context.timing.stuck
+        due = max(since, context.quorum_since) + context.timing.stuck
         if context.now >= due:
             self.stuck.add(lane)
         else:

@@ -114,7 +114,10 @@ class Status(_Message, frozen=True, tag=1):
 
 
 class Probe(_Message, frozen=True, tag=2):
-    """Asks whether the receiver vouches for a batch. Only a yes is answered, with `Covered`."""
+    """Asks whether the receiver vouches for a batch. If so it answers `Covered`.
+
+    If it has not reached that slot, it sends a status as soon as it has.
+    """
 
     lane: Small
     ref: Ref
@@ -161,6 +164,7 @@ class Fetch(_Message, frozen=True, tag=7):
     ref: Ref
     offset: Count
     above: tuple[Small, Small, Count]
+    bodies: bool = True  # if not, each `Batch` in the answer has only a header, and a length of 0
 
 
 class Batch(_Message, frozen=True, tag=8):
@@ -239,6 +243,12 @@ class CaughtUp(_Message, frozen=True, tag=17):
     place: tuple[Small, Small, Count]
 
 
+class Received(_Message, frozen=True, tag=18):
+    """How many `Batch` messages have arrived on this connection."""
+
+    pieces: Count
+
+
 Message = (
     Vote
     | Status
@@ -258,6 +268,7 @@ Message = (
     | BundlePiece
     | Cancel
     | CaughtUp
+    | Received
 )
 
 pack = msgspec.msgpack.Encoder().encode

@@ -1,0 +1,226 @@
+"""Asking peers for batches: which peer to ask, how long to wait for it, and when nobody is left.
+
+A source starts with a stall's credit, and earns more as long as it makes progress. When the credit runs out,
+the next is asked. What has arrived stays, even half a body, so a later request goes on from there.
+"""
+
+import math
+
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Link, Peer
+from rbfoundry.controller.machine.serving import ANSWER_BYTES
+from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Header, Malformed, Place, Ref, Served
+
+_MOST_PARTIAL = 4  # unfinished bodies from one peer
+_PATIENCE = 8  # stalls, for the best of sources that are all slow
+_MEMORY = 20  # stalls, for which a slow source and an unfinished body are remembered
+_LACKS = -1
+
+
+class Search:
+    """One walk back along a chain, as far as its sources go."""
+
+    def __init__(self, lane: Lane, holders: dict[Peer, None] | None, bodies: bool = True) -> None:
+        """`holders` must have the batches, if they are correct. With None, any peer may or may not."""
+        self.lane, self.holders, self.bodies = lane, holders, bodies
+        self.headers: dict[Ref, Header] = {}  # what has arrived, if no bodies are wanted
+        self.link: Link | None = None  # the source
+        self.asked: Ref | None = None  # the request that it is answering
+        self.expected: Ref | None = None  # the batch that comes next in that answer
+        self.allowed = 0  # how many more bytes the answer may have
+        self.got = 0  # bytes from this source
+        self.until = 0.0  # when its credit runs out
+        self.served: dict[Link, int] = {}  # the bytes from each source that has been left, or _LACKS
+        self.last_resort = False
+        self.second_round = False
+        self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
+
+
+class _Partial:
+    def __init__(self) -> None:
+        self.data, self.touched = bytearray(), 0.0
+
+
+class Sources:
+    def __init__(self, context: Context, chains: Chains) -> None:
+        self._context, self._chains = context, chains
+        self._asked: dict[Link, dict[Search, None]] = {}  # in the order in which they are answered
+        self._partial: dict[Peer, dict[tuple[Lane, Ref], _Partial]] = {}
+
+    def ask(self, search: Search, ref: Ref, above: Place) -> bool:
+        """See that the batch is being asked for, and call again by `search.until`. False: nobody is left."""
+        context = self._context
+        if search.link and search.link not in context.links:
+            self.leave(search)
+        if search.link and context.now >= search.until:
+            search.served[search.link], search.link.slow_at = search.got, context.now
+            self.leave(search)
+        if search.link and search.asked and search.expected == ref:
+            return True
+        if self._is_coming(search, ref):
+            self.leave(search)
+            search.until = context.now + context.timing.stall
+            return True
+        if (link := search.link) is None:
+            search.got, search.until = 0, context.now + context.timing.stall
+            choice = (
+                self._choose_holder(search, ref) if search.holders is not None else self._choose(search, ref)
+            )
+            if isinstance(choice, bool):
+                return choice
+            link = choice
+        self.leave(search)
+        link.say(Fetch(search.lane.id, ref, self._progress(link, search.lane, ref), above, search.bodies))
+        search.link, search.asked, search.expected, search.allowed = link, ref, ref, ANSWER_BYTES
+        self._asked.setdefault(link, {})[search] = None
+        return True
+
+    def _is_coming(self, search: Search, ref: Ref) -> bool:
+        """Whether another search is getting the batch, and has met no slow source."""
+        return search.bodies and any(
+            other is not search and other.expected == ref and other.lane is search.lane and other.bodies
+            for searches in self._asked.values()
+            for other in searches
+            if max(other.served.values(), default=_LACKS) == _LACKS
+        )
+
+    def _best(self, search: Search, links: list[Link], ref: Ref) -> Link | None:
+        untried = [link for link in links if link not in search.served]
+        return max(
+            untried,
+            key=lambda link: (
+                -link.slow_at,
+                self._progress(link, search.lane, ref),
+                -len(self._asked.get(link, ())),
+            ),
+            default=None,
+        )
+
+    def _choose_holder(self, search: Search, ref: Ref) -> Link | bool:
+        links = [peer.link for peer in search.holders or () if peer.link and not peer.liar]
+        if link := self._best(search, links, ref):
+            return link
+        if not links or search.last_resort or any(search.served[link] == _LACKS for link in links):
+            return False
+        search.last_resort = True
+        search.until = self._context.now + _PATIENCE * self._context.timing.stall
+        return max(links, key=search.served.__getitem__)
+
+    def _choose(self, search: Search, ref: Ref) -> Link | bool:
+        """Giving up means a skip, so it takes care that the fault is not this member's own, or a passing one.
+
+        A slow source is asked twice, each time beside a quorum that answers. An absent one is waited for.
+        """
+        context, timing = self._context, self._context.timing
+        epoch = context.running
+        links = [link for link in context.links if not link.peer.liar and link.shunned_until <= context.now]
+        if link := self._best(search, links, ref):
+            return link
+        slow = [link for link in links if search.served[link] != _LACKS]
+        answering = epoch.quorums.is_quorum(
+            epoch.bit | sum(link.peer.bit for link in links if search.served[link])
+        )
+        if not answering:
+            for link in context.links:
+                link.shunned_until = -math.inf
+        if slow and not (answering and search.second_round):
+            search.second_round, search.served = answering, {}
+            return self._best(search, links, ref) or True
+        away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
+        if not answering or (
+            away and context.now < max(away) + timing.overdue and search.waited < timing.overdue
+        ):
+            if context.now >= search.look_at:
+                search.look_at = context.now + timing.retry
+                search.waited += timing.retry if answering else 0
+            search.until = search.look_at
+            return True
+        for link in slow:
+            link.shunned_until = context.now + _MEMORY * timing.stall
+        return False
+
+    def leave(self, search: Search) -> None:
+        if search.link:
+            self._asked.get(search.link, {}).pop(search, None)
+            if search.asked and search.expected and search.link in self._context.links:
+                search.link.say(Cancel(search.lane.id, search.asked))
+        search.link = search.asked = search.expected = None
+
+    # Answers.
+
+    def on_disconnect(self, link: Link) -> None:
+        self._asked.pop(link, None)
+
+    def on_batch(self, link: Link, lane: Lane, ref: Ref, batch: Batch) -> bool:
+        """Returns whether it had been asked for."""
+        context, waiting, bodies = self._context, list(self._asked.get(link, ())), bool(batch.length)
+        mine = [
+            each for each in waiting if each.lane is lane and each.expected == ref and each.bodies == bodies
+        ]
+        if not mine:
+            return False
+        size = self.take(link.peer, lane, ref, batch) if bodies else LEAST_WEIGHT
+        lane.note_progress(size, context.limits.progress_bytes, context.now)
+        most = context.now + context.timing.stall
+        for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
+            search.got += size
+            search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
+            if search.got >= context.limits.progress_bytes * context.timing.stall:
+                search.second_round = False
+        if not bodies or (batch.offset + len(batch.data) == batch.length and self._is_stored(lane, ref)):
+            for search in mine:
+                search.allowed -= max(batch.length, LEAST_WEIGHT)
+                search.expected = batch.header.parent if search.allowed > 0 else None
+                if not bodies:
+                    search.headers[ref] = batch.header
+            lane.stir()
+        return True
+
+    def on_served(self, link: Link, served: Served) -> None:
+        for search in list(self._asked.get(link, ())):
+            if search.lane.id == served.lane and search.asked == served.ref:
+                if search.expected == search.asked:
+                    search.served[link], search.link = _LACKS, None
+                search.asked = search.expected = None
+                del self._asked[link][search]
+                search.lane.stir()
+
+    def take(self, peer: Peer, lane: Lane, ref: Ref, batch: Batch) -> int:
+        """Add a piece to its body, and store the batch once it is whole. Returns the bytes it counts as."""
+        chains, now = self._chains, self._context.now
+        if batch.offset + len(batch.data) > batch.length:
+            raise Malformed("a piece that lies outside its body")
+        bodies = self._partial.setdefault(peer, {})
+        partial = bodies.pop((lane, ref), None) or _Partial()
+        if self._is_stored(lane, ref):
+            return 0
+        before = len(partial.data)
+        if batch.offset <= before:
+            partial.data += batch.data[before - batch.offset :]
+        if len(partial.data) >= batch.length:
+            body = bytes(partial.data)
+            chains.check_header(lane, ref, batch.header)
+            chains.add(lane, ref, chains.check_body(lane, batch.header, body), body)
+            return max(len(body), LEAST_WEIGHT) - before
+        if len(bodies) >= _MOST_PARTIAL:  # the longest stay, so that on a link that keeps failing one ends
+            del bodies[min(bodies, key=lambda key: len(bodies[key].data))]
+        bodies[lane, ref], partial.touched = partial, now
+        return len(partial.data) - before
+
+    def sweep(self) -> None:
+        stale = self._context.now - _MEMORY * self._context.timing.stall
+        for bodies in self._partial.values():
+            for key in [
+                key for key, partial in bodies.items() if partial.touched < stale or self._is_stored(*key)
+            ]:
+                del bodies[key]
+
+    def _progress(self, link: Link, lane: Lane, ref: Ref) -> int:
+        partial = self._partial.get(link.peer, {}).get((lane, ref))
+        return len(partial.data) if partial else 0
+
+    def _is_stored(self, lane: Lane, ref: Ref) -> bool:
+        return bool(self._chains.record(lane, ref) or self._chains.staged(lane, ref))
