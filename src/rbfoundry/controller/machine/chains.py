@@ -182,7 +182,7 @@ class Chains:
         lane.changed()
 
     def count_fork(self, lane: Lane, record: Record) -> None:
-        record.fork = True
+        record.fork = lane.state.forked = True
         lane.state.fork_bytes += min(record.weight, self._context.share)
         if lane not in self._forked:
             self._forked.add(lane)

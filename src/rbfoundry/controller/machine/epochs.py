@@ -45,8 +45,13 @@ def stored_chain(store: Store, given: Chain) -> Chain:
 class Epochs:
     def __init__(self, context: Context, bundles: Bundles) -> None:
         self._context, self._store, self.bundles = context, context.store, bundles
-        self.proof = rows.read_note(self._store, "epoch", Proof, Proof())
-        self.coming = self.proof  # the newest proof that it has seen
+        self.proof = rows.read_note(self._store, "epoch", Proof, Proof())  # of the epoch that it has entered
+        if self.proof.epoch[0] < context.joined:  # the folder was an earlier key's
+            self.proof = Proof()
+        removal = rows.read_note(self._store, "removal", Proof, Proof())
+        self.coming = (
+            removal if removal.epoch > self.proof.epoch else self.proof
+        )  # the newest that it has seen
         self.out_of_rounds = False
         self._rounds = rows.read_note(self._store, "rounds", _Rounds, _Rounds())
         self._earned_at = context.now
@@ -67,6 +72,8 @@ class Epochs:
     def take_certificate(self, data: bytes) -> int:
         """Returns its number, or 0 if it does not follow the chain."""
         context = self._context
+        if data == self._latest:
+            return context.chain.latest.number
         try:
             certificate = Certificate.from_bytes(data)
             self._extend(context.chain.extended([certificate]))
@@ -89,6 +96,7 @@ class Epochs:
                 link.wake()
 
     def _save_certificates(self, known: int) -> None:
+        self._latest = self._context.chain.latest.to_bytes()  # every peer sends it
         for certificate in self._context.chain.after(known):
             key = rows.CERTIFICATE + certificate.number.to_bytes(4)
             if self._store.get(key) is None:
@@ -255,6 +263,9 @@ class Epochs:
             return None
         plans = self.bundles.plans(certificate, proof.bundle)
         return Epoch(certificate, proof.epoch[1], proof.bundle, plans, me) if plans else None
+
+    def save_removal(self) -> None:
+        rows.write_note(self._store, "removal", self.coming)
 
     def commit(self) -> None:
         """The coming epoch has begun."""

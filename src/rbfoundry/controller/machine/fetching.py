@@ -25,10 +25,11 @@ _MOST_STRETCHES = 4096
 class Want:
     """A batch that a rule would like to hold. `tried` says that a job for it has ended, well or not."""
 
-    __slots__ = ("due", "job", "keeps", "pause", "ref", "sources", "tried")
+    __slots__ = ("agreed", "due", "job", "keeps", "pause", "ref", "sources", "tried")
 
-    def __init__(self, ref: Ref, due: float, keeps: bool = True) -> None:
+    def __init__(self, ref: Ref, due: float, keeps: bool = True, agreed: bool = False) -> None:
         self.ref, self.due = ref, due
+        self.agreed = agreed  # an honest set vouches for it
         self.sources: dict[Peer, None] = {}  # the peers that must have it, if they are correct
         self.keeps = keeps  # if not, it is only staged
         self.job: Iterator[bool] | None = None
@@ -101,15 +102,23 @@ class Fetching:
         found, length = yield from self._walk(search, want.ref, starting=not want.tried)
         if found and want.keeps:
             yield from self._keep(lane, want.ref, length)
-        elif not found and lane.state.staged_bytes > 2 * context.share:
-            ref: Ref | None = want.ref
-            while ref and (record := self._chains.unstage(lane, ref)):
-                ref = record.header.parent
-                yield False
+        elif not found:
+            yield from self._clear(lane, want)
         retry = context.timing.retry
         want.pause = 0 if search.last_resort else min(max(2 * want.pause, retry), _LONGEST_PAUSE * retry)
         want.job, want.tried, want.due = None, True, context.now + want.pause
         lane.stir()
+
+    def _clear(self, lane: Lane, want: Want) -> Iterator[bool]:
+        """What a failed job has staged may serve the next. But one peer's job clears away only its own."""
+        chains, share = self._chains, self._context.share
+        while want.agreed and lane.state.staged_bytes > 2 * share:
+            chains.unstage(lane, chains.lowest(rows.STAGED, lane, 1)[0][0])
+            yield False
+        ref = want.ref if lane.state.staged_bytes > 4 * share else None
+        while ref and (record := chains.unstage(lane, ref)):
+            ref = record.header.parent
+            yield False
 
     def _walk(
         self, search: Search, target: Ref, most: int | None = None, starting: bool = False

@@ -47,6 +47,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     kept_bytes: int = 0
     staged_bytes: int = 0
     fork_bytes: int = 0
+    forked: bool = False  # its key has signed a fork
 
 
 class Lane:

@@ -2,11 +2,9 @@
 
 An entry is a whole batch, whose body stays with its lane, and it goes when that batch is pruned. Events are
 numbered without gaps. A *position* is that number plus an offset, which jumps by a random amount at each
-start. A folder that is new or an old copy fills its log in another order than the lost one did, and a
-position from the lost one then falls into a jump, where it is refused.
+start, and for each replay. A folder that is new or an old copy knows nothing of the lost one's jumps, so it
+refuses a position that the lost one gave out since the copy was made.
 """
-
-from bisect import bisect_right
 
 import msgspec
 
@@ -38,6 +36,14 @@ class Whole(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     event: Delivery | Replayed | Missed
 
 
+class _Run(msgspec.Struct, array_like=True):
+    """Events that share an offset. A replay gives some of them a second, higher position."""
+
+    before: int  # the number of the event before the first
+    offset: int
+    last: int | None = None  # None until the next run begins
+
+
 Entry = Lines | Whole
 _entries: msgspec.msgpack.Decoder[Entry] = msgspec.msgpack.Decoder(Entry)
 
@@ -48,19 +54,34 @@ def _key(last: int) -> bytes:
 
 class Log:
     def __init__(self, context: Context, jumps: bool) -> None:
-        self._store = context.store
+        self._context, self._store = context, context.store
         self.last = self._saved = rows.read_note(self._store, "log", int, 0)
         self.durable = 0
         self.missed = False  # since the start
-        self.imported, self.imported_bytes = rows.read_note(self._store, "imported", tuple[int, int], (0, 0))
+        # An earlier release's last event, the last of its events that has been pruned, and the rest's size.
+        imported = rows.read_note(self._store, "imported", tuple[int, int, int], (0, 0, 0))
+        self.imported, self._imported_pruned, self.imported_bytes = imported
         self._recent: dict[int, Entry] = {}  # by their first number
-        # The offset of each run of events, with the number of the event before the run.
-        runs = rows.read_note(self._store, "offsets", list[tuple[int, int]], [])
-        self._runs = [(-1, 0), *(run for run in runs if run[0] < self.last)]
+        self._runs = rows.read_note(self._store, "offsets", list[_Run], [_Run(-1, 0)])
+        self._run_began = 0
         if jumps:
-            jump = _LEAST_JUMP + int.from_bytes(context.world.random_bytes(8)) % (1 << _JUMP_BITS)
-            self._runs.append((self.last, self._runs[-1][1] + jump))
-            rows.write_note(self._store, "offsets", self._runs[1:])
+            self.jump(self.last)
+
+    def jump(self, before: int) -> None:
+        """Give the events after this one positions that no other run can have given out."""
+        latest = self._runs[-1]
+        latest.last = self.last
+        if latest.before == self.last:
+            self._runs.pop()
+        random = int.from_bytes(self._context.world.random_bytes(8)) % (1 << _JUMP_BITS)
+        self._runs.append(_Run(before, self._runs[-1].offset + self.last - before + _LEAST_JUMP + random))
+        self._run_began = before
+        rows.write_note(self._store, "offsets", self._runs)
+
+    def begin_replay(self, before: int) -> None:
+        """The same old copy may be put back again, and must not take a position from this replay."""
+        if (before := max(before, self.imported)) < self._run_began:
+            self.jump(before)
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
         stray = lane.own and not record.signed_here
@@ -95,26 +116,31 @@ class Log:
         return (int.from_bytes(found[0][0]), _entries.decode(found[0][1])) if found else None
 
     def position(self, number: int) -> int:
-        return number + self._runs[bisect_right(self._runs, (number,)) - 1][1]
+        for run in reversed(self._runs):
+            if number > run.before:
+                break
+        return number + run.offset
 
     def number(self, position: int) -> int:
-        """Of the last event whose position is not above that one."""
-        number = 0
-        for at, (before, offset) in enumerate(self._runs):
-            if position - offset > before:
-                number = min(
-                    position - offset, self._runs[at + 1][0] if at + 1 < len(self._runs) else self.last
-                )
-        return number
+        """Of the event at that position. One that lies in a jump stands for the event before the jump."""
+        most = self.last
+        for run in reversed(self._runs):
+            last = self.last if run.last is None else run.last
+            if position - run.offset > run.before:
+                return position - run.offset if position - run.offset <= last else min(last, most)
+            most = run.before
+        return 0
 
     def has_given_out(self, position: int) -> bool:
         number = self.number(position)
-        if self.position(number) != position:
+        if not any(number > run.before and number + run.offset == position for run in self._runs):
             return False
-        if not 0 < number < self.imported or (found := self.find(number)) is None:
+        if not self._imported_pruned < number < self.imported or (found := self.find(number)) is None:
             return True
         last, entry = found  # an earlier release's positions have jumps of their own
-        return number == last or not isinstance(entry, Whole) or isinstance(entry.event, Missed)
+        if isinstance(entry, Whole) and isinstance(entry.event, Missed) and entry.event.origin is None:
+            return last - number < entry.event.count
+        return last == number
 
     def prune_imported(self, wanted: int) -> None:
         """Merge the oldest events of an earlier release into one `Missed`."""
@@ -128,8 +154,8 @@ class Log:
             freed += 0 if isinstance(entry.event, Missed) else len(data)
             self._store.put(_key(last), None)
         self._store.put(_key(last), pack(Whole(last, Missed(last, None, count))))
-        self.imported_bytes -= freed
-        rows.write_note(self._store, "imported", (self.imported, self.imported_bytes))
+        self._imported_pruned, self.imported_bytes = last, self.imported_bytes - freed
+        rows.write_note(self._store, "imported", (self.imported, last, self.imported_bytes))
 
 
 class Import:
@@ -149,5 +175,5 @@ class Import:
     def finish(self, handled: int) -> None:
         """`handled` is the position up to which the program was done."""
         rows.write_note(self._store, "log", self._last)
-        rows.write_note(self._store, "imported", (self._last, self._bytes))
+        rows.write_note(self._store, "imported", (self._last, 0, self._bytes))
         rows.write_note(self._store, "handled", min(handled, self._last))

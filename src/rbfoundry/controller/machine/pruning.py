@@ -90,8 +90,9 @@ class Pruning:
             self._chains.drop(lane, ref, record)
             self._log.drop(record.entry)
             if record.fork:
-                stays = LEAST_WEIGHT if self._chains.is_head(lane, ref) else 0
-                state.fork_bytes -= max(0, min(record.weight, self._context.share) - stays)
+                state.fork_bytes -= min(record.weight, self._context.share)
+            if state.forked and (record.fork or not record.entry) and self._chains.is_head(lane, ref):
+                state.fork_bytes += LEAST_WEIGHT  # its header stays
         if not freed:
             self._bare[lane] = state.old_before
         return bool(freed)

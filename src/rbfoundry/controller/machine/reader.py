@@ -55,13 +55,15 @@ class Readers:
                     "If the disk is new or an old copy, start without a position"
                 )
             return Reader(self, log.number(after), self._doubt, blind=False)
+        done = 0 if from_oldest else self._handled
         doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
         if from_oldest and not self._suspect:
             self._doubts = [*self._doubts[-_MOST_REPLAYS:], doubt]
         else:
             self._doubts = [doubt]
+            log.begin_replay(done)
         self._save_doubt()
-        return Reader(self, 0 if from_oldest else self._handled, doubt, blind=True, visits=from_oldest)
+        return Reader(self, done, doubt, blind=True, visits=from_oldest)
 
     @property
     def _doubt(self) -> Doubt:
@@ -95,6 +97,7 @@ class Readers:
     def deny_first_start(self) -> None:
         self.first_start, self._suspect, self._doubts = False, True, [self._doubt]
         self._doubt.lanes = True
+        self.log.jump(self.offered)
         self._save_doubt()
 
     def _save_doubt(self, waits: bool = True) -> None:

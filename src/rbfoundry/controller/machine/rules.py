@@ -24,7 +24,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context, Epoch
 from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.effects import Surroundings
-from rbfoundry.controller.machine.epochs import Epochs, Proof, stored_chain
+from rbfoundry.controller.machine.epochs import Epochs, stored_chain
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import Watch
@@ -112,10 +112,10 @@ class Rules:
     def _change_epoch(self) -> None:
         """Rule 7. All of it is in one commit."""
         context, epochs = self.context, self.epochs
-        if epochs.coming is epochs.proof:
+        if epochs.coming is epochs.proof or self.removed:
             return
         if epochs.removed:
-            epochs.commit()
+            epochs.save_removal()
             self.removed = True
         elif epoch := epochs.open(epochs.coming):
             self.voting.end_epoch()
@@ -157,6 +157,7 @@ class Rules:
         link = peer.link = Link(peer, known, context.busy_links)
         link.closing, peer.refused = peer.key not in self.roster, False
         context.links[link] = None
+        self.serving.on_connect(link)
         self._greet(link)
         for urgent in (False, True):
             self.starting.announce(link, context.own_lane(urgent))
@@ -182,7 +183,7 @@ class Rules:
 
     def _greet(self, link: Link) -> None:
         context, identity = self.context, self.starting.identity
-        proof = self.epochs.proof if context.epoch else Proof()
+        proof = self.epochs.proof
         lanes = sorted(context.lanes.values(), key=lambda lane: lane.key not in context.chain.latest.index)
         highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
         met = identity.met.get(link.peer.key)
@@ -195,6 +196,8 @@ class Rules:
         self.epochs.on_hello(hello)
         if link.epoch is None:
             self.starting.on_hello(link, hello)
+            link.pieces += 1
+            link.wake()
         link.epoch, link.bundle = epoch, hello.bundle
         if link.common:
             link.begin_epoch(common=False)
@@ -401,8 +404,7 @@ class Rules:
             frame.add(pack(self._status(link)))
         if link.common:
             self.voting.fill(link, frame, urgent=False)
-        if link in self.serving.flows:
-            self.serving.fill(link, frame)
+        self.serving.fill(link, frame)
         if frame.parts:
             data = pack(frame.parts)
             context.effects.frames.append((link.peer.key, data))

@@ -28,11 +28,12 @@ _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 class _Flow:
     """The bodies on one link."""
 
-    def __init__(self) -> None:
+    def __init__(self, now: float) -> None:
+        """The first `Hello` counts as a piece, so that one round trip is timed while the link is empty."""
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
         self.window = _LEAST_WINDOW
-        self.pieces = self.in_flight = 0
-        self.frames: deque[tuple[int, int, float]] = deque()  # the count of pieces after it, bytes, and time
+        self.pieces, self.in_flight = 1, 0
+        self.frames = deque([(1, 0, now)])  # in flight: the count of pieces after each, its bytes, and when
         self.round_trip = math.inf  # the shortest
         self.cut_at = -math.inf
 
@@ -52,34 +53,42 @@ class _Flow:
 class Serving:
     def __init__(self, context: Context, chains: Chains) -> None:
         self._context, self._chains = context, chains
-        self.flows: dict[Link, _Flow] = {}
+        self._flows: dict[Link, _Flow] = {}
+
+    def on_connect(self, link: Link) -> None:
+        self._flows[link] = _Flow(self._context.now)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
-        flow = self._flow(link)
+        flow = self._flows[link]
         if (lane.id, ref) not in flow.queues[lane.urgent]:
-            self._add(link, lane, ref, self._pieces(flow, lane, ref, 0))
+            self._add(link, lane, ref, self._pushed(flow, lane, ref))
+
+    def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
+        for piece in self._pieces(flow, lane, ref, 0):
+            lane.note_progress(len(piece.data), self._context.limits.progress_bytes, self._context.now)
+            yield piece
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:
         lane = self._context.lane(fetch.lane)
         if self._chains.record(lane, fetch.ref):
-            self._add(link, lane, fetch.ref, self._answer(self._flow(link), lane, fetch))
+            self._add(link, lane, fetch.ref, self._answer(self._flows[link], lane, fetch))
         else:
             link.say(Served(lane.id, fetch.ref))
 
     def on_cancel(self, link: Link, cancel: Cancel) -> None:
-        self._flow(link).queues[cancel.lane & 1].pop((cancel.lane, cancel.ref), None)
+        self._flows[link].queues[cancel.lane & 1].pop((cancel.lane, cancel.ref), None)
 
     def on_received(self, link: Link, received: Received) -> None:
-        flow = self._flow(link)
+        flow = self._flows[link]
         flow.acknowledge(received.pieces, self._context.now)
         if any(flow.queues):
             link.wake()
 
     def on_disconnect(self, link: Link) -> None:
-        self.flows.pop(link, None)
+        self._flows.pop(link, None)
 
     def fill(self, link: Link, frame: Frame) -> None:
-        flow = self.flows[link]
+        flow = self._flows[link]
         before = flow.in_flight
         for queue in reversed(flow.queues):
             while queue and frame.room > 0 and flow.in_flight < flow.window:
@@ -95,13 +104,8 @@ class Serving:
         if flow.in_flight > before:
             flow.frames.append((flow.pieces, flow.in_flight - before, self._context.now))
 
-    def _flow(self, link: Link) -> _Flow:
-        if (flow := self.flows.get(link)) is None:
-            flow = self.flows[link] = _Flow()
-        return flow
-
     def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
-        queue = self._flow(link).queues[lane.urgent]
+        queue = self._flows[link].queues[lane.urgent]
         queue[lane.id, ref] = messages
         if len(queue) > _MOST_WAITING:
             del queue[next(iter(queue))]

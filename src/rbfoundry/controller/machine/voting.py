@@ -317,10 +317,8 @@ class Voting:
                 del slots.decided[slot]
                 if record:
                     self.vouching.on_decided(lane, ref)
-        if slots.base < (base := min(tally.saved.stable_slots, tally.told_slots)):  # rule 6
-            for instance in [each for slot, each in slots.instances.items() if slot < base]:
-                self._drop(instance)
-            slots.base = base
+        if slots.base < (base := min(tally.saved.stable_slots, tally.told_slots)):
+            self._prune(slots, base)
         if slots.paced:
             self._release_paced(slots)
         if slots.moved != (moved := (slots.base, tally.saved.stable_slots, tally.version)):
@@ -350,6 +348,17 @@ class Voting:
                     peer.link.say(Again(lane.id, start, min(stop, room)))
         if tally.own_slots >= self.limit(lane):  # only the peers' statuses can open more slots
             self.vouching.ask_about(lane, tally.saved.tips[-1])
+
+    def _prune(self, slots: Slots, base: int) -> None:
+        """Rule 6. Votes that can leave in this tick do so first, so that no peer has to fetch the batch."""
+        done = [instance for slot, instance in slots.instances.items() if slot < base]
+        owed = [owed[slots.lane.urgent] for link, owed in self._owed.items() if not link.congested]
+        if any(not each.keys().isdisjoint(done) for each in owed):
+            slots.lane.wake(self.context.now)
+            return
+        for instance in done:
+            self._drop(instance)
+        slots.base = base
 
     def _drop(self, instance: Instance) -> None:
         slots, lane = instance.slots, instance.lane

@@ -19,7 +19,7 @@ from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import MAX_TIPS, Covered, Malformed, Probe, Ref, Status, pack
+from rbfoundry.controller.machine.wire import MAX_TIPS, NOWHERE, Covered, Malformed, Probe, Ref, Status, pack
 
 _KEPT_PROBES = 4  # for batches that are no longer anybody's tip
 
@@ -54,6 +54,7 @@ class Tally:
         self.lacking: list[Ref] = []  # those of an honest set for batches that are not held
         self.lacking_since = math.inf
         self.following: Want | None = None
+        self.followed = Ref(*NOWHERE, b"")  # the highest that it has tried to fetch
         self.told_slots = self.told_size = 0  # how far the last status to all went
         self.owed: deque[tuple[float, int]] = deque()  # how many slots it had signed or delivered, and when
 
@@ -259,16 +260,18 @@ class Vouching:
         """Keep to one batch until its job ends, however the peers move on. If it fails, try the next."""
         context, want = self._context, tally.following
         if want is None:
-            want = tally.following = Want(tally.lacking[0], context.now + context.timing.lag)
+            want = Want(tally.lacking[0], context.now + context.timing.lag, agreed=True)
         elif want.job is None and (want.tried or not want.has_source()):
             if not tally.lacking:
                 tally.following = None
                 return
             served = [ref for ref in tally.lacking if self._has_source(tally, ref)] or [want.ref]
-            ref = next((ref for ref in served if ref < want.ref), served[0])
-            if ref != want.ref:
-                pause, want = want.pause, Want(ref, want.due)
-                tally.following, want.pause = want, pause
+            if served[0] > tally.followed:  # the peers have moved on, and may have pruned the last target
+                want = Want(served[0], context.now, agreed=True)
+            elif (ref := next((ref for ref in served if ref < want.ref), served[0])) != want.ref:
+                pause, want = want.pause, Want(ref, want.due, agreed=True)
+                want.pause = pause
+        tally.following, tally.followed = want, max(tally.followed, want.ref)
         want.sources |= dict.fromkeys(peer for peer, slots in tally.slots.items() if slots > want.ref.slot)
         self._fetching.pursue(lane, "follow", [want])
         if not want.has_source() and any(self._has_source(tally, ref) for ref in tally.lacking):
@@ -410,13 +413,13 @@ class Vouching:
                 link.say(Probe(lane.id, ref))
 
     def _watch(self, lane: Lane, tally: Tally) -> None:
-        """Rule 11. A batch that waits behind others which keep becoming stable is not stuck."""
+        """Rule 11. A batch is not stuck while those before it become stable, or while it is being sent."""
         context, since = self._context, tally.split_at
         if tally.unsettled:
             ref, first = next(iter(tally.unsettled.items()))
-            since = min(
-                since, max(first, tally.settled_at) if ref.slot >= tally.saved.stable_slots else first
-            )
+            if ref.slot >= tally.saved.stable_slots:
+                first = max(first, tally.settled_at, lane.progressed_at if lane.own else first)
+            since = min(since, first)
         due = max(since, context.quorum_since) + context.timing.stuck
         if context.now >= due:
             self.stuck.add(lane)

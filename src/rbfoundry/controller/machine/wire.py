@@ -244,7 +244,7 @@ class CaughtUp(_Message, frozen=True, tag=17):
 
 
 class Received(_Message, frozen=True, tag=18):
-    """How many `Batch` messages have arrived on this connection."""
+    """How many `Batch` messages have arrived on this connection, plus one for its first `Hello`."""
 
     pieces: Count
 
