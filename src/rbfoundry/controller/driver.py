@@ -5,7 +5,6 @@ import logging
 import math
 import secrets
 import socket
-import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -21,14 +20,12 @@ from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
+from rbfoundry.controller.saver import Saver
 from rbfoundry.controller.sending import Sending
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
-from rbfoundry.system.syncer import Syncer
 
 _log = logging.getLogger("rbfoundry.live")
-# The event loop waits for a quicker disk, since more inputs then share each sync. But any disk can hang.
-_QUICK_SYNC_SECONDS, _LONGEST_WAIT_SECONDS = 0.003, 0.02
 _TIMER_STEP_SECONDS = 0.001  # a loop may round a shorter pause down to none, and spin
 
 
@@ -73,9 +70,8 @@ class Driver:
         self._failure: Exception | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
-        self._syncer: Syncer | None = None
-        self._syncs, self._sync_seconds = 0, 1.5 * _QUICK_SYNC_SECONDS  # how many have ended; their mean
-        self._sync_ended = threading.Event()
+        self._saver: Saver | None = None
+        self._syncs = 0  # that have ended
         self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
@@ -125,8 +121,8 @@ class Driver:
             self.links = Links(self.machine, group, keys, self._limits, self._run)
             resources.callback(self.links.close)
             if not isinstance(store, MemoryStore):
-                self._syncer = Syncer()
-                resources.callback(self._syncer.stop)
+                self._saver = Saver(store.sync, self._on_synced)
+                resources.callback(self._saver.stop)
             self._running = self._readable = True
             self.links.start(listening)
             self.wake()
@@ -211,41 +207,30 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
-                if self.machine.tick():
-                    self._sync()
-                self._perform()
+                if not self.machine.tick():
+                    self._perform()
+                elif self._saver is None:
+                    self._store.sync()
+                    self._on_synced(None)
+                else:
+                    self._syncing = True
+                    self._saver.start()
+                    if self._syncing:
+                        self._perform()
             except Exception as error:
                 self.fail(error)
 
-    def _sync(self) -> None:
-        if self._syncer is None:
-            self._store.sync()
-            self._on_synced(None, self._syncs)
-            return
-        self._syncing, number = True, self._syncs
-        self._sync_ended.clear()
-        self._syncer.start(self._sync_and_time, lambda error: self._on_synced(error, number))
-        if self._sync_seconds <= _QUICK_SYNC_SECONDS and self._sync_ended.wait(_LONGEST_WAIT_SECONDS):
-            self._on_synced(None, number)
-
-    def _sync_and_time(self) -> None:
-        began = time.monotonic()
-        self._store.sync()
-        self._sync_seconds += (time.monotonic() - began - self._sync_seconds) / 16
-        self._sync_ended.set()
-
-    def _on_synced(self, error: Exception | None, number: int) -> None:
-        if number == self._syncs:  # or the loop has waited for it
-            self._syncs, self._syncing = number + 1, False
-            self._progress.set()
-            try:
-                if error is not None:
-                    raise error
-                if self._failure is None:
-                    self.machine.synced()
-                    self._perform()
-            except Exception as failure:
-                self.fail(failure)
+    def _on_synced(self, error: Exception | None) -> None:
+        self._syncs, self._syncing = self._syncs + 1, False
+        self._progress.set()
+        try:
+            if error is not None:
+                raise error
+            if self._failure is None:
+                self.machine.synced()
+                self._perform()
+        except Exception as failure:
+            self.fail(failure)
 
     def _perform(self) -> None:
         effects = self.machine.effects()
