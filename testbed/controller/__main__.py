@@ -5,12 +5,13 @@ import sys
 import time
 import traceback
 from collections import Counter
-from multiprocessing import Pool
+from multiprocessing import get_context
 
 import click
 
 from testbed.controller.fate import simulate
 from testbed.controller.judge.record import Violation
+from testbed.controller.mutants import MUTANTS, planted
 
 
 def attempt(seed):
@@ -30,7 +31,7 @@ def attempt(seed):
 
 def run(seeds, processes):
     began, states, failures = time.monotonic(), Counter(), Counter()
-    with Pool(processes) as pool:
+    with get_context("fork").Pool(processes) as pool:
         for seed, reached, failure in pool.imap_unordered(attempt, seeds, chunksize=20):
             states += reached
             if failure:
@@ -53,8 +54,11 @@ def run(seeds, processes):
 @click.option("--seeds", default=1000, show_default=True, type=click.IntRange(1))
 @click.option("--processes", default=os.cpu_count(), show_default=True)
 @click.option("--show", type=int, metavar="SEED", help="Print this seed's transcript.")
+@click.option("--mutant", type=click.Choice(list(MUTANTS)), metavar="NAME", help="Plant this first.")
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
-def main(first, seeds, processes, show, frames):
+def main(first, seeds, processes, show, mutant, frames):
+    if mutant:
+        click.get_current_context().with_resource(planted(mutant))
     if show is None:
         run(range(first, first + seeds), processes)
         return

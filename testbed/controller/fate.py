@@ -5,6 +5,7 @@ Each seed switches most kinds of trouble off, so that those which are left come 
 
 from collections import Counter
 from dataclasses import replace
+from math import inf
 from random import Random
 from string import ascii_lowercase
 
@@ -12,10 +13,11 @@ from rbfoundry.controller.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
 from testbed.controller.designs import DESIGNS
+from testbed.controller.judge.record import Violation
 from testbed.controller.lies import LIES, change_manners
 from testbed.controller.network import Throttle
 from testbed.controller.reach import reached
-from testbed.controller.world import World
+from testbed.controller.world import REST_SECONDS, World
 
 GAPS = {0: 3, 0.001: 3, 0.003: 3, 0.02: 4, 0.3: 2, 3.1: 1.5, 11: 0.4}  # between steps, with their weights
 TRAPS = (
@@ -28,7 +30,7 @@ TRAPS = (
 )
 
 
-def _limits(random):
+def _limits(random, stuck):
     """Small ones, so that a few lines reach them."""
 
     def tight(usual, *small):
@@ -46,7 +48,7 @@ def _limits(random):
         progress_bytes=random.choice((200, usual.progress_bytes)),
         heads=tight(usual.heads, 1, 2),
         rounds=tight(usual.rounds, 2),
-        timing=Timing(grant=40),
+        timing=Timing(grant=40, stuck=stuck),
     )
 
 
@@ -54,14 +56,16 @@ class Fate:
     def __init__(self, seed, **options):
         self.random = random = Random(f"fate {seed}")
         share = random.choice((1024, 1024, 2048, 2048, 4096, DEFAULT_SHARE))
-        self.world = world = World(seed, share, _limits(random), **options)
+        self._troubles = {
+            step: weight for step, (weight, often) in TROUBLES.items() if random.random() < often
+        }
+        # Only a lost folder should need a round. Elsewhere rounds could hide a fault, so most runs have none.
+        asks = bool(self._troubles.keys() & LOSSES) or random.random() < 0.3
+        self.world = world = World(seed, share, _limits(random, Timing().stuck if asks else inf), **options)
         world.note(f"seed {seed}, a share of {share} bytes, {world.limits}")
         world.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.005), (0.001, 0.001, 0.04)))
         world.network.redial_seconds = random.choice((0.002, 0.05, 0.5))
         self._backups, self._senders = {}, set()  # most lines come from the senders
-        self._troubles = {
-            step: weight for step, (weight, often) in TROUBLES.items() if random.random() < often
-        }
         self._lies = {lie: weight for lie, weight in LIES.items() if random.random() < 0.5} or LIES
 
     def run(self):
@@ -73,7 +77,7 @@ class Fate:
         world.run(random.choice((0, 0.6, 0.6, 0.6)))
         if Fate.lie in self._troubles:
             self.corrupt()
-        for _ in range(random.randint(6, 24)):
+        for _ in range(random.randint(6, random.choice((20, 30, 60)))):
             self._draw(self._troubles, self._troubles.get)(self)
             world.run(self._draw(GAPS, GAPS.get))
         self.rest()
@@ -82,11 +86,19 @@ class Fate:
         return reached(world)
 
     def _go_on(self):
-        """A group at rest stays so, and takes new lines."""
+        """A group at rest takes new lines, even if its liars never pause, and comes to rest again."""
         world = self.world
         running = self._running()
-        for label in running[:3]:
-            world.send(label)
+        for _ in range(5 * bool(world.liars)):
+            self._lie()
+        lines = [line for label in running[:3] for line in world.send(label, gap=0)]
+        while world.liars and not all(set(lines) <= set(world.got(each)) for each in running):
+            if world.now > world.record.rests[-1] + REST_SECONDS:
+                raise Violation(
+                    "starved", "liars that never pause keep a correct origin's line from a member"
+                )
+            self._lie()
+            world.run(0.3)
         world.run(self.random.choice((0, 12)))
         world.settle(running)
 
@@ -135,6 +147,13 @@ class Fate:
             if label and world[label].is_running:
                 world[label].send(world.payload(min(world.record.share * 2 // 3, 2500)), confirm=True)
                 world.run(0.03)
+
+    def burst(self):
+        """More batches than a small limit has slots."""
+        world, label = self.world, self._any(self._running())
+        for _ in range(self.random.choice((6, 12))):
+            if label and world[label].is_running:
+                world.send(label, gap=0.005)
 
     def pause_reader(self):
         if label := self._any(self._running()):
@@ -192,6 +211,26 @@ class Fate:
         if random.random() < 0.7:
             world.start([label], gives_position=random.random() < 0.7)
 
+    def sign_twice(self):
+        """An origin reaches a few members, loses its folder, and must sign before they can tell it."""
+        world, random = self.world, self.random
+        if not (label := self._any([each for each in self._running() if world.allows(crashers=[each])])):
+            return
+        backup = world[label].backup() if random.random() < 0.6 else None
+        others = [each for each in world.roster if each != label]
+        told = random.sample(others, min(len(others), random.choice((1, 1, 2))))
+        if untold := [each for each in others if each not in told]:
+            world.cut([label, *told] if random.random() < 0.7 else [label], untold)
+        for _ in range(random.choice((1, 1, 2, 5))):
+            if world[label].is_running:
+                world.send(label, gap=random.choice((0.0015, 0.006)))
+        world.lose_folder(label, backup)
+        world.mend([label], untold or None)
+        world.cut([label], told) if told and random.random() < 0.6 else world.hold(others, [label], TRAPS[4])
+        world.start([label], gives_position=random.random() < 0.7)
+        world.send(label, random.choice((1, 2)), gap=0)
+        world.run(random.choice((2.1, 6, 12)))
+
     def set_clock(self):
         if label := self._any(self.world.honest):
             self.world[label].clock_error = self.random.choice((0, -2, 2, -3600, 3600, 3e8, -1e9))
@@ -245,6 +284,10 @@ class Fate:
         world = self.world
         if not world.liars or self.random.random() < 0.1:
             self.corrupt()
+        self._lie()
+
+    def _lie(self):
+        world = self.world
         if liar := self._any([each for each in world.liars.values() if each.links]):
             lie = self._draw(self._lies, self._lies.get)
             world.note(f"{liar.label} lies: {lie.__name__.replace('_', ' ')}")
@@ -305,6 +348,16 @@ class Fate:
         if random.random() < 0.8:
             world.start([label for label in world.honest if not world[label].program.facts.lives])
 
+    def leave_behind(self):
+        """A few members are cut off with what only they have, while the rest change."""
+        world = self.world
+        if label := self._any(self._running()):
+            world.cut([label, self._any(list(world.network.endpoints))], None)
+            world.mend([label], [self._any(list(world.network.endpoints))])
+            world.send(label)
+            self.change()
+            world.run(0.6)
+
     def close(self):
         """As soon as the manual allows it."""
         world = self.world
@@ -340,6 +393,9 @@ TROUBLES = {
     Fate.mend: (1.5, 1),
     Fate.look: (0.7, 1),
     Fate.turn_history_over: (2, 0.4),
+    Fate.burst: (1, 0.2),
+    Fate.sign_twice: (1.5, 0.2),
+    Fate.leave_behind: (1, 0.2),
     Fate.pause_reader: (1, 0.15),
     Fate.crash: (3, 0.6),
     Fate.lose_folder: (3, 0.4),
@@ -355,6 +411,7 @@ TROUBLES = {
     Fate.close: (1, 0.25),
     Fate.rest: (0.7, 0.2),
 }
+LOSSES = {Fate.lose_folder, Fate.sign_twice}
 
 
 def simulate(seed, **options) -> Counter:

@@ -215,8 +215,8 @@ class Liar:
                 self.say([peer], *votes)
 
     def vote_types(self, peer, header):
-        terms = self._world.record.certificates[header.certificate]
-        protocol, ranks = terms.plans.get(self._tap.labels[header.lane >> 1], (None, ()))
+        terms = self._world.record.certificates.get(header.certificate)
+        protocol, ranks = (terms.plans if terms else {}).get(self._tap.labels[header.lane >> 1], (None, ()))
         if self.label not in ranks or peer not in ranks:
             return []
         rank, to = ranks.index(self.label), ranks.index(peer)

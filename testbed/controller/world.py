@@ -147,7 +147,7 @@ class World:
                 for placement in design.placements
             )
             return Faults((), placements, design.uniform)
-        models = design.models
+        models = design.models if design.n != 2 else DESIGNS["pair"].models  # a pair runs as crash:1
         return Faults(
             tuple((each.liars, each.crashes) for each in models), (), all(each.uniform for each in models)
         )
