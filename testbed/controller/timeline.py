@@ -4,7 +4,7 @@ from heapq import heappop, heappush
 
 from testbed.controller.judge.record import Violation
 
-MOST_STEPS_AT_ONCE = 200_000
+MOST_STEPS_AT_ONCE = 30_000
 
 
 class Timeline:

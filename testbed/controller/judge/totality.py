@@ -28,13 +28,13 @@ def owed(record, correct):
 def _survives(record, line, at):
     """Whether a correct holder must be left of what was confirmed, or uniformly delivered, at that time.
 
-    That takes quorums that outnumber the faults, and the same roster and model until the group next rests.
+    That takes quorums that outnumber the faults, and no change of roster or model. Once the group has rested,
+    every correct member has the line, and it is owed as their delivery.
     """
-    rest = min((each for each in record.rests if each >= at), default=record.now)
+    if any(rest >= at for rest in record.rests):
+        return False
     first = record.certificates[record.batches[line.batch].place[0]]
-    passed = [
-        terms for terms in record.certificates.values() if terms.number >= first.number and terms.at <= rest
-    ]
+    passed = [terms for terms in record.certificates.values() if terms.number >= first.number]
     alike = all((terms.roster, terms.faults) == (first.roster, first.faults) for terms in passed)
     return alike and first.faults.quorums_survive(first.roster) and not record.is_overrun(first)
 
@@ -51,9 +51,15 @@ def _old_before(record, batches):
 
 
 def _is_flooded(record, lane):
+    """Whether its forks reach four shares: the heads' windows, and all that is not on every branch."""
     heads = record.heads(lane)
-    kept = {each.hash: each.size for head in heads for each in record.window(head)}
-    return len(heads) > 1 and sum(kept.values()) >= FLOOD_SHARES * record.share
+    if len(heads) < 2:
+        return False
+    trunk = set.intersection(*({each.hash for each in record.ancestry(head)} for head in heads))
+    trunk -= {each.hash for head in heads for each in record.window(head)}
+    return (
+        sum(each.size for each in record.lane(lane) if each.hash not in trunk) >= FLOOD_SHARES * record.share
+    )
 
 
 class _Account:
