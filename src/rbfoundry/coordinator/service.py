@@ -49,9 +49,12 @@ class Service:
         self._tokens = Tokens(coordinator.layout.credentials)
         self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
         """What single replicas have said while there was no quorum."""
+        self._peeked_at = -math.inf
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
+        if coordinator.read_at > self._peeked_at:  # The ledger has spoken since, and knows better.
+            self._peeked_revoked = frozenset()
         if self._peeked_revoked:
             self._tokens.holder(token, self._peeked_revoked)
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as)
@@ -67,13 +70,15 @@ class Service:
     async def try_to_catch_up(self, token: str, began: float) -> None:
         """For a call that needs no quorum. One that there is must still be heard.
 
-        Otherwise any replica will do, since a revocation is never undone. What replicas say of a restore may
-        change, since one may hold another ledger's disk, so that is held against this call's token alone.
+        Otherwise any replica that has logged a revocation will do, so any three know of all that are saved.
+        What replicas say of a restore may change, since one may hold another ledger's disk, so that is held
+        against this call's token alone.
         """
         if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
             return
         states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
         self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
+        self._peeked_at = time.monotonic()
         if origins := [state.restored_as for state in states if state.cursor.version]:
             self._peeked_origin = max(origins, key=origins.count)
         if self._coordinator.read_at == -math.inf:
@@ -108,7 +113,7 @@ class Service:
         with self._cancels.submitting((c.Submit, engineer.name, request_id), command):
             saved = await self._intake.submit(command)
         if saved.closed:  # These come by the thousand, and the ledger is their record.
-            return saved
+            return self._with_progress(saved)
         _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
         return await self.request(request_id, wait) if wait else self._with_progress(saved)
 
@@ -175,11 +180,32 @@ class Service:
         delay = overview.delays.get(check_id)
         return replace(check, progress=check.progress | {"delay": delay}) if delay else check
 
+    async def checks(self, engineer: str | None, limit: int, before: str | None) -> list[api.ListedCheck]:
+        listed, query = list[api.ListedCheck](), c.ListChecks(engineer, limit, before)
+        while True:
+            page = await self._call(query)
+            listed += page.checks
+            if page.next is None or len(listed) >= limit:
+                break
+            query = c.ListChecks(engineer, limit - len(listed), page.next, page.among_earlier)
+        running = self._coordinator.overview().running
+        return [
+            replace(check, state="running") if check.state == "queued" and check.id in running else check
+            for check in listed
+        ]
+
     async def cancel_check(self, engineer: api.Engineer, check_id: str) -> api.Check:
         return await self._call(c.CancelCheck(check_id, engineer))
 
-    async def start_audit(self, audit_id: str) -> api.Audit:
-        return await self._call(c.StartAudit(audit_id))
+    async def cancel_task(self, engineer: api.Engineer, name: str) -> api.Cancellation:
+        coordinator = self._coordinator
+        overview = coordinator.overview()
+        if name not in overview.subjects and coordinator.scheduler is None:  # A standby's copy may be old.
+            overview = await coordinator.ask(coordinator.leader.number) or overview
+        return await self._call(c.CancelTask(name, engineer, overview.subjects.get(name, "")))
+
+    async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
+        return await self._call(c.StartAudit(audit_id, engineer.name))
 
     async def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
         audit = await self._until_closed(c.GetAudit(audit_id), wait)
@@ -249,10 +275,12 @@ class Service:
             )
 
     def _with_progress(self, request: api.Request) -> api.Request:
-        if request.closed:
+        if request.closed and request.unproven is None:
             return request
         overview = self._coordinator.overview()
         scope = scope_of(request.question.models())
+        if request.unproven is not None:
+            return replace(request, unproven=replace(request.unproven, task=overview.proving.get(scope)))
         request, workers = (
             replace(request, delay=overview.delays.get(scope)),
             overview.searching.get(scope, 0),

@@ -1,15 +1,20 @@
 """A counterexample as a short story. The trace must already have been replayed."""
 
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import Action, Protocol, Test, mask, ranks
+from rbfoundry.core.adversary import Faults
+from rbfoundry.core.protocol import Action, Protocol, mask, ranks
+from rbfoundry.core.replay import is_uniform
 from rbfoundry.core.step import LocalRule, Node, Program
 from rbfoundry.core.trace import Deliver, Receive, Send, Step, Trace
 from rbfoundry.explain.words import counted, listed, node_list
 
 Message = tuple[str, int]  # type and value
+Who = Callable[[Iterable[int]], str]
+"""Writes some ranks, such as "nodes 1 and 2"."""
 
 
 @dataclass
@@ -21,6 +26,9 @@ class Turn:
     totals: dict[Message, int] = field(default_factory=dict)  # with the senders told earlier, if any
     sent: dict[Message, list[int]] = field(default_factory=dict)
     delivered: int | None = None
+    relayed: set[Message] = field(default_factory=set)  # those sent by a `relay` rule
+    meant_for: dict[Message, int] = field(default_factory=dict)  # all the targets of the rules used
+    asides: dict[Message, str] = field(default_factory=dict)  # what became of the copies not yet sent
 
 
 class Scene(NamedTuple):
@@ -30,21 +38,31 @@ class Scene(NamedTuple):
     sentence: str
 
 
-def story(protocol: Protocol, model: Model, trace: Trace, violation: str) -> list[str]:
+def by_name(names: Sequence[str]) -> Who:
+    """For a plan's ranks. Without names, nodes go by their numbers."""
+
+    def who(nodes: Iterable[int]) -> str:
+        named = [names[rank] for rank in sorted(set(nodes))]
+        return f"{'node' if len(named) == 1 else 'nodes'} {listed(named)}"
+
+    return who if names else node_list
+
+
+def story(protocol: Protocol, model: Faults, trace: Trace, violation: str, who: Who = node_list) -> list[str]:
     """The cast, what happens, and why that breaks the property."""
-    told = [scene.sentence for scene in scenes(protocol, trace)]
-    return [cast(trace), *told, ending(model, trace, violation)]
+    told = [scene.sentence for scene in scenes(protocol, trace, who)]
+    return [cast(trace, who), *told, ending(model, trace, violation, who)]
 
 
-def cast(trace: Trace) -> str:
+def cast(trace: Trace, who: Who = node_list) -> str:
     origin = (
         "lies" if 0 in trace.liars else "broadcasts value 0" + (", and will crash" * (0 in trace.crashers))
     )
-    sentences = [f"The origin, node 0, {origin}."]
+    sentences = [f"The origin, {who([0])}, {origin}."]
     if liars := [node for node in trace.liars if node]:
-        sentences.append(f"{node_list(liars).capitalize()} {'lies' if len(liars) == 1 else 'lie'}.")
+        sentences.append(f"{_opening(who(liars))} {'lies' if len(liars) == 1 else 'lie'}.")
     if crashers := [node for node in trace.crashers if node]:
-        sentences.append(f"{node_list(crashers).capitalize()} will crash.")
+        sentences.append(f"{_opening(who(crashers))} will crash.")
     if not trace.liars and not trace.crashers:
         sentences.append("No node is faulty.")
     if not all(isinstance(step, Deliver) for step in trace.steps):
@@ -52,7 +70,7 @@ def cast(trace: Trace) -> str:
     return " ".join(sentences)
 
 
-def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
+def scenes(protocol: Protocol, trace: Trace, who: Who = node_list) -> list[Scene]:
     groups: list[list[Turn]] = []
     turns, idle = _turns(protocol, trace)
     for turn in turns:
@@ -61,7 +79,7 @@ def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
             last.append(turn)
         else:
             groups.append([turn])
-    told = [Scene(group, _sentence(group, trace, protocol.n)) for group in groups]
+    told = [Scene(group, _sentence(group, trace, protocol.n, who)) for group in groups]
     rest = (
         f"Meanwhile {counted(idle, 'other message')} {'arrives' if idle == 1 else 'arrive'}, "
         "and nobody acts on that."
@@ -69,43 +87,41 @@ def scenes(protocol: Protocol, trace: Trace) -> list[Scene]:
     return [*told, Scene([], rest)] if idle else told
 
 
-def ending(model: Model, trace: Trace, violation: str) -> str:
+def ending(model: Faults, trace: Trace, violation: str, who: Who = node_list) -> str:
     correct = set(range(model.n)) - set(trace.liars) - set(trace.crashers)
-    counts = correct | set(trace.crashers) if model.uniform else correct
+    counts = correct | set(trace.crashers) if is_uniform(model, trace.liars, trace.crashers) else correct
     deliveries = [step for step in trace.steps if isinstance(step, Deliver) and step.node in counts]
     got = [[step.node for step in deliveries if step.value == value] for value in (0, 1)]
     if violation == "integrity":
-        return (
-            f"So {node_list(got[1])} delivered value 1, which the origin never broadcast. "
-            "That breaks integrity."
-        )
+        return f"So {who(got[1])} delivered value 1, which the origin never broadcast. That breaks integrity."
     if violation == "consistency":
         return (
-            f"So {node_list(got[0])} delivered value 0, "
-            f"but {node_list(got[1])} delivered value 1. That breaks consistency."
+            f"So {who(got[0])} delivered value 0, "
+            f"but {who(got[1])} delivered value 1. That breaks consistency."
         )
     quiet = "Now every message between correct nodes has arrived, and none of them has a step left."
     if trace.crashers:
-        quiet = f"{node_list(trace.crashers).capitalize()} crashed, losing what had not arrived. {quiet}"
+        quiet = f"{_opening(who(trace.crashers))} crashed, losing what had not arrived. {quiet}"
     if violation == "validity":
-        missing = node_list(correct - set(got[0]))
+        missing = who(correct - set(got[0]))
         return (
             f"{quiet} The origin is correct, yet {missing} will never deliver value 0. That breaks validity."
         )
     done = got[0] + got[1]
     uniform = " Under uniform, a delivery counts even if its node then crashes." * correct.isdisjoint(done)
     return (
-        f"{quiet} {node_list(done).capitalize()} delivered, yet {node_list(correct - set(done))} never will."
+        f"{quiet} {_opening(who(done))} delivered, yet {who(correct - set(done))} never will."
         f"{uniform} That breaks totality."
     )
 
 
-def step_in_words(step: Step) -> str:
+def step_in_words(step: Step, who: Who = node_list) -> str:
+    node = _opening(who([step.node]))
     if isinstance(step, Receive):
-        return f"Node {step.node} gets {label((step.type, step.value))} from node {step.sender}."
+        return f"{node} gets {label((step.type, step.value))} from {who([step.sender])}."
     if isinstance(step, Send):
-        return f"Node {step.node} sends {label((step.type, step.value))} to {node_list(step.to)}."
-    return f"Node {step.node} delivers value {step.value}."
+        return f"{node} sends {label((step.type, step.value))} to {who(step.to)}."
+    return f"{node} delivers value {step.value}."
 
 
 def label(message: Message) -> str:
@@ -124,7 +140,8 @@ def _turns(protocol: Protocol, trace: Trace) -> tuple[list[Turn], int]:
                 waiting[step.type, step.value] = waiting.get((step.type, step.value), 0) | 1 << step.sender
             continue
         turn = Turn(step.node)
-        for kind, count, senders in _causes(protocol, node, step, waiting):
+        rules = _causes(protocol, node, step, waiting)
+        for kind, count, senders in (test for rule in rules for test in rule.tests):
             message = (protocol.types[kind], step.value)
             fresh = waiting.get(message, 0) & senders
             earlier = (node.received[kind, step.value] & senders & ~fresh).bit_count()
@@ -136,16 +153,43 @@ def _turns(protocol: Protocol, trace: Trace) -> tuple[list[Turn], int]:
         if turn.heard or not turns or turns[-1].node != step.node:
             turns.append(turn)
         if isinstance(step, Send):
-            turns[-1].sent.setdefault((step.type, step.value), []).extend(step.to)
+            _note_send(turns[-1], step, rules)
+            node.send(protocol.types.index(step.type), step.value, mask(step.to))
         else:
             turns[-1].delivered = step.value
+    _note_other_copies(turns)
     return turns, sum(senders.bit_count() for waiting in untold.values() for senders in waiting.values())
+
+
+def _note_send(turn: Turn, step: Send, rules: list[LocalRule]) -> None:
+    message = step.type, step.value
+    turn.sent.setdefault(message, []).extend(step.to)
+    for rule in rules:
+        turn.meant_for[message] = turn.meant_for.get(message, 0) | rule.targets
+        if rule.action is Action.RELAY:
+            turn.relayed.add(message)
+
+
+def _note_other_copies(turns: list[Turn]) -> None:
+    """A trace may hold only some of a rule's messages, and the story must not hide that there are more."""
+    in_all: dict[tuple[int, Message], int] = defaultdict(int)
+    so_far = in_all.copy()
+    for turn in turns:
+        for message, to in turn.sent.items():
+            in_all[turn.node, message] |= mask(to)
+    for turn in turns:
+        for message, to in turn.sent.items():
+            so_far[turn.node, message] |= mask(to)
+            if turn.meant_for[message] & ~in_all[turn.node, message]:
+                turn.asides[message] = " (other copies left out)"
+            elif turn.meant_for[message] & ~so_far[turn.node, message]:
+                turn.asides[message] = " (other copies follow)"
 
 
 def _causes(
     protocol: Protocol, node: Node[int], step: Send | Deliver, untold: dict[Message, int]
-) -> list[Test]:
-    """The tests of rules that allow a step, preferring rules that need little that has not been told."""
+) -> list[LocalRule]:
+    """Rules that allow a step, preferring those that need little that has not been told."""
 
     def news(rule: LocalRule) -> int:
         messages = ((untold.get((protocol.types[t.type], step.value), 0), t.senders) for t in rule.tests)
@@ -153,44 +197,52 @@ def _causes(
 
     rules = sorted((rule for rule in node.program.rules if node.allows(rule, step.value)), key=news)
     if isinstance(step, Deliver):
-        return next(list(rule.tests) for rule in rules if rule.action is Action.DELIVER)
-    tests: list[Test] = []
+        return [next(rule for rule in rules if rule.action is Action.DELIVER)]
+    used = []
     uncovered = mask(step.to)
     for rule in rules:
         if rule.targets & uncovered and protocol.types[rule.type] == step.type:
-            tests += rule.tests
+            used.append(rule)
             uncovered &= ~rule.targets
-    return tests
+    return used
 
 
 def _shape(turn: Turn) -> object:
     heard = {message: set(senders) for message, senders in turn.heard.items()}
-    return heard, turn.totals, {message: set(to) for message, to in turn.sent.items()}, turn.delivered
+    sent = {message: set(to) for message, to in turn.sent.items()}
+    return heard, turn.totals, sent, turn.relayed, turn.asides, turn.delivered
 
 
-def _sentence(turns: list[Turn], trace: Trace, n: int) -> str:
+def _sentence(turns: list[Turn], trace: Trace, n: int, who: Who) -> str:
     turn = turns[0]
     s = "s" if len(turns) == 1 else ""
     heard = [
-        f"{label(message)} from {_senders(nodes, trace)}"
+        f"{label(message)} from {_senders(nodes, trace, who)}"
         + (f", which makes {turn.totals[message]}" if message in turn.totals else "")
         for message, nodes in turn.heard.items()
     ]
-    sent = [
-        f"{label(message)} to {'everyone' if len(set(to)) == n else node_list(to)}"
-        for message, to in turn.sent.items()
-    ]
-    acts = [f"send{s} {listed(sent)}"] if sent else []
+    sent: dict[str, list[str]] = defaultdict(list)
+    for message, to in turn.sent.items():
+        sent["relay" if message in turn.relayed else "send"].append(
+            f"{label(message)} to {'everyone' if len(set(to)) == n else who(to)}"
+            + turn.asides.get(message, "")
+        )
+    acts = [f"{verb}{s} {listed(messages)}" for verb, messages in sent.items()]
     if turn.delivered is not None:
         acts.append(f"deliver{s} value {turn.delivered}")
-    who = node_list(each.node for each in turns).capitalize() + ("" if s else " each")
-    return f"{who} get{s} {listed(heard)}, and {listed(acts)}." if heard else f"{who} {listed(acts)}."
+    actors = _opening(who(each.node for each in turns)) + ("" if s else " each")
+    return f"{actors} get{s} {listed(heard)}, and {listed(acts)}." if heard else f"{actors} {listed(acts)}."
 
 
-def _senders(nodes: list[int], trace: Trace) -> str:
+def _senders(nodes: list[int], trace: Trace, who: Who) -> str:
     liars = [node for node in nodes if node in trace.liars]
     others = [node for node in nodes if node not in trace.liars]
-    parts = [node_list(others)] if others else []
+    parts = [who(others)] if others else []
     if liars:
-        parts.append("the lying origin" if liars == [0] else f"lying {node_list(liars)}")
+        parts.append("the lying origin" if liars == [0] else f"lying {who(liars)}")
     return " plus ".join(parts)
+
+
+def _opening(words: str) -> str:
+    """With a capital. `capitalize` would also change the names in it."""
+    return words[0].upper() + words[1:]

@@ -45,12 +45,16 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("POST", "requests/{name}/cancel"): lambda call: call.service.cancel(call.engineer, call.name),
     ("GET", "atlas"): lambda call: call.service.atlas(call.query.after),
     ("GET", "keys/{name}"): lambda call: call.service.show(call.name),
+    ("GET", "checks"): lambda call: call.service.checks(
+        call.query.engineer, call.query.limit, call.query.before
+    ),
     ("PUT", "checks/{name}"): _submit_check,
     ("GET", "checks/{name}"): lambda call: call.service.check(call.name, call.query.wait),
     ("POST", "checks/{name}/cancel"): lambda call: call.service.cancel_check(call.engineer, call.name),
     ("GET", "status"): lambda call: call.service.status(),
+    ("POST", "tasks/{name}/cancel"): lambda call: call.service.cancel_task(call.engineer, call.name),
     ("GET", "alarms"): lambda call: call.service.alarms(call.query.limit),
-    ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.name),
+    ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.engineer, call.name),
     ("GET", "audits/{name}"): lambda call: call.service.audit(call.name, call.query.wait),
     ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
     ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
@@ -60,6 +64,7 @@ _WAITING = *_WITH_BODY, ("GET", "requests/{name}"), ("GET", "checks/{name}"), ("
 _PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
     **dict.fromkeys(_WAITING, ("wait",)),
     ("GET", "requests"): ("engineer", "open", "limit", "before", "text", "n", "outcome"),
+    ("GET", "checks"): ("engineer", "limit", "before"),
     ("GET", "atlas"): ("after",),
     ("GET", "alarms"): ("limit",),
 }
