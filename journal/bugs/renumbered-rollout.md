@@ -5,7 +5,7 @@ Status: fixed
 Rank 2. Found by the testing of epochs.
 
 **How it showed.** A group was rolled out into a fresh folder while one controller was off. That one later took epoch 2 onto its old data, and skipped
-broadcasts or fed in the earlier group's. [renumbered_rollout.py](scripts/clients/renumbered_rollout.py) shows it.
+broadcasts or fed in the earlier group's. `journal/bugs/scripts/clients/renumbered_rollout.py` at b61f0fd shows it.
 
 **Cause.** Only a name and a larger number tied an epoch to those before it.
 

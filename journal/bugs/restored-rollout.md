@@ -2,7 +2,7 @@
 
 Status: fixed if the key is kept outside the folder, and otherwise a limit
 
-Rank 2. Found by the testing of the clients ([script](scripts/clients2/restored_rollout.py)).
+Rank 2. Found by the testing of the clients (script (`journal/bugs/scripts/clients2/restored_rollout.py` at b61f0fd)).
 
 **How it showed.** The backup lacked epoch 2, so the next run wrote another. Controllers refused it and every later one, with an alarm, and ran on. One that
 was restarted with those files exited. Nothing wrong was delivered.

@@ -1,7 +1,7 @@
 # The shell round the state machine
 
 The machine does no I/O. This page records the choices in what does: links, the store, pipes and the Unix socket.
-[shell-speed.md](shell-speed.md) has the measurements.
+`journal/controller/shell-speed.md` at b61f0fd has the measurements.
 
 ## Who dials
 

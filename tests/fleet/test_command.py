@@ -115,3 +115,33 @@ def test_a_provisional_group_is_searched_and_not_rolled_out(run, tmp_path):
     (tmp_path / "fleet.mapping.toml").write_text('column."Max latency (ms)" = "ignore"')
     assert run("--rollout", "out").exit_code == 0
     assert (tmp_path / "out/north/epoch-1").exists()
+
+
+@pytest.mark.parametrize("later", [{"name": "ring"}, {"name": "ring", "live": None}])
+def test_a_report_names_the_protocol_that_is_deployed(run, tmp_path, later):
+    run("--rollout", "out", name="eager")
+    deployed, done = found(source("eager"), 4, "crash:1"), run("--rollout", "out", "--json", **later)
+    (group,) = json.loads(done.stdout)["groups"]
+    (row,) = csv.DictReader((tmp_path / "report/answers.csv").read_text().splitlines())
+    assert (done.exit_code, row["Rollout"]) == (0, "unchanged")
+    assert (row["Keys"], int(row["Messages"]), int(row["Steps"])) == (
+        deployed.key,
+        deployed.messages,
+        deployed.steps,
+    )
+    assert (group["protocol"]["key"], group["protocol"]["source"]) == (deployed.key, deployed.source)
+    assert (tmp_path / "report" / row["Protocol file"]).read_text() == deployed.source
+    assert found(source("ring"), 4, "crash:1").key not in (tmp_path / "report/report.html").read_text()
+    file = tmp_path / "fleet.csv"
+    file.write_text(file.read_text().replace("10.0.0.1", "TBD"))
+    said = " ".join(run("--rollout", "out").output.split())
+    assert f"its latest epoch has the key {deployed.key[:12]}, at {deployed.messages} messages" in said
+
+
+def test_the_rollouts_options_reach_their_groups(run):
+    assert "--rollout DIR" in str(run("--close", "North").exception)
+    assert "no such group" in str(run("--rollout", "out", "--new-key", "South", "N1").exception)
+    run("--rollout", "out")
+    assert "n2 got a new key" in run("--rollout", "out", "--new-key", "North", "N2").output
+    assert "before 2 were closed" in run("--rollout", "out", "--close", "North").output
+    assert "1 unchanged" in run("--rollout", "out", "--upgrade").output

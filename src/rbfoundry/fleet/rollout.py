@@ -147,11 +147,11 @@ class Rollout:
         ]
         return [changes[result.group] for result in results] + unlisted
 
-    def deployed(self, change: Change) -> Bundle | None:
-        """What the group's latest epoch runs, which need not be the cheapest protocol known."""
+    def deployed(self, epoch: Path | None) -> Bundle | None:
+        """What an epoch runs, which need not be the cheapest protocol known."""
         with suppress(InputError):  # Its group has been told so.
-            if change.folder:
-                return epochs.bundle_of(change.folder, epochs.roster_of(change.folder))
+            if epoch:
+                return epochs.bundle_of(epoch, epochs.roster_of(epoch))
         return None
 
     def mark_reported(self) -> None:
@@ -175,15 +175,17 @@ class Rollout:
         if last and isinstance(error, _MustFollow):
             self._told.append(last)
         doubt = "" if _DOUBTED in str(error) else self._doubt_of(file_name(group.name))
-        return Change(group.name, "blocked", last, _joined([str(error), doubt]))
+        proof = bundle.proofs[0] if (bundle := self.deployed(last)) else None
+        kept = f"its latest epoch has the key {proof.key[:12]}, at {proof.messages} messages" if proof else ""
+        return Change(group.name, "blocked", last, _joined([str(error), kept, doubt]))
 
     def _doubt_of(self, name: str) -> str:
         """A group that gets no new epoch runs on, whatever has become of its protocol."""
         for epoch in epochs.in_service(self._folder, name):
-            with suppress(InputError):
-                proofs = epochs.bundle_of(epoch, epochs.roster_of(epoch)).proofs
-                if any(self._trust(proof.key) == "doubted" for proof in proofs):
-                    return _DOUBTED
+            if (bundle := self.deployed(epoch)) and any(
+                self._trust(one.key) == "doubted" for one in bundle.proofs
+            ):
+                return _DOUBTED
         return ""
 
     def _decide(self, result: Result, orders: Orders) -> Change | _Plan:

@@ -38,6 +38,8 @@ class Result:
     request: api.Request | None
     refusal: str | None = None
     """Why the cluster could not serve the request, which was then cancelled."""
+    deployed: api.Found | None = None
+    """What a rollout keeps in place of the cheapest protocol. It was confirmed when it was signed."""
 
     @property
     def answer(self) -> api.Answer | None:
@@ -51,11 +53,11 @@ class Result:
 
     @property
     def winner(self) -> api.Found | None:
-        return next(iter(self.front), None)
+        return self.deployed or next(iter(self.front), None)
 
     @property
     def is_confirmed(self) -> bool:
-        return (
+        return self.deployed is not None or (
             self.outcome != "provisional"
             and self.winner is not None
             and answers.live_result(self.winner) == "confirmed"
@@ -67,6 +69,8 @@ class Result:
             return "unreadable"
         if self.group.problem:
             return "provisional"
+        if self.deployed:
+            return "found"
         if self.refusal and not self.winner:
             return "cancelled"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome

@@ -6,31 +6,27 @@ from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack
 from dataclasses import replace
-from functools import cache
 from pathlib import Path
 from typing import Any
 
 import click
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import asdict
 
-from rbfoundry.api import NotFound
 from rbfoundry.cli.asking import EXIT_CODES, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
-from rbfoundry.cli.proofs import prove_text
+from rbfoundry.cli.rollouts import RolloutOptions, make_rollout, print_changes, roll_out, rollout_options
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.words import counted
-from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.epochs import opened
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.questions import Key, Question, load_answers, mapping_path, save_questions
 from rbfoundry.fleet.report import Cell, as_csv, write_report
-from rbfoundry.fleet.rollout import Change, Rollout, Trust, trust_in
+from rbfoundry.fleet.rollout import Change
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, Result, solve
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import write_file
@@ -95,18 +91,7 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     type=click.Choice(["skip", "count"]),
     help="What to do with rows that are hidden, struck or greyed out, or have a status such as retired.",
 )
-@folder_option(
-    "--rollout",
-    help="Also write the folder that each controller starts from. Groups that have changed get a new epoch.",
-)
-@file_option(
-    "--key",
-    "key_file",
-    help="The key that signs the rollout's bundles. It is made on first use.  [default: DIR/foundry.key]",
-)
-@click.option(
-    "--renew", metavar="GROUP", multiple=True, help="Give this group new keys and its cheapest protocol."
-)
+@rollout_options
 @time_option(
     type=float,
     help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
@@ -124,6 +109,9 @@ def command(
     rollout: Path | None,
     key_file: Path | None,
     renew: tuple[str, ...],
+    new_keys: tuple[tuple[str, str], ...],
+    close: tuple[str, ...],
+    upgrade: bool,
     seconds: float | None,
     seed: int | None,
     cluster: str | None,
@@ -143,10 +131,8 @@ def command(
     reading = _reading_to_json(inventory, mapping)
     if table_file:
         _write_table(inventory, table_file, (file, mapping))
-    if (key_file or renew) and not rollout:
-        raise InputError("--key and --renew belong to a rollout: expected --rollout DIR as well")
-    if unknown := set(map(file_name, renew)) - {file_name(group.name) for group in inventory.groups}:
-        raise InputError(f"--renew {min(unknown)}: the inventory has no such group")
+    orders = RolloutOptions(rollout, key_file, renew, new_keys, close, upgrade)
+    orders.check(inventory.groups)
     if dry_run and as_json:
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
@@ -158,10 +144,10 @@ def command(
     with ExitStack() as stack:
         key = stack.enter_context(opened(rollout, key_file)) if rollout else None
         client = stack.enter_context(connected(cluster, data, workers))
-        writer = _rollout(client, rollout, key) if rollout and key else None
+        writer = make_rollout(client, rollout, key) if rollout and key else None
         results = _solve(client, inventory, seconds, seed)
         try:
-            changes = writer.write(results, renew) if writer else []
+            results, changes = roll_out(client, writer, results, orders) if writer else (results, [])
             answers = write_report(folder, printable(file.name), inventory, results, changes)
         except KeyboardInterrupt:
             click.echo("Interrupted. The next run reports what this one wrote.", err=True)
@@ -186,7 +172,7 @@ def command(
             _print_verdict(results, changes, folder)
             _print_reading(inventory, mapping)
             _print_results(results, answers)
-            _print_changes(changes, {result.why_not for result in results})
+            print_changes(changes, {result.why_not for result in results})
         if writer:
             writer.mark_reported()
     complete = all(result.is_confirmed for result in results) and all(c.state != "blocked" for c in changes)
@@ -205,27 +191,6 @@ def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: in
             show(f"waiting for {waiting:,} of {counted(len(inventory.groups), 'group')}{why}")
 
         return solve(client, inventory.groups, seconds, seed, progress)
-
-
-def _rollout(client: Client, folder: Path, key: Ed25519PrivateKey) -> Rollout:
-    def trust(proof_key: str) -> Trust:
-        try:
-            return trust_in(client.show(proof_key))
-        except NotFound:
-            return trust_in(None)
-
-    return Rollout(folder, key, cache(prove_text), trust)
-
-
-def _print_changes(changes: list[Change], said: set[str | None]) -> None:
-    for group, state, folder, why in changes:
-        if state == "unlisted":
-            doubt = f", and {why}" if why else ""
-            paragraph(
-                f"{group} is no longer in the inventory{doubt}. Its folders are left as they were.", "- "
-            )
-        elif why and why not in said:
-            paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
 
 
 def _writable(folder: Path, file: Path) -> Path:

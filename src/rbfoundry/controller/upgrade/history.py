@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from rbfoundry.controller.events import Delivery, Event, Missed, Replayed
+from rbfoundry.controller.events import Delivery, Missed, Replayed
 
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
@@ -53,7 +53,7 @@ class History(NamedTuple):
     unconfirmed: list[tuple[bytes, bool]]  # the member's own payloads, and whether each is urgent
 
 
-def events_of(history: History) -> Iterator[Event]:
+def events_of(history: History) -> Iterator[Delivery | Replayed | Missed]:
     """As the earlier release would give them to a program with a position. No peer has the rest any more."""
     reached = 0
     for entry in history.entries():
