@@ -33,7 +33,9 @@ def inventory(tmp_path, lines):
 def roll(tmp_path):
     def result(group, name, live):
         protocol = found(source(name), group.n, group.fault)
-        proofs = tuple(replace(proof, live=live and api.LiveRun(live, "", "", 0, {})) for proof in protocol.proofs)
+        proofs = tuple(
+            replace(proof, live=live and api.LiveRun(live, "", "", 0, {})) for proof in protocol.proofs
+        )
         answer = api.Answer("found", (replace(protocol, proofs=proofs),))
         question = api.Question(group.n, group.faults, group.budget)
         return Result(group, api.Request("id", "e", question, "done", 0, answer=answer))
