@@ -7,10 +7,11 @@ from pysat.solvers import Cadical195
 
 from rbfoundry.recheck.export.cnf import TooLargeError, claim, dimacs
 from rbfoundry.recheck.export.models import TEMPLATES
-from rbfoundry.recheck.reader import Faults
+from rbfoundry.recheck.reader import Faults, Listed
 
 ENCODER = (
     "reader.py",
+    "network.py",
     "wiring.py",
     "program.py",
     "placement.py",
@@ -49,14 +50,17 @@ def _encoder() -> dict[str, str]:
     }
 
 
-def claim_files(text: str, n: int, faults: Faults, seconds: float) -> dict[str, str]:
+def claim_files(text: str, n: int, faults: Faults | Listed, seconds: float) -> dict[str, str]:
     """By file name. There is no proof if it takes too long, and nothing at all if the CNF is too large."""
     try:
         clauses = claim(text, n, faults)
     except TooLargeError:
         return {}
+    arguments = "network.toml plan.json"
+    if isinstance(faults, Faults):
+        arguments = f"{n} {faults.liars} {faults.crashes} {faults.uniform:d}"
     files = {
-        name: TEMPLATES.get_template(f"{name}.j2").render(n=n, faults=faults)
+        name: TEMPLATES.get_template(f"{name}.j2").render(arguments=arguments)
         for name in ("ENCODING.md", "run-sat.sh")
     }
     files["claim.cnf"] = dimacs(clauses)
