@@ -50,14 +50,13 @@ class _Outline:
         self.liars: int = attack.faulty.liars
         self.crashers: int = attack.faulty.crashers
         self.correct = self.protocol.everyone & ~self.liars & ~self.crashers
-        counted = self.correct | (self.crashers if space.model.uniform else 0)
         self.firings: list[_Firing] = []
         self.sends: dict[tuple[int, int], list[_Firing]] = {}  # by (type, value), in order
         self.deliveries: tuple[list[_Firing], list[_Firing]] = ([], [])  # those that count, by value
         for logged in attack.firing[0 : attack.firings]:
             rule, value, nodes = space.rules[logged.rule], logged.value, logged.nodes
             if rule.action is Action.DELIVER:
-                index, nodes = self.deliveries[value], nodes & counted
+                index, nodes = self.deliveries[value], nodes & attack.counted
             else:
                 index = self.sends.setdefault((rule.type, value), [])
             for node in ranks(nodes):
@@ -137,7 +136,10 @@ class _Slice:
             self.receivers.setdefault(outline.first_send(node, rule.type, 1 - value).time, 0)
 
     def trace(self) -> Trace:
-        """The kept steps alone. A node is listed as faulty only if the run needs it to be."""
+        """The kept steps alone. A node is listed as faulty only if the run needs it to be.
+
+        That is a placement on a network too, where any of a placement's liars alone make one.
+        """
         steps = self._steps(None)
         heard = {step.sender for step in steps if isinstance(step, Receive)}
         return Trace(tuple(liar for liar in ranks(self.outline.liars) if liar in heard), (), tuple(steps))

@@ -38,6 +38,8 @@ class Result:
     request: api.Request | None
     refusal: str | None = None
     """Why the cluster could not serve the request, which was then cancelled."""
+    deployed: api.Found | None = None
+    """What a rollout keeps in place of the cheapest protocol. It was confirmed when it was signed."""
 
     @property
     def answer(self) -> api.Answer | None:
@@ -51,23 +53,36 @@ class Result:
 
     @property
     def winner(self) -> api.Found | None:
-        return next(iter(self.front), None)
+        return self.deployed or next(iter(self.front), None)
 
     @property
     def is_confirmed(self) -> bool:
-        return self.winner is not None and answers.live_result(self.winner) == "confirmed"
+        return self.deployed is not None or (
+            self.outcome != "provisional"
+            and self.winner is not None
+            and answers.live_result(self.winner) == "confirmed"
+        )
 
     @property
     def outcome(self) -> str:
         if self.answer is None:
             return "unreadable"
+        if self.group.problem:
+            return "provisional"
+        if self.deployed:
+            return "found"
         if self.refusal and not self.winner:
             return "cancelled"
         return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
 
+    @property
+    def unproven(self) -> str | None:
+        """A note on a cheaper find that the answer leaves out."""
+        return answers.unproven_in_words(self.request) if self.request else None
+
     @cached_property
     def why_not(self) -> str | None:
-        if self.request is None or self.answer is None:
+        if self.request is None or self.answer is None or self.group.problem:
             return self.group.problem
         if self.outcome == "cancelled":
             return f"Its request was cancelled when the cluster said: {self.refusal}."
@@ -93,7 +108,7 @@ def solve(
     seconds = DEFAULT_SECONDS if seconds is None else seconds
     shapes: dict[api.Question, list[Group]] = {}
     for group in groups:
-        if group.problem or group.n is None:
+        if (group.problem and not group.provisional) or group.n is None:
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, _budget(group), steps, seconds=seconds, seed=seed)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import jinja2
 
-from rbfoundry.recheck.reader import Faults, Rule, ranks, read
+from rbfoundry.recheck.reader import Faults, Listed, Rule, ranks, read
 
 
 def _promela_set(mask: int) -> str:
@@ -33,12 +33,15 @@ TEMPLATES = jinja2.Environment(
 TEMPLATES.filters.update(promela_set=_promela_set, tla_set=_tla_set, targets=_targets)
 
 
-def model_files(text: str, n: int, faults: Faults) -> dict[str, str]:
+def model_files(text: str, n: int, faults: Faults | Listed) -> dict[str, str]:
     """By file name: both models, TLC's settings, and a script that runs Spin and reads its report."""
     rules = read(text, n, faults)
     named = [kind for rule in rules for kind in (*(test.type for test in rule.tests), rule.type) if kind]
     types = list(dict.fromkeys(named)) or ["UNUSED"]
+    placements = faults.placements if isinstance(faults, Listed) else ()
     return {
-        name: TEMPLATES.get_template(f"{name}.j2").render(n=n, faults=faults, rules=rules, types=types)
+        name: TEMPLATES.get_template(f"{name}.j2").render(
+            n=n, faults=faults, placements=placements, rules=rules, types=types
+        )
         for name in ("protocol.pml", "run-spin.sh", "Broadcast.tla", "Broadcast.cfg")
     }
