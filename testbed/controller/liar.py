@@ -35,6 +35,7 @@ class Manners:
     signs_ready: object = EVERYONE
     serves: object = EVERYONE
     refuses: object = EVERYONE  # where it does not serve, it says that it lacks the batch
+    acknowledges: object = EVERYONE  # pieces, so that more are sent
     spoils: bool = False  # what it serves has wrong bytes
     piece_bytes: int = 1 << 14
     piece_seconds: float = 0  # between two pieces
@@ -52,7 +53,7 @@ class Liar:
         self._world, self._tap = world, world.tap
         self._group = world.operator.chain.first.group
         self.dialled = set()
-        self._voted = set()
+        self._voted, self._pieces_from = set(), {}
 
     # What the network calls. It hides every certificate, and lets everyone in.
 
@@ -77,6 +78,7 @@ class Liar:
 
     def connected(self, peer, known):
         self.epochs.pop(peer.label, None)
+        self._pieces_from[peer.label] = 1  # the first `Hello` counts as one
 
     def disconnected(self, peer):
         pass
@@ -104,6 +106,9 @@ class Liar:
                     self.ready([label], (message.certificate, message.round))
                 case wire.Fetch():
                     self._serve(label, message)
+                case wire.Batch() if label in manners.acknowledges:
+                    self._pieces_from[label] += 1
+                    self.say([label], wire.Received(self._pieces_from[label]))
 
     def _echo(self, vote):
         hash = self._tap.hash_of(vote.batch)
@@ -114,8 +119,10 @@ class Liar:
     def _serve(self, peer, fetch):
         manners, pieces = self.manners, []
         ref, offset = fetch.ref, fetch.offset
-        while peer in manners.serves and ref and ref.hash in self._tap.bodies:
-            pieces += self._pieces(self.batch(ref.hash), offset)
+        known = self._tap.bodies if fetch.bodies else self._tap.headers
+        while peer in manners.serves and ref and ref.hash in known:
+            batch = self.batch(ref.hash)
+            pieces += self._pieces(batch, offset) if fetch.bodies else [wire.Batch(batch.header, 0, 0, b"")]
             ref, offset = self._tap.headers[ref.hash].parent, 0
             if ref and ref.place <= fetch.above:
                 break

@@ -50,7 +50,7 @@ def change_manners(liar, world):
         return random.choice((EVERYONE, (), _some(liar, world), _some(liar, world)))
 
     greets = EVERYONE if random.random() < 0.9 else whom()
-    liar.manners = Manners(greets, whom(), whom(), whom(), random.choice((EVERYONE, whom())), whom())
+    liar.manners = Manners(greets, whom(), whom(), whom(), random.choice((EVERYONE, whom())), whom(), whom())
     liar.manners.spoils = random.random() < 0.05
     if random.random() < 0.15:
         liar.manners.piece_bytes, liar.manners.piece_seconds = random.choice(
@@ -183,13 +183,18 @@ def greet_falsely(liar, world):
     for peer in _some(liar, world):
         highest = random.sample(headers, min(len(headers), random.randint(0, 3)))
         liar.greet(peer, highest, random.choice([None, *world.tap.hellos]))
+        liar.say([peer], wire.CaughtUp(False, (random.choice(EDGES[:4]), 0, random.choice(EDGES))))
 
 
 def pester(liar, world):
     """Requests that cost the receiver work."""
     for hash in list(world.tap.headers)[-4:]:
         ref, header, _ = liar.batch(hash)
-        requests = wire.Fetch(header.lane, ref, 0, (0, 0, 0)), wire.Again(header.lane, 0, 1 << 40)
+        requests = (
+            wire.Fetch(header.lane, ref, 0, (0, 0, 0), world.random.random() < 0.5),
+            wire.Again(header.lane, 0, 1 << 40),
+            wire.Received(world.random.choice(EDGES)),
+        )
         liar.say(_some(liar, world), *requests, wire.Probe(header.lane, ref), wire.More(header.lane, ref))
 
 

@@ -51,8 +51,8 @@ MUTANTS = {
         first("delivery:Deliveries._deliver_one", "if self._chains.marks.has_any(lane, ref): return")
     ],
     "skip-on-a-peers-word": [
-        Patch("fetching:Fetching._walk", "filled < context.share", "not filled"),
-        first("fetching:Fetching._has_room", "return False"),
+        Patch("fetching:Fetching._walk", "filled >= context.share", "filled"),
+        first("fetching:Fetching.trace", "return []"),
     ],
     "old-is-silent": [first("delivery:Deliveries._skip", "if lane.is_old(ref): return")],
     "stop-early": [
@@ -94,7 +94,7 @@ MUTANTS = {
     ],
     "full-is-silent": [without("pruning:Pruning._give_up", "self._log.add_missed(")],
     "forgotten-is-new": [first("marks:Marks.may_have_forgotten", "return False")],
-    "forgotten-is-silent": [without("delivery:Deliveries._deliver", "self._log.add_missed(")],
+    "forgotten-is-silent": [without("delivery:Deliveries._follow", "self._log.add_missed(")],
     "forget-open-epochs": [
         Patch("rules:Rules._tidy", "epoch.certificate.closed_before and ", ""),
         Patch("handover:Handovers.forget", "certificate.closed_before", "certificate.number"),

@@ -109,7 +109,7 @@ class Tap:
                     f"Batch {self.name(self.hash_of(header))} {offset}+{len(message.data)}/{message.length}"
                 )
             case wire.Fetch(ref=ref):
-                return f"Fetch {self.name(ref.hash)} from {message.offset} above {message.above}"
+                return f"Fetch {self.name(ref.hash)} {'from ' + str(message.offset) if message.bodies else 'headers'} above {message.above}"
             case (
                 wire.Probe(ref=ref)
                 | wire.Covered(ref=ref)
