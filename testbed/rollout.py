@@ -11,6 +11,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.events import Delivery
 
 PATH = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
 PATIENCE = 120
@@ -92,9 +93,11 @@ def all_to_all(devices, text):
     """Each device broadcasts `text`. Returns the number of deliveries, once all have delivered all."""
     ids = {device.client.send(text) for device in devices}
     for device in devices:
-        events = device.read_until(lambda events: ids <= {event.id for event in events})
-        got = [(event.origin, event.payload) for event in events if event.id in ids]
-        assert sorted(got) == sorted((one.name, text) for one in devices)
+        events = device.read_until(lambda events: ids <= {event.id for event in events}, after=0)
+        got = [
+            (event.origin, event.payload, isinstance(event, Delivery)) for event in events if event.id in ids
+        ]
+        assert sorted(got) == sorted((one.name, text, True) for one in devices)
     return len(devices) ** 2
 
 

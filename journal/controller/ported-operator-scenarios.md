@@ -20,10 +20,10 @@ The old tests and scripts are at b61f0fd. New tests are in `tests/controller/cer
 | `test_rollout.py`: a group whose epoch is not signed | `test_rollout.py`: an earlier release's rollout opens whole | Real folders of 0.4.0 and 0.5.0. |
 | `test_rollout.py`: renewing moves a group to the key of the others | the same | It now needs the old key once, since that key signs the handover. |
 | `test_rollout.py`: a folder that was put back (expected to fail), `restored_rollout.py` | the same name; one controller's folder puts right a backup | It passes with the key outside the folder. |
-| `test_rollout.py`: a controller joins a running group | `test_rollout_running.py`: one reload lets a controller join, leave or change its key | One member is reloaded instead of all. Known protocols stand in for the search. |
-| `test_rollout.py`: groups start from their folders | the same name in `test_rollout_running.py` | It runs the unit's own command. Whether events are `delivery` is checked in the test of two writers. |
+| `test_rollout.py`: a controller joins a running group | `test_rollout_running.py`: one reload lets a controller join, leave or change its key | One member is reloaded instead of all, and `replayed` no longer passes. Known protocols stand in for the search. |
+| `test_rollout.py`: groups start from their folders | the same name in `test_rollout_running.py` | It runs the unit's own command. |
 | the rest of `test_rollout.py`, `cut_rollout_shares_address.py`, `problem_hides_withdrawal.py` | `test_rollout.py` | Unchanged. |
 | `renumbered_rollout.py` | `test_rollout_running.py`: a group that is started anew | The refusal is now required. |
-| `rollout_walk.py --busy` | `test_rollout_running.py`: a busy group follows random changes | It compares order too, and does not pause 11 seconds between steps. It draws from four fault models instead of eight. |
+| `rollout_walk.py --busy` | `test_rollout_running.py`: a busy group follows random changes | It compares order too, and does not pause 11 seconds between steps. It leaves out the two fault models that mix liars and crashes, and takes four steps. |
 | Rotating `events.jsonl`; two writers of long lines on the FIFO | `test_rollout_running.py`: two writers mix nothing | The unit has neither any more. The sizes are the reports'. |
 | `127.000.000.010` | `test_addresses.py`, `test_keys_command.py` | |

@@ -171,7 +171,7 @@ def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, s
 
 
 KINDS = {"1 crash": (2, "ring"), "2 crashes": (3, "ring"), "1 liar": (4, "bracha")}
-KINDS |= {"2 crashes, uniform": (5, "majority-ack")}
+KINDS |= {"2 crashes, uniform": (5, "majority-ack"), "3 crashes": (4, "ring"), "2 liars": (7, "bracha")}
 
 
 @pytest.mark.parametrize("seed", [0, 1])
