@@ -5,7 +5,6 @@ import itertools
 import json
 import signal
 from collections.abc import Sequence
-from contextlib import suppress
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
@@ -32,6 +31,8 @@ class LyingMachine(Machine):
     def on_message(self, peer: bytes, message: wire.Message) -> None:
         if self.liar is not None:
             self.liar.hear(message)
+            if isinstance(message, wire.Fetch) and (forgery := self.liar.forgeries.get(message.ref)):
+                self.say(peer, wire.Batch(forgery.header, len(forgery.body), 0, forgery.body))
         if not (self.withholds_votes and isinstance(message, wire.Vote)):
             super().on_message(peer, message)
 
@@ -48,6 +49,7 @@ class _Attacker(Liar):
         super().__init__(controller.machine, [controller.links.keys], seed)
         self._links, self._own = controller.links, controller.links.keys
         self._hole: Signed | None = None
+        self.forgeries: dict[wire.Ref, Signed] = {}  # not on its disk, or they would spoil later attacks
         self._epoch = controller.machine.epoch
 
     def burst(self, attack: str, number: int) -> None:
@@ -111,11 +113,9 @@ class _Attacker(Liar):
         lane, epoch = self._lane(rng.choice(self._victims), urgent=True), rng.choice((earlier, self._epoch))
         if epoch:
             batch = make_batch(self._own, self._context.group, lane.id, epoch, None, [Line(b"forged", 0)])
-            chains = self._machine.chains
-            with suppress(wire.Malformed):  # The origin may not have been in that epoch.
-                chains.add(lane, batch.ref, chains.check_body(lane, batch.header, batch.body), batch.body)
-                lie = wire.Handover([batch.header], [], True) if epoch == earlier else self._vote(batch, 0)
-                self._say([rng.choice(self._victims)], lie)
+            self.forgeries[batch.ref] = batch
+            lie = wire.Handover([batch.header], [], True) if epoch == earlier else self._vote(batch, 0)
+            self._say([rng.choice(self._victims)], lie)
 
     def _repeat(self) -> None:
         """Say again what a reset connection may have lost, until it is stable or its epoch is over."""
