@@ -17,7 +17,7 @@ from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import Message, Ref, Vote
+from rbfoundry.controller.machine.wire import EpochId, Message, Ref, Vote
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live.drills.plans import draw_part
 from rbfoundry.live.drills.player import Player
@@ -106,6 +106,7 @@ class DisturbedMachine(Machine):
         self._held: list[tuple[bytes, Vote]] = []  # until the next tick
         self._parked: list[tuple[bytes, Vote]] = []  # until the next order to park
         self._parking = "none"
+        self._introduced: dict[Link, EpochId] = {}
         self._slow_senders: dict[int, int] = {}  # by lane
         self._seed, self._rng = seed, Random(f"{seed} {self._me}")
         self.voting.seed, self.voting.lines = seed, []
@@ -168,6 +169,13 @@ class DisturbedMachine(Machine):
     def tick(self) -> bool:
         self._let_votes_arrive()
         return super().tick()
+
+    def _write(self, link: Link) -> None:
+        """Until the clock moves, a link gets one status in each epoch. The rest would be a tenth of a run."""
+        if link.status_due and link.common and not self.context.now:
+            link.status_due = self._introduced.get(link) != self.epoch
+            self._introduced[link] = self.epoch
+        super()._write(link)
 
     def effects(self) -> Effects:
         effects = super().effects()

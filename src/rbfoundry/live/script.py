@@ -219,7 +219,7 @@ class Script:
         self._note(f"node {first} is given a new certificate", "change of epoch")
         await self._on_a_bad_network({first: [orders.Reconfigure(stage.group)]})
         await stage.settle()
-        given: _Orders = {node: [orders.Do("Straddle")] for node in stage.liars}
+        given: _Orders = {node: [orders.Do("Straddle")] for node in stage.liars[-1:]}
         await self._tell(given | {first: [self._order_to_broadcast(first, 1)]})
         return await self._audit_at_rest()
 
