@@ -172,10 +172,12 @@ class DisturbedMachine(Machine):
 
     def _write(self, link: Link) -> None:
         """Until the clock moves, a link gets one status in each epoch. The rest would be a tenth of a run."""
-        if link.status_due and link.common and not self.context.now:
-            link.status_due = self._introduced.get(link) != self.epoch
-            self._introduced[link] = self.epoch
+        if not self.context.now and self._introduced.get(link) == self.epoch:
+            link.status_due = False
+        is_due = link.status_due and link.common
         super()._write(link)
+        if is_due and not link.status_due:
+            self._introduced[link] = self.epoch
 
     def effects(self) -> Effects:
         effects = super().effects()

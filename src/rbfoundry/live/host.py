@@ -13,7 +13,6 @@ from typing import Protocol
 
 import msgspec
 
-from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import framed
 from rbfoundry.controller.controller import listen
 from rbfoundry.core.errors import InputError
@@ -140,8 +139,7 @@ class LocalHost:
         return listen(f"{self._interface}:{last}")
 
     async def _start(self, request: orders.Start) -> None:
-        _, port = split_address(request.setup.group.members[request.node].address)
-        node = self._reserve(request.run, request.node, port, request.seconds)
+        node = self._reserve(request.run, request.node, request.port, request.seconds)
         await self._kill(node)
         async with node.turn:
             ours, theirs = socket.socketpair()
@@ -155,7 +153,7 @@ class LocalHost:
             node.control = control
         if self._nodes.get((request.run, request.node)) is not node:  # the run ended meanwhile
             await self._kill(node)
-        await self._tell(node, encode(request.setup))
+        await self._tell(node, request.setup)
 
     async def _tell(self, node: _Node, data: bytes) -> bytes:
         async with node.turn:

@@ -164,7 +164,8 @@ class Reserve(_Request):
 
 
 class Start(_Request):
-    setup: Setup
+    port: int  # which a host that has restarted must listen on again
+    setup: bytes  # a Setup, which only the node reads
     seconds: float
 
 

@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.group import Member, make_group, split_address
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
@@ -98,7 +98,8 @@ class Stage:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
         setup = Setup(self._bundle, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk)
-        request = orders.Start(self._run, node, setup, self._lease)
+        _, port = split_address(self.group.members[node].address)
+        request = orders.Start(self._run, node, port, encode(setup), self._lease)
         self.alive.add(node)
         (self._lying.add if liar else self._lying.discard)(node)
         self.statuses.pop(node, None)

@@ -55,7 +55,7 @@ class GroupFacts:
         """Each `refused` and `missed` for which the promises leave no room."""
         self._starts: dict[str, NodeStarted] = {}
         self._lines: dict[str, list[str]] = {}
-        self._stopping: set[str] = set()
+        self._leaving: set[str] = set()
         self._epoch = self._closed_before = 0
         self._emptied: dict[str, tuple[int, int]] = {}  # which disk began empty, and what was closed by then
         self._skipped: defaultdict[str, Counter[str]] = defaultdict(Counter)  # since then, by origin
@@ -72,17 +72,15 @@ class GroupFacts:
                 self._note_output(event)
 
     def _note_fault(self, strike: Struck) -> None:
-        if strike.fault == "stop":
-            self._stopping.update(strike.victims)
-        elif strike.fault.startswith((REMOVAL, REPLACEMENT)):
-            self._stopping.add(strike.victims[0])
+        if strike.fault.startswith((REMOVAL, REPLACEMENT)):
+            self._leaving.add(strike.victims[0])
         elif strike.fault == CLOSING:
             self._closed_before = self._epoch
 
     def _note_start(self, start: NodeStarted) -> None:
         node = start.node
         self._starts[node], self._lines[node] = start, []
-        self._stopping.discard(node)
+        self._leaving.discard(node)
         self.lost_disks[node] += start.disk in ("old", "empty")
         self.got.setdefault(node, [])
         self.lies.setdefault(node, [])
@@ -96,7 +94,7 @@ class GroupFacts:
             self.accepted[self._lines[node][printed["line"] - 1]] = printed["id"]
         elif kind == "refused":
             self.refused.add(self._lines[node][printed["line"] - 1])
-            self.complaints += [output] * (node not in self._stopping)
+            self.complaints += [output] * (node not in self._leaving)
         elif kind == "confirmed":
             self.confirmed.add(printed["id"])
         elif kind == "health":
