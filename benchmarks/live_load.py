@@ -1,4 +1,4 @@
-"""Latency, load and memory of a group of controllers, each in its own process on this machine.
+"""Latency, load and memory of a group of controllers beside liars, each member in its own process.
 
     python -m benchmarks.live_load --rate 500 --seconds 10         delay at a steady rate
     python -m benchmarks.live_load --rate 0 --alarms 100000        the most that the group carries
@@ -25,61 +25,37 @@ import time
 import zlib
 from array import array
 from collections import Counter
-from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import psutil
 import uvloop
 
+from rbfoundry.chaos.controllers.liar import Attacker, LyingController
 from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.group import Member, make_group
-from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import Again, Ask, Hello, Value, Votes, encode
 from rbfoundry.core.model import Model
 
 DUE = struct.Struct("d")
-HALF = int("01" * 16, 2)
 START_SECONDS = 1.5
 MEMORY_SAMPLES = 10
 RESTART_SECONDS = 1.0
+BURST_SECONDS = 0.002
 
 
-class TwoFaced(Voting):
-    """Sends what the protocol says to half of the nodes, and another value to the rest."""
-
-    def _send(self, outgoing):
-        for (stream, ranks), votes in outgoing.items():
-            forged = [
-                (slot, kind, raw[:5] + bytes([raw[5] ^ 1]) + raw[6:], b"") for slot, kind, raw, _ in votes
-            ]
-            super()._send({(stream, ranks & HALF): votes})
-            super()._send({(stream, ranks & ~HALF): forged})
-
-
-class Conflicting(Machine):
-    voting_class = TwoFaced
-
-
-async def flood(node):
-    """Junk votes in every stream's window and beyond it, and every request, as fast as the peers read."""
+async def attack(name, node):
+    """One of the attacks of `chaos controllers`, with hardly a pause between its bursts."""
     machine = node.machine
-    while True:
-        for stream in machine.streams:
-            kinds = range(stream.program.types)
-            junk = [encode(Value.of(random.randbytes(24), 0, bytes(300))) for _ in range(32)]
-            votes = [(stream.base + random.randrange(2048), random.choice(kinds), raw, b"") for raw in junk]
-            asks = [Again(stream.id, 0, 1 << 40), Ask(stream.id, 0, 1 << 40), Hello(machine.life, True)]
-            frame = encode([Votes(stream.id, votes), *asks])
-            for channel in list(node.links.channels.values()):
-                if channel.unread_bytes < 1 << 16:
-                    channel.send(frame)
-            await asyncio.sleep(0)
-        await asyncio.sleep(0.001)
+    machine.liar, machine.withholds_votes = Attacker(node, random.getrandbits(32)), True
+    for number in itertools.count():
+        if machine.started:
+            machine.liar.burst(name, number)
+            node.wake()
+        await asyncio.sleep(BURST_SECONDS)
 
 
 async def spam(node):
@@ -88,32 +64,19 @@ async def spam(node):
         await node.submit(bytes(300))
 
 
-async def reconnect(node):
-    """Dials every peer again as soon as it is connected, and asks it for everything."""
-    node.machine.recovery.wants_answer = lambda peer: True
-    config = node.machine.epochs.newest.config
-
-    async def pester(name):
-        while True:
-            await node.links._connect(config, name)
-            await asyncio.sleep(0.002)
-
-    await asyncio.gather(*map(pester, node.machine.peers))
-
-
 async def stay_silent(node):
-    node.links.send = lambda name, frames: None
+    node.links.send = lambda key, frame: None
 
 
-# By name: a liar's machine, and what it does besides.
+# By name: what a liar does.
 LIARS = {
-    "conflict": (Conflicting, None),
-    "flood": (Conflicting, flood),
-    "spam": (Machine, spam),
-    "reconnect": (Conflicting, reconnect),
-    "silent": (Machine, stay_silent),
-    "honest": (Machine, None),
-    "restart": (Machine, None),
+    "conflict": partial(attack, "equivocate"),
+    "flood": partial(attack, "flood"),
+    "spam": spam,
+    "reconnect": partial(attack, "reconnect"),
+    "silent": stay_silent,
+    "honest": None,
+    "restart": None,
 }
 
 
@@ -136,10 +99,10 @@ async def receive(node, total, origins):
     # Allocated and touched now, so that the measurement itself does not grow.
     delays, checksums, memory, seen = array("f", [1.0]) * total, Counter(), [], 0
     async for event in node.deliveries():
+        if event.origin is not None and event.origin not in origins:
+            continue
         if not isinstance(event, Delivery) or event.late:
             raise RuntimeError(f"unexpected event: {event}")
-        if event.origin not in origins:
-            continue
         delays[seen] = time.monotonic() - DUE.unpack_from(event.payload)[0]
         checksums[event.origin] = zlib.crc32(event.payload, checksums[event.origin])
         seen += 1
@@ -151,18 +114,15 @@ async def receive(node, total, origins):
 
 async def member(index, setting, pipe, first_start):
     options, bundle, group, keys, sockets, folder, counts, start = setting
-    Controller.machine_class, mischief = (Machine, None) if index in counts else LIARS[options.liars]
-    limits = Limits(history_bytes=options.history << 20)
-    if mischief is spam:  # it fills all the room that the others have
-        limits = replace(limits, slots=limits.slots * 2)
-    node = Controller(
+    kind, mischief = (Controller, None) if index in counts else (LyingController, LIARS[options.liars])
+    node = kind(
         bundle,
         group,
         keys[index],
         folder / str(index),
         first_start=first_start,
         listening=sockets[index],
-        limits=limits,
+        limits=Limits(history_bytes=options.history << 20),
     )
     async with node:
         if index in counts:

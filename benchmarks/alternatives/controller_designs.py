@@ -1,5 +1,7 @@
 """Designs for the controller that were measured and not chosen. Takes the options of live_load.py.
 
+It patches the controller of release 0.5.0, so run it in a checkout of commit b61f0fd:
+
     python -m benchmarks.alternatives.controller_designs unsaved-votes --rate 500
 
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them

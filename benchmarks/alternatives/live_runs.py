@@ -1,5 +1,7 @@
 """Designs for the live run that were measured and not chosen, each against the chosen one, in turns.
 
+It patches the controller of release 0.5.0, so run it in a checkout of commit b61f0fd:
+
     python -m benchmarks.alternatives.live_runs 10
 
 new-interpreter  the process that forks the nodes imports everything again

@@ -61,6 +61,7 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     only_here = lie.printed | {"id": "new", "text": f"{lie.printed['text']}?", "version": "z"}
     assert "lacks 1 of the liars'" in judged(9, [*events, h.NodeOutput(lie.node, only_here)])
     assert "two payloads" in judged(9, [*events, h.NodeOutput(lie.node, lie.printed | {"text": "other"})])
+    assert "or versions" in judged(9, [*events, h.NodeOutput(lie.node, lie.printed | {"version": "z"})])
     assert "again" in judged(9, [*events, lie])
     assert "ends as" in judged(10, [*events, h.NodeOutput(lie.node, only_here)])
     assert judge(h.History(events[:-1])).outcome == "untested"
@@ -69,14 +70,43 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert f"{early.printed['text']} was delivered, and never reached node-4" in judged(2, gap)
 
 
+def test_the_judge_excuses_only_a_closed_epoch_on_an_empty_disk_and_a_removed_members_refusal() -> None:
+    def out(node: str, event: str, **fields: object) -> h.NodeOutput:
+        return h.NodeOutput(node, {"event": event, **fields})
+
+    def judged(promise: int, *more: h.Event) -> str:
+        return breaches(judge(h.History([*before, *more, h.GroupSettled()])), promise)
+
+    line = {"origin": "a", "id": "1", "text": "a/0", "version": "v00000001"}
+    before = [
+        *(h.NodeStarted(node, "new") for node in "ab"),
+        h.NodeInput("a", ["a/0", "a/1"]),
+        *(out(node, "delivery", **line) for node in "ab"),
+    ]
+    second, closing = out("a", "health", epoch=2, faults_left=0), h.Struck("close", ["a"])
+    emptied, missed = h.NodeStarted("b", "empty"), out("b", "missed", origin="a", count=1)
+    assert not judged(2, emptied, out("b", "replayed", **line))
+    assert not judged(2, second, closing, emptied, missed) + judged(6, second, closing, emptied, missed)
+    assert "never reached b" in judged(2, emptied, missed)
+    assert "never reached b" in judged(2, second, closing, emptied)
+    assert "never reached b" in judged(2, closing, second, emptied, missed), "its epoch is still open"
+    assert "missed" in judged(6, second, closing, missed)
+    assert "missed" in judged(6, second, emptied, closing, missed)
+    removal = h.Struck("remove", ["a"])
+    assert not judged(6, removal, out("a", "refused", line=2))
+    assert "refused" in judged(6, h.Struck("stop", ["a"]), out("a", "refused", line=2))
+    assert "had refused" in judged(3, removal, out("a", "refused", line=1))
+    assert "two versions" in judged(3, out("b", "replayed", **line | {"version": "v00000002"}))
+
+
 def has(event: h.Event, other: h.NodeOutput) -> bool:
     return isinstance(event, h.NodeOutput) and event.printed.get("id") == other.printed["id"]
 
 
 def test_a_bug_of_a_first_epoch_with_liars_is_caught(tmp_path: Path) -> None:
-    right = "        if not epoch.config.liars:\n            return name\n"
-    wrong = right.replace(":", " or epoch.number == 1:")  # a stream that peers must refuse
-    source = planted(tmp_path / "source", "controller/machine/origin.py", right, wrong)
+    right = "        if ref.slot < self.slots(lane).base:\n"
+    wrong = right.replace(":", " or ref.certificate == 1:")  # no broadcast of that epoch is begun
+    source = planted(tmp_path / "source", "controller/machine/voting.py", right, wrong)
     options = "--n=4", "--fault=byzantine:1", "--patience=20", f"--folder={tmp_path / 'run'}"
     done = rbfoundry_command("chaos", "controllers", BRACHA, *options, source=source)
     assert done.returncode == 10, done.stdout + done.stderr

@@ -192,7 +192,8 @@ Node.run = lambda self, *step: ([], False) if self.delivered is not None else ho
         {"duplicate"},
         """
 from rbfoundry.controller.machine.chains import Chains
-Chains.has_passed = lambda self, lane, ref: ref.epoch == self._context.epoch.id and self.has_delivered(lane, ref)
+honest = Chains.has_passed
+Chains.has_passed = lambda self, lane, ref: ref.epoch == self._context.epoch.id and honest(self, lane, ref)
 """,
     ),
     "gives a fork's payloads one id": (

@@ -25,7 +25,7 @@ _SPAM_AHEAD = 8
 
 
 class LyingMachine(Machine):
-    liar: "_Attacker | None" = None
+    liar: "Attacker | None" = None
     withholds_votes = False
 
     def on_message(self, peer: bytes, message: wire.Message) -> None:
@@ -42,7 +42,7 @@ class LyingController(Controller):
     machine: LyingMachine
 
 
-class _Attacker(Liar):
+class Attacker(Liar):
     """The liar of a live run, with the attacks that need time or large payloads."""
 
     def __init__(self, controller: LyingController, seed: int) -> None:
@@ -134,7 +134,7 @@ async def lie(controller: LyingController, load: Load, attacks: Sequence[str], s
     bursts = itertools.cycle(itertools.product(attacks, range(BURSTS_AN_ATTACK)))
     async with controller:
         machine = controller.machine
-        machine.liar = _Attacker(controller, seed)
+        machine.liar = Attacker(controller, seed)
         while not stop.is_set():
             if reload.is_set():
                 reload.clear()
