@@ -142,6 +142,7 @@ class Liar:
             self._keys[lane.key], context.group, lane.id, epoch or context.running.id, parent, lines
         )
         chains.add(lane, batch.ref, chains.check_body(lane, batch.header, batch.body), batch.body)
+        chains.keep(lane, batch.ref)  # even one of an earlier epoch
         if epoch is None:
             self._tips[lane] = batch.header
         return batch

@@ -310,12 +310,16 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
                 ends[setting][node] = lie["version"], value
             elif value:
                 outdated += 1
-    whole = [node for node in facts.lies if not facts.missed[node] and node not in facts.removed]
+    ids = {
+        node: {lie["id"] for lie in lies if "=" in lie.get("text", "")} for node, lies in facts.lies.items()
+    }
+    every = set().union(*ids.values())
+    whole = [node for node in ids.keys() - facts.removed if not facts.missed[node] or ids[node] == every]
     for setting, values in ends.items() if facts.settled else ():
-        found = {node: values.get(node, ("", "unset"))[1] for node in whole}
+        found = {node: values.get(node, ("", "unset"))[1] for node in sorted(whole)}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
-    finding.rests_on(len(whole), "members that missed nothing", 2)
+    finding.rests_on(len(whole), "members that missed no setting", 2)
     finding.rests_on(outdated, "settings that came after a higher version")
 
 
