@@ -235,7 +235,7 @@ Origin._sign = lambda self, *lane: self._context.epoch.id[0] == 1 and honest(sel
 """,
     ),
     "passes on nothing that it is handed": (
-        {"totality"},
+        {"totality", "validity"},  # the second, if the change overtakes a correct node's broadcast
         """
 from rbfoundry.controller.machine.handover import Handovers
 def vouch(self, lane, ref, named):
