@@ -162,6 +162,8 @@ class Member:
         for message in messages:
             if type(message) is wire.CaughtUp:
                 self._words.append((peer.label, message.urgent))
+            elif type(message) is wire.Hello and peer.label not in self._world.liars:
+                self._record_headers(message.highest)
         self.wake()
 
     # The runtime's loop.
@@ -184,14 +186,14 @@ class Member:
             self._committed(machine)
             return
         if not was_syncing:
-            self._met, self._words = self._words, []
+            self._take_words()
             self._record_words()
         self._perform(machine)
 
     def _committed(self, machine):
         self._syncing = True
         self._signed += self._take_signatures()
-        self._met, self._words = self._words, []
+        self._take_words()
         if self.sync_seconds or self.crash_in is not None:
             self._perform(machine)  # nothing that depends on the commit may leave yet
             if machine is not self.machine:
@@ -231,6 +233,17 @@ class Member:
         for signed in self._signed:
             self._world.tap.signed(self.label, *signed)
         self._signed = []
+
+    def _take_words(self):
+        """Until a member has started, other peers may still correct an origin's word."""
+        if self.machine.started:
+            self._met, self._words = self._words, []
+
+    def _record_headers(self, headers):
+        life, tap = self.program.facts.lives[-1], self._world.tap
+        if self._timeline.now < life.at + self.limits.timing.recovery and not self.machine.started:
+            for batch in (self._world.record.batches[tap.hash_of(header)] for header in headers):
+                life.shown[batch.lane] = max(batch.place, life.shown.get(batch.lane, ()))
 
     def _record_words(self):
         for lane in self._met:

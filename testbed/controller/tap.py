@@ -109,7 +109,8 @@ class Tap:
                     f"Batch {self.name(self.hash_of(header))} {offset}+{len(message.data)}/{message.length}"
                 )
             case wire.Fetch(ref=ref):
-                return f"Fetch {self.name(ref.hash)} {'from ' + str(message.offset) if message.bodies else 'headers'} above {message.above}"
+                part = f"from {message.offset}" if message.bodies else "headers"
+                return f"Fetch {self.name(ref.hash)} {part} above {message.above}"
             case (
                 wire.Probe(ref=ref)
                 | wire.Covered(ref=ref)

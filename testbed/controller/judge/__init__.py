@@ -17,5 +17,6 @@ def judge(record):
 
 def judge_at_rest(record, correct):
     """What must hold once `correct` have been connected, and left in peace, for long enough."""
+    safety.no_forgery(record)  # the others look up the batch of each line
     for check in CHECKS_AT_REST:
         check(record, correct)

@@ -98,6 +98,9 @@ class Life:
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
     refused: bool = False  # its `after` was refused, and it went on without
     ended_at: float | None = None
+    shown: dict[tuple, tuple] = field(
+        default_factory=dict
+    )  # by lane: the highest place that peers showed at once
     met: dict[tuple, float] = field(default_factory=dict)  # by lane: when it had its origin's word on disk
 
 

@@ -52,10 +52,7 @@ def one_id(record):
 
 
 def once(record):
-    """An id is a `delivery` only the first time, and a program that gives its position gets it only once.
-
-    After a lost folder, a liar's line may come again, and so may any line after a false first start.
-    """
+    """An id is a `delivery` only the first time, and a program that gives its position gets it only once."""
     for member, program in record.honest():
         last = {}
         for event in program.events:
@@ -69,9 +66,24 @@ def once(record):
             lost = [life for life in since if life.kept_until is not None]
             if not lost and all(life.after is not None for life in since):
                 raise Violation("once", f"{member} got {record.tell(event.line)} twice")
-            lying = record.batches[event.line.batch].origin in record.liars
-            if event.kind == DELIVERY and not (lost and lying) and not any(life.first_start for life in lost):
+            if event.kind == DELIVERY and not _may_look_new(
+                record, record.batches[event.line.batch], lost, since
+            ):
                 raise Violation("once", f"{record.tell(event.line)} is a second delivery at {member}")
+
+
+def _may_look_new(record, batch, lost, since):
+    """After a lost folder, a false first start may repeat any line.
+
+    So may an origin that lies or has lost its own folder, unless a peer in reach has shown the batch.
+    """
+    if any(life.first_start for life in lost):
+        return True
+    forgot = record.programs[batch.origin].lost_between(batch.at, record.now)
+    shown = (
+        since[-1] in lost and since[-1].after is None and since[-1].shown.get(batch.lane, ()) >= batch.place
+    )
+    return bool(lost) and (forgot or batch.origin in record.liars) and not shown
 
 
 def in_order(record):
@@ -225,10 +237,11 @@ def _doubtful_until(lives, member, lane):
 def closing_is_final(record):
     """Once every member has closed an epoch, nothing that is signed for it later is delivered.
 
-    A batch of an open epoch may still bring its ancestors.
+    A batch of an open epoch may still bring its ancestors, and too many liars since can pass for an honest set.
     """
     for terms in record.certificates.values():
-        if not terms.closed_before:
+        since = (each for each in record.certificates.values() if each.number >= terms.number)
+        if not terms.closed_before or any(map(record.is_overrun, since)):
             continue
         programs = [record.programs[member] for member in terms.roster if member not in record.liars]
         closed_at = max(

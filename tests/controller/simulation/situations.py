@@ -1,13 +1,16 @@
 """What several scripted scenarios share. `World.rest` and `World.settle` judge every promise, so a scenario
 asserts only what is particular to it."""
 
-from rbfoundry.controller.config import Limits
+from math import inf
+
+from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
 from testbed.controller.liar import silent
 from testbed.controller.world import World
 
 SHARE = 2048  # four short lines, each in a batch of its own
 SCANT = Limits(history_bytes=1)  # it keeps only each lane's share
+NO_ROUNDS = Limits(history_bytes=1, timing=Timing(stuck=inf))  # so that none makes up for a fault
 INIT, ECHO, READY = range(3)  # the types of Bracha's protocol
 
 

@@ -79,10 +79,27 @@ def replayed_after_a_lost_folder(s):
     s.give("c", batch, kind=REPLAYED)
 
 
-@ends_in(None)
-def a_liars_line_again_after_a_lost_folder(s):
+def a_liars_line_again(s, **life):
     s.record.liars, s.correct = {"a"}, "bc"
     s.give("bc", batch := s.sign("a"))
+    s.restart("c", kept_until=-1, **life)
+    s.give("c", batch)
+
+
+@ends_in(None)
+def a_liars_line_again_after_a_lost_folder(s):
+    a_liars_line_again(s)
+
+
+@ends_in("once")
+def a_liars_line_again_though_a_peer_has_shown_it(s):
+    a_liars_line_again(s, shown={("a", False): (1, 0, 0)})
+
+
+@ends_in(None)
+def a_line_again_after_its_origin_has_lost_its_folder_too(s):
+    s.give("abc", batch := s.sign("a"))
+    s.restart("a", kept_until=-1)
     s.restart("c", kept_until=-1)
     s.give("c", batch)
 

@@ -5,16 +5,17 @@ import pytest
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller import lies
+from testbed.controller.designs import mixed
 from testbed.controller.world import World
 from tests.controller.simulation.situations import (
     ECHO,
     INIT,
+    NO_ROUNDS,
     SHARE,
     delay,
     liar_in,
     only_a_decides,
     payloads,
-    rounds,
     short,
 )
 
@@ -51,13 +52,43 @@ def test_one_liars_word_is_not_enough_within_the_epoch():
 
 @pytest.mark.parametrize("restarts", ["", "a", "b", "ab", "abc"])
 def test_what_one_member_alone_decided_reaches_all_across_restarts(restarts):
-    world = World.running("liar-4")
+    world = World.running("liar-4", limits=NO_ROUNDS)
     batch = only_a_decides(world, liar_in(world, "d"))
     world.run(5)
     world.crash(restarts)
     world.rest()
     assert world.got("c") == payloads(world, batch)
-    assert rounds(world) == 0
+
+
+def test_a_decided_batch_waits_for_a_parent_that_is_only_vouched_for():
+    """e stands for any crasher that decides alone. Its word and the liar's reach only a."""
+    hasty = mixed(6, 1, 1).replace("\n", "\nrole rest = 4\nrole last = 1\n", 1)
+    world = World(limits=NO_ROUNDS)
+    world.certify("mixed-6", "abcdef", source=hasty + "at last on INIT from origin: deliver\n")
+    world.start("abcdef")
+    liar = liar_in(world, "f")
+    liar.manners.serves = "abcd"
+    first, second = liar.chain(2)
+    world.hold("e", "bcd")
+    liar.broadcast("e", first, types=[INIT])
+    liar.vouch("a", first)
+    world.run(7)
+    assert world.record.vouches[first.ref.hash].keys() == {"a", "e"}
+    world.crash("e")
+    liar.broadcast("abcd", second)
+    world.run(5)
+    world.rest(dead="e")
+
+
+def test_nothing_is_old_until_a_later_batch_is_stable():
+    world = short("hub-3")
+    liar = liar_in(world, "c")
+    world.cut("b")
+    for batch in (signed := liar.chain(12)):
+        liar.broadcast("a", batch)
+        world.run(0.5)
+    world.rest()
+    assert world.got("b") == payloads(world, *signed)
 
 
 def test_a_member_keeps_its_lock_across_a_restart():

@@ -155,9 +155,12 @@ def test_a_voter_that_forgets_beside_a_liar_splits_nothing():
     world.cut("ab", "ef")
     world.mend("e", "cd")
     world.start("e")
+    world.run(0.1)
+    liar.vouch("e")
     world.run(3)
     liar.broadcast("cde", second)
     world.run(3)
+    assert world.got("c") == payloads(world, second)
     world.rest()
     assert all(payloads(world, first)[0] in world.got(label) for label in "abcde")
 
@@ -176,6 +179,24 @@ def test_under_a_uniform_model_what_a_lost_folder_delivered_reaches_all():
     world.send("a")
     world.rest()
     assert lines[0] in world.got("c")
+
+
+def test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round():
+    """a delivers on the votes of b and c, and loses its folder. b dies, and the rest take a's next line."""
+    world = World.running("uniform-5")
+    world.cut("abc", "de")
+    world.hold("a", "c")
+    lines = world.send("a")
+    assert (world.got("a"), world.got("c")) == (lines, [])
+    world.crash("b")
+    world.lose_folder("a")
+    world.cut("c")
+    world.mend("a", "de")
+    world.start("a")
+    lines += world.send("a", gap=3)
+    assert world.got("d") == lines[1:]
+    world.rest(dead="b")
+    assert world.got("d") == lines[::-1]
 
 
 @pytest.mark.parametrize("size", [0, 50_000])

@@ -3,8 +3,9 @@
 import pytest
 
 from rbfoundry.controller.machine import wire
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
-from tests.controller.simulation.situations import INIT, delay, liar_in, payloads, short
+from tests.controller.simulation.situations import INIT, SHARE, delay, liar_in, payloads, short
 
 
 def overrun(world):
@@ -170,14 +171,13 @@ def test_a_stolen_keys_lines_are_replayed_after_its_removal_and_end_at_closing()
 
 
 def test_a_certificate_may_close_as_soon_as_all_are_up():
-    """Only b has a line when it wakes, and its disk and the links to it are slow."""
+    """Only b has a line when it wakes, and its uplink is slow."""
     world = World.running("three-crashes-4")
     world.cut("ab", "cd")
-    lines = world.send("a")
+    lines = world.send("a", size=100_000, gap=1)
     world.crash("a")
     world.change("liar-4", "bcde", via="c")
-    for label in "cde":
-        world[label].sync_seconds = 0.05
+    world.throttle("b", None, Throttle(200_000))
     world.mend()
     world.run_until(world.all_are_up, step=0.001)
     world.certify(close=True)
@@ -204,7 +204,8 @@ def test_closing_frees_the_hashes_and_nothing_comes_again():
     assert (len(world.got("b")), world.missed("b")) == (302, [])
 
 
-def test_a_liar_that_builds_on_a_batch_whose_hash_was_dropped_repeats_nothing():
+@pytest.mark.parametrize("parent", ["delivered", "a fork"])
+def test_a_liar_that_builds_on_a_place_whose_hash_was_dropped_repeats_nothing_and_hides_nothing(parent):
     world = short("liar-4")
     liar = liar_in(world, "d", quiet=False)
     old = liar.chain(40)
@@ -216,8 +217,9 @@ def test_a_liar_that_builds_on_a_batch_whose_hash_was_dropped_repeats_nothing():
     world.change(close=True)
     world.rest()
     world.run(10)
-    for urgent_parent in old[1], old[20]:
-        liar.broadcast("abc", liar.sign(urgent_parent))
+    for batch in old[1], old[20]:
+        batch = batch if parent == "delivered" else liar.sign(batch, (1, 0))
+        liar.broadcast("abc", liar.sign(batch, size=SHARE))
         world.run(5)
         world.change()
     world.rest()

@@ -1,29 +1,52 @@
 """Seeded runs of the real machine. `python -m testbed.controller` runs any number of them."""
 
 from collections import Counter
+from typing import get_args
 
 import pytest
 
+from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
 
-SEEDS_IN_A_TEST = 100
+SEEDS_IN_A_TEST = 250
 USEFUL = {
     "delivery",
     "replayed",
     "expired",
     "missed",
+    "a liar's line",
+    "a line that was handed over",
+    "a line signed by a removed key",
+    "both sides of a liar's fork",
+    "both sides of a lost folder's fork",
+    "a refused line",
+    "a refused position",
+    "an empty folder",
+    "an old folder",
+    "a round",
+    "a round without liars",
+    "an epoch slept through",
+    "a new member",
+    "a second key for a name",
+    "a liar shown in health",
+    "a closed epoch",
+    "too many liars",
+    "placements",
+    "a change of model",
+    "plans that differ",
 }
 
 
-@pytest.mark.parametrize("first", range(0, 800, SEEDS_IN_A_TEST))
+@pytest.mark.parametrize("first", range(0, 1000, SEEDS_IN_A_TEST))
 def test_every_promise_holds_and_the_runs_reach_useful_states(first):
     reached = sum(map(simulate, range(first, first + SEEDS_IN_A_TEST)), Counter())
-    assert not USEFUL - set(reached)
+    assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in get_args(wire.Message)}) - set(reached)
 
 
 def test_a_seed_tells_the_same_story_again():
     stories = [], []
     for story in stories:
-        simulate(7, transcript=story.append, shows_frames=True)
+        for seed in range(10):
+            simulate(seed, transcript=story.append, shows_frames=True)
     assert stories[0] == stories[1]
-    assert len(stories[0]) > 100
+    assert len(stories[0]) > 1000
