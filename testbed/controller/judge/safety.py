@@ -237,7 +237,7 @@ def _doubtful_until(lives, member, lane):
 def closing_is_final(record):
     """Once every member has closed an epoch, nothing that is signed for it later is delivered.
 
-    A batch of an open epoch may still bring its ancestors, and too many liars since can pass for an honest set.
+    A batch of an open epoch may still bring its ancestors, and too many liars pass for an honest set.
     """
     for terms in record.certificates.values():
         since = (each for each in record.certificates.values() if each.number >= terms.number)
