@@ -25,7 +25,7 @@ class Rules:
         for batch in bits(state.signed):
             if self.lane.born[batch] <= me.epoch:
                 vouchers, unsure = heard[me.epoch][batch], self.unsure(state, me.epoch, batch)
-                served = not self.lane.window[batch] & ~servable
+                served = not self._needed(me, batch) & ~servable
                 yield from self._decide(state, at, me, batch, served)
                 yield from self._follow(state, me, batch, vouchers, unsure, served)
                 yield from self._confirm(me, batch, vouchers, unsure, served)
@@ -53,6 +53,17 @@ class Rules:
     def _old(self, me, batch):
         return self.lane.place[batch] <= me.old_to
 
+    def _needed(self, me, batch):
+        """What it must have on disk to hold the batch: the part of its window that is not old."""
+        if self.mutant == "old-must-be-held":
+            return self.lane.window[batch]
+        return mask_of(each for each in bits(self.lane.window[batch]) if not self._old(me, each))
+
+    def lacks_header(self, me, batch):
+        """In a batch's own epoch a vouch is only a hash, which is too little to skip an old batch on."""
+        unknown = not (me.held >> batch & 1 or self._passed(me, batch))
+        return self.lane.born[batch] == me.epoch and self._old(me, batch) and unknown
+
     def _correct(self, state):
         return [state.members[at] for at in bits(self.group.correct)]
 
@@ -69,12 +80,12 @@ class Rules:
         """Rule 2. The protocol is any that keeps consistency, and in the last epoch validity and totality."""
         lane, born = self.lane, self.lane.born[batch]
         late, rivals = born < me.epoch, lane.same_place[batch] & ~(1 << batch)
-        if (late and self.mutant != "old-epoch-runs-on") or (me.taken | me.delivered) & rivals:
+        if (late and self.mutant != "old-epoch-runs-on") or self.lacks_header(me, batch):
             return
         if me.delivered >> batch & 1 or self._passed(me, batch):
             return
         uniform, broken = self.epochs[born].uniform, self.broken(state, born)
-        holding = me._replace(held=me.held | lane.window[batch])
+        holding = me._replace(held=me.held | self._needed(me, batch))
         if uniform and not me.held >> batch & 1:
             yield "votes for", batch, holding, False
         if not self._is_next(me, batch) or (state.chosen & rivals and not broken):
@@ -85,10 +96,12 @@ class Rules:
         sent = self.group.origin is not None and self.group.correct >> self.group.origin & 1
         spreads = sent or any(each.decided >> batch & 1 for each in (state.members if uniform else correct))
         running = born == self.last and not any(each.stopped >> batch & 1 for each in correct)
-        decider = holding if late else self._vouch(me, batch, lane.window[batch])
+        decider = holding if late else self._vouch(me, batch, holding.held)
         if born == self.last:
             decider = decider._replace(decided=decider.decided | 1 << batch)
         for after, alone in self._deliver(decider, batch):
+            if (after.skipped_to, after.missed) != (me.skipped_to, me.missed):  # only a stable batch may skip
+                after = decider
             yield "decides", batch, after, running and served and spreads and alone and not broken
 
     def _is_next(self, me, batch):
@@ -104,7 +117,7 @@ class Rules:
 
     def _follow(self, state, me, batch, vouchers, unsure, served):
         """Rule 3."""
-        if me.vouched[me.epoch] >> batch & 1:
+        if me.vouched[me.epoch] >> batch & 1 or self.lacks_header(me, batch):
             return
         honest = self.group.honest[me.epoch]
         possible = due = False
@@ -112,14 +125,15 @@ class Rules:
             possible, due = honest[vouchers | unsure], honest[vouchers & self.group.correct]
         if self.lane.born[batch] < me.epoch or self.mutant == "one-word-in-the-epoch":
             named, named_by_correct = self._named(state, me, batch)
-            possible, due = possible or named, due or named_by_correct
+            known = (me.delivered & ~me.forgot) >> batch & 1  # it tells anyone who asks
+            possible, due = possible or named or known, due or named_by_correct
         if not possible or (self.mutant == "skipped-is-refused" and self.lane.place[batch] <= me.skipped_to):
             return
         old = self._old(me, batch) and self.mutant != "old-must-be-held"
         if old or self._passed(me, batch) or self.forgotten(me, batch):
             yield "vouches for", batch, self._vouch(me, batch, 0), due
             return
-        yield "vouches for", batch, self._vouch(me, batch, self.lane.window[batch]), due and served
+        yield "vouches for", batch, self._vouch(me, batch, self._needed(me, batch)), due and served
         if self.mutant == "vouch-without-holding":
             yield "vouches for", batch, self._vouch(me, batch, 0), due
 
@@ -146,7 +160,7 @@ class Rules:
         if not (me.vouched[me.epoch] >> batch & 1 and enough[vouchers | unsure]):
             return
         known = self._passed(me, batch) or self.forgotten(me, batch) or self._old(me, batch)
-        holding = me if known else me._replace(held=me.held | self.lane.window[batch])
+        holding = me if known else me._replace(held=me.held | self._needed(me, batch))
         due = (known or served) and enough[vouchers & self.group.correct]
         for after, alone in self._deliver(holding, batch):
             if quorum[vouchers | unsure] and after.delivered >> batch & 1:
@@ -205,10 +219,8 @@ class Rules:
         drops, stops = stable or self.mutant == "prune-early", stable or self.mutant == "stop-early"
         if drops:
             me = me._replace(old_to=max(me.old_to, self.lane.makes_old[batch]))
-            heads, kept = self.lane.heads(me.held), 0
-            for each in bits(me.held):
-                if not self._old(me, each):
-                    kept |= self.lane.window[each] if heads >> each & 1 else 1 << each
+            heads = self.lane.heads(me.held)
+            kept = mask_of(each for each in bits(me.held) if not self._old(me, each))
             headers = 0 if self.mutant == "old-heads-dropped" else heads & ~kept
             me = me._replace(held=me.held & kept, headers=me.headers | headers)
         if stops and self.lane.born[batch] == self.last:

@@ -47,6 +47,9 @@ SCENARIOS = {
     "lost-voter": Scenario((MIXED, MIXED), "x1:1", loser="m", asked=True, alike=("abcd",)),
     "lost-crash": Scenario((THREE, THREE), "x1:1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)),
     "lost-pruned": Scenario((PAIR, PAIR), "x1:1 x2:1:x1 y1:1", origin="a", loser="a", asked=True),
+    "lost-old-fork": Scenario(
+        (THREE, THREE), "x1:1 x2:1:x1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)
+    ),
     "lost-goes-on": Scenario((PAIR, PAIR), "x1:1 y1:1 y2:2:y1", origin="a", loser="a", asked=True, window=2),
     "lost-uniform": Scenario(
         (UNIFORM, UNIFORM), "x1:1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)
@@ -106,6 +109,9 @@ SCENARIOS = {
 LIMITS = {
     "three-small-sites": Scenario(
         (sites("mn", "ab", "cL", liars="L"),), "x1:1", mortal="mn", alike=("ab", "mn")
+    ),
+    "closed-and-outgrown": Scenario(
+        (PAIR, PAIR, epoch("adeL", b=1, liars="L", closed=1)), "x1:1", origin="a", alike=("de",)
     ),
     "closed-and-restored": Scenario(
         closing(PAIR) + closing(PAIR)[-1:], "x1:1 x2:1:x1", origin="a", loser="b", forgets=True

@@ -85,6 +85,12 @@ class Space:
                     vouchers = heard[me.epoch][batch] | self.rules.unsure(state, me.epoch, batch) & ~(1 << at)
                     due = not self.group.quorum[me.epoch][vouchers]
                     yield (at, "asks for a round over", batch), state._replace(issued=True), due
+            honest = self.group.honest[me.epoch]
+            for batch in bits(state.signed):
+                vouchers = heard[me.epoch][batch]
+                if self.rules.lacks_header(me, batch) and honest[vouchers | self.group.liars[me.epoch]]:
+                    due = honest[vouchers & self.group.correct]
+                    yield (at, "asks for a round over", batch), state._replace(issued=True), due
 
     def _lose(self, state, at):
         """Nobody is told. Until a copy has been made, the loser comes back on an empty folder."""

@@ -164,13 +164,13 @@ class Deliveries:
         if parent := record.header.parent:
             chains.drop_head(lane, parent)
             self._set_jump(lane, record, parent)
+        chains.marks.add(lane, ref)
         if ref[:3] > state.delivered:
             self._abandon(lane, state.last, parent)
             state.delivered, state.lines, state.last = ref.place, record.header.lines, ref
         elif not record.fork:
             chains.count_fork(lane, record)
         chains.save(lane, ref, record)
-        chains.marks.add(lane, ref)
         state.newest = max(state.newest, (ref.certificate, record.time))
         lane.changed()
 

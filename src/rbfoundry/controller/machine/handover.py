@@ -216,9 +216,7 @@ class Handovers:
         if self.on_covered(link, lane, ref):
             return
         if self._is_past(lane, ref):
-            if self._is_closed(ref):
-                self._chains.marks.pin(lane, ref)
-            link.say(Covered(lane.id, ref))
+            self._answer(link, lane, ref)
             return
         waiting = self.named.setdefault(lane, {})
         if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
@@ -227,6 +225,11 @@ class Handovers:
         self._chains.check_header(lane, ref, header)
         waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
         self.on_covered(link, lane, ref)
+
+    def _answer(self, link: Link, lane: Lane, ref: Ref) -> None:
+        if self._is_closed(ref):
+            self._chains.marks.pin(lane, ref)
+        link.say(Covered(lane.id, ref))
 
     def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
         """Count the peer's vouch. Returns False if the batch is neither in this member's list nor waiting."""
@@ -256,16 +259,21 @@ class Handovers:
     def advance(self, lane: Lane) -> None:
         if (waiting := self.named.get(lane)) is None:
             return
-        chains = self._chains
+        context, chains = self._context, self._chains
         by_peer: dict[Peer, list[Want]] = {}
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
-            if not self.may_follow(ref, named):
+            if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
+                context.levels_changed = True
+                for peer in waiting.pop(ref).want.sources:
+                    if peer.link and peer.link.common:
+                        self._answer(peer.link, lane, ref)
+            elif not self.may_follow(ref, named):
                 self._probe(lane, named)
             elif (
                 chains.holds(lane, ref)
                 or lane.is_old(ref)
-                or chains.has_passed(lane, ref)
+                or lane.is_skipped(ref)
                 or chains.marks.may_have_forgotten(lane, ref)
             ):
                 self._vouch(lane, ref, named)

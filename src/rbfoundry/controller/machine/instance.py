@@ -1,6 +1,5 @@
 """The state of rule 2: a lane's open slots, the instance in each, and the batches that have votes in it."""
 
-import math
 from functools import lru_cache
 
 import msgspec
@@ -70,7 +69,6 @@ class Slots:
         self.waiting: dict[Peer, dict[Candidate, None]] = {}  # those that it has voted for, and are not held
         self.look_at: dict[Peer, float] = {}  # when one of those is next due
         self.paced: set[int] = set()  # the slots that wait for their turn
-        self.paced_until = -math.inf
         self._receivers: dict[int, list[Peer]] = {}
 
     def receivers(self, ranks: int) -> list[Peer]:

@@ -20,14 +20,17 @@ _NONE = bytes(MARK_BYTES)
 class Marks:
     def __init__(self, store: Store, secret: bytes) -> None:
         self._store, self._secret = store, secret
+        self._latest: dict[Lane, tuple[bytes, bytes]] = {}  # the row that was last added to
 
     def add(self, lane: Lane, ref: Ref) -> None:
+        """Before the lane's state says that the batch has been delivered."""
         key, run, at = self._run(lane, ref)
         lane.state.marks += 1
         if len(run) > at and run[at : at + MARK_BYTES] != _NONE:
             self.pin(lane, ref)
         else:
-            self._store.put(key, run[:at].ljust(at, b"\0") + self._mark(ref) + run[at + MARK_BYTES :])
+            self._latest[lane] = key, run[:at].ljust(at, b"\0") + self._mark(ref) + run[at + MARK_BYTES :]
+            self._store.put(*self._latest[lane])
 
     def pin(self, lane: Lane, ref: Ref) -> None:
         """Keep the hash of this delivered batch when its epoch is forgotten."""
@@ -63,6 +66,7 @@ class Marks:
             forgotten = rows.place_key(rows.FORGOTTEN, lane.id, (*first[:2], 0))
             store.put(forgotten, max(slots.to_bytes(8), store.get(forgotten) or b""))
             store.put(prefix + key, None)
+            self._latest.pop(lane, None)
             lane.state.marks -= sum(
                 run[at : at + MARK_BYTES] != _NONE for at in range(0, len(run), MARK_BYTES)
             )
@@ -76,5 +80,8 @@ class Marks:
     def _run(self, lane: Lane, ref: Ref) -> tuple[bytes, bytes, int]:
         """The key and the value of the row that has the place, and the place's offset in it."""
         at = ref.slot % _RUN
-        key = rows.place_key(rows.MARKS, lane.id, (ref.certificate, ref.round, ref.slot - at))
-        return key, self._store.get(key) or b"", at * MARK_BYTES
+        first = ref.certificate, ref.round, ref.slot - at
+        key, latest = rows.place_key(rows.MARKS, lane.id, first), self._latest.get(lane)
+        if latest and latest[0] == key:
+            return key, latest[1], at * MARK_BYTES
+        return key, (first <= lane.state.delivered and self._store.get(key)) or b"", at * MARK_BYTES

@@ -20,7 +20,8 @@ class Pruning:
         self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
         self._checked_at = 0  # the log's last event when there was last nothing to do
         # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
-        self._read, self._next_read, self._next_at = log.last, log.last, 0.0
+        self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
+        self._full = self._freed = self._resting = False
 
     def advance(self, lane: Lane) -> None:
         context, state = self._context, lane.state
@@ -47,32 +48,42 @@ class Pruning:
         )
 
     def make_room(self) -> None:
-        """The origin that holds the most loses its oldest batches, so each is sure of an equal share."""
-        context = self._context
-        if self._checked_at == self._log.last:
+        """The origin that holds the most loses its oldest batches, so each is sure of an equal share.
+
+        Looking for old batches reads the disk, so a full history is pruned only a few times a second.
+        """
+        context, log = self._context, self._log
+        if self._checked_at == log.last:
             return
+        if context.now >= self._next_at:
+            self._read, self._next_read = self._next_read, log.durable
+            self._next_at, self._resting = context.now + context.timing.save, False
+        if self._resting:
+            context.wake(self._next_at)
+        elif self._free(context.limits.history_bytes):
+            self._freed = True
+            context.wake(context.now)
+        elif (self._full or self._freed) and self._read < log.last:
+            self._resting, self._freed = True, False
+            context.wake(self._next_at)
+        else:
+            self._checked_at = log.last
+
+    def _free(self, room: int) -> bool:
+        """Returns whether it has dropped anything."""
+        lanes, imported = self._context.lanes.values(), self._log.imported_bytes
         held: dict[bytes, int] = {}
-        for lane in context.lanes.values():
+        for lane in lanes:
             held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
-        excess = sum(held.values()) + self._log.imported_bytes - context.limits.history_bytes
-        if excess > 0:
-            if context.now >= self._next_at:
-                self._read, self._next_read = self._next_read, self._log.durable
-                self._next_at = context.now + context.timing.save
-            if self._log.imported_bytes:
-                self._log.prune_imported(excess)
-                context.wake(context.now)
-                return
-            fair = context.limits.history_bytes // max(1, sum(map(bool, held.values())))
-            crowded = [lane for lane in context.lanes.values() if held[lane.key] > fair and not lane.walks]
-            for lane in sorted(crowded, key=lambda lane: (-held[lane.key], -lane.state.kept_bytes)):
-                if self._prune(lane, min(excess, held[lane.key] - fair)):
-                    context.wake(context.now)
-                    return
-            if self._read < self._log.last:
-                context.wake(self._next_at)
-                return
-        self._checked_at = self._log.last
+        excess = sum(held.values()) + imported - room
+        self._full = excess > 0
+        if self._full and imported:
+            self._log.prune_imported(excess)
+            return True
+        fair = room // max(1, sum(map(bool, held.values())))
+        crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
+        crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
+        return any(self._prune(lane, min(excess, held[lane.key] - fair)) for lane in crowded)
 
     def _prune(self, lane: Lane, wanted: float = math.inf) -> bool:
         """Drop old batches, lowest first, until `wanted` bytes are free. Returns whether it did."""

@@ -3,7 +3,7 @@
 | Rule | Modules |
 |---|---|
 | 1, accept | `origin` |
-| 2, decide | `voting`, `instance` |
+| 2, decide | `voting`, `instance`, `pacing` |
 | 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
 | 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `serving` |
 | 6 and 9, prune and give up | `pruning` |

@@ -18,13 +18,13 @@ from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.instance import Candidate, Instance, Slots
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.pacing import Pacing
 from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import Again, Batch, Inline, Malformed, Ref, Vote, pack
 from rbfoundry.core.step import LocalRule
 
 _CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
-_HASTE = 0.87  # of the pace, so that a lane that has been held up catches up
 
 
 class Voting:
@@ -33,6 +33,7 @@ class Voting:
     ) -> None:
         self.context, self.chains, self.vouching = context, chains, vouching
         self._fetching, self._serving = fetching, serving
+        self._pacing = Pacing(context)
         self.lanes: dict[Lane, Slots] = {}
         self._owed: dict[Link, tuple[dict[Instance, None], dict[Instance, None]]] = {}  # ordinary and urgent
         self._unsaved: dict[Instance, None] = {}
@@ -144,7 +145,7 @@ class Voting:
         if (
             instance.lane.caught_up
             and node.delivered in (None, hash)
-            and (instance.begun or self._begin(instance))
+            and (instance.begun or self._begin(instance, hash))
         ):
             sends, decided = node.run(rules, hash)
             if decided:
@@ -172,28 +173,28 @@ class Voting:
         instance.slots.release(candidate)
         instance.lane.stir()
 
-    def _begin(self, instance: Instance) -> bool:
-        """Among liars, a lane gets hardly more instances a second than a correct origin can start."""
-        context, slots = self.context, instance.slots
-        if slots.epoch.quorums.has_liars and not instance.lane.own:
-            pace = context.timing.pace * _HASTE
-            slots.paced_until = max(slots.paced_until, context.now - context.limits.slots * pace)
-            if slots.paced_until > context.now or (slots.paced and min(slots.paced) < instance.slot):
-                slots.paced.add(instance.slot)
-                instance.lane.stir()
-                return False
-            slots.paced_until += pace
+    def _begin(self, instance: Instance, hash: bytes) -> bool:
+        """Returns False if the instance must wait for its turn."""
+        slots, lane = instance.slots, instance.lane
+        if self._pacing.free_at(lane) > self.context.now or (
+            slots.paced and min(slots.paced) < instance.slot
+        ):
+            slots.paced.add(instance.slot)
+            lane.stir()
+            return False
+        if record := self.chains.record(lane, instance.candidates[hash].ref):
+            self._pacing.charge(lane, record)
         instance.begun = True
         return True
 
     def _release_paced(self, slots: Slots) -> None:
-        while slots.paced and slots.paced_until <= self.context.now:
+        while slots.paced and self._pacing.free_at(slots.lane) <= self.context.now:
             slot = min(slots.paced)
             slots.paced.remove(slot)
             if instance := slots.instances.get(slot):
                 self._act_on_all(instance)
         if slots.paced:
-            slots.lane.wake(slots.paced_until)
+            slots.lane.wake(self._pacing.free_at(slots.lane))
 
     def resume(self, lane: Lane) -> None:
         """The member has caught up, so it takes the steps that it had put off."""

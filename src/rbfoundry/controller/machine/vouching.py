@@ -28,6 +28,7 @@ class _Saved(msgspec.Struct, array_like=True):
     tips: list[Ref] = []
     stable: list[Ref] = []  # those of the tips that are
     stable_slots: int = 0  # one more than the highest stable slot
+    losers: list[Ref] = []  # some of the unsettled batches below that, which no instance remembers
 
 
 class Tally:
@@ -102,12 +103,16 @@ class Vouching:
             if context.running.quorums.uniform:
                 mine += [ref for ref, _ in self._chains.heads(lane) if ref.epoch == context.running.id]
             for ref in mine:
-                if ref not in tally.saved.stable:
-                    self.expect(lane, ref)
+                self.expect(lane, ref)
+            tally.unsettled |= dict.fromkeys(tally.saved.losers, context.now)
 
     def save(self) -> None:
         for lane in self._unsaved:
-            self._context.store.put(rows.lane_key(rows.TIPS, lane.id), pack(self.tallies[lane].saved))
+            tally = self.tallies[lane]
+            if lane.state.forked:
+                tally.saved.losers = [ref for ref in tally.unsettled if ref.slot < tally.saved.stable_slots]
+                del tally.saved.losers[2 * MAX_TIPS :]
+            self._context.store.put(rows.lane_key(rows.TIPS, lane.id), pack(tally.saved))
         self._unsaved.clear()
 
     def end_epoch(self) -> None:
@@ -126,9 +131,7 @@ class Vouching:
         tally, context = self.tally(lane), self._context
         if owed:
             tally.owe(ref.slot + 1, context.now, context.timing.overdue)
-        if ref not in tally.unsettled and not (
-            ref.slot < tally.saved.stable_slots and self._chains.has_delivered(lane, ref)
-        ):
+        if ref not in tally.unsettled and not self._is_settled(lane, tally, ref):
             tally.unsettled[ref] = context.now
             lane.stir()
 
@@ -294,6 +297,8 @@ class Vouching:
         context, chains, saved = self._context, self._chains, tally.saved
         epoch = context.running
         quorums, me = epoch.quorums, epoch.bit
+        for ref in [ref for ref in tally.answers if self._is_settled(lane, tally, ref)]:
+            del tally.answers[ref], tally.probed[ref]
         sums = dict(tally.answers)
         for peer, claims in list(tally.claims.items()):
             claims[:] = [ref for ref in claims if not self._is_settled(lane, tally, ref)]
@@ -311,16 +316,17 @@ class Vouching:
             mask = tally.counted[ref] = sums.pop(ref)
             if ref in tally.settling or self._is_settled(lane, tally, ref):
                 continue
-            if not mask & me and (ref in tally.unsettled or quorums.is_honest(mask)):
-                if quorums.is_honest(mask) and self._may_vouch(lane, ref):
-                    self.vouch(lane, ref)
-                if ref in saved.tips or self.covers(lane, ref):
-                    mask |= me
-                elif quorums.is_honest(mask) and lane.is_old(ref):  # a skip needs the header, so a handover
+            if quorums.is_honest(mask) and not self._may_vouch(lane, ref):
+                if lane.is_old(ref):  # a skip needs the header, so it needs a handover
                     tally.split_at = min(tally.split_at, context.now)
-                elif quorums.is_honest(mask):
+                elif not mask & me or quorums.is_quorum(mask):  # a descendant's window may not cover its own
                     tally.lacking.append(ref)
-            if mask & me and quorums.is_quorum(mask):
+            elif quorums.is_honest(mask) and not mask & me:
+                self.vouch(lane, ref)
+                mask |= me
+            elif not mask & me and quorums.is_quorum(mask | me) and self.covers(lane, ref):
+                mask |= me
+            if mask & me and quorums.is_quorum(mask) and self._may_vouch(lane, ref):
                 self.on_stable(lane, ref)
             elif ref.slot and reach[ref] and (record := chains.record(lane, ref)) and record.header.parent:
                 parent = record.header.parent
