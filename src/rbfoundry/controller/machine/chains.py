@@ -192,20 +192,24 @@ class Chains:
 
     def hold(self, lane: Lane, ref: Ref, record: Record, anchor: Ref | None) -> None:
         """`anchor` is the nearest ancestor that may be a head."""
-        state, record.held = lane.state, True
+        record.held = True
         self.save(lane, ref, record)
+        self.add_head(lane, ref, record.header, anchor)
+        lane.newly_held.append(ref)
+        lane.stir()
+
+    def add_head(self, lane: Lane, ref: Ref, header: Header, anchor: Ref | None) -> None:
+        state = lane.state
         if anchor:
             self.drop_head(lane, anchor)
-        lower: tuple[Ref | None, Header | None] = ref, record.header
-        if state.highest is None or state.highest == anchor or ref > state.highest:
+        lower: tuple[Ref | None, Header | None] = ref, header
+        if state.highest is None or ref > state.highest:
             lower, state.highest, state.highest_header = (state.highest, state.highest_header), *lower
         if lower[0] and lower[0] not in (anchor, state.highest):
             key = rows.ref_key(rows.HEAD, lane.id, lower[0])
             state.other_heads += self._store.get(key) is None
             self._store.put(key, pack(lower[1]))
-        lane.newly_held.append(ref)
         lane.changed()
-        lane.stir()
 
     def is_head(self, lane: Lane, ref: Ref) -> bool:
         if ref == lane.state.highest:

@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.wire import Header, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 _MOST_SETBACKS = 2
@@ -80,6 +80,8 @@ class Deliveries:
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
         lane.walks = False
+        if header and lane.is_old(head) and (lane.state.highest or NOWHERE) < head:
+            self._chains.add_head(lane, head, header, None)  # a later member needs an honest set for it too
         if when_stable:
             self._age(lane, head)
             when_stable()

@@ -58,6 +58,7 @@ class Log:
         self.last = self._saved = rows.read_note(self._store, "log", int, 0)
         self.durable = 0
         self.missed = False  # since the start
+        self.readings: dict[object, tuple[int, float]] = {}  # how far each reader has got, and when
         # An earlier release's last event, the last of its events that has been pruned, and the rest's size.
         imported = rows.read_note(self._store, "imported", tuple[int, int, int], (0, 0, 0))
         self.imported, self._imported_pruned, self.imported_bytes = imported
@@ -107,6 +108,11 @@ class Log:
         if self._saved != self.last:
             self._saved = self.last
             rows.write_note(self._store, "log", self.last)
+
+    def slowest(self, since: float) -> int:
+        """How far all the readers have got that have read something since then."""
+        self.readings = {reader: each for reader, each in self.readings.items() if each[1] >= since}
+        return min((number for number, _ in self.readings.values()), default=self.last)
 
     def find(self, number: int) -> tuple[int, Entry] | None:
         """The first entry that has this event or a later one, with the number of its last."""

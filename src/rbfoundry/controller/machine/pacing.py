@@ -1,4 +1,4 @@
-"""Keeps a liar that broadcasts as fast as it can from using up every member's processor. It only delays votes.
+"""Keeps a liar that broadcasts as fast as it can from using up every processor. It only delays votes.
 
 Among liars, a lane gets hardly more instances a second than a correct origin can start. While other origins
 broadcast too, it also gets no more broadcasts a second than half again theirs, leaving out the busiest of

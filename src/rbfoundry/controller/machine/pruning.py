@@ -21,6 +21,7 @@ class Pruning:
         self._checked_at = 0  # the log's last event when there was last nothing to do
         # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
         self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
+        self._done = 0  # the last event that may be pruned
         self._full = self._freed = self._resting = False
 
     def advance(self, lane: Lane) -> None:
@@ -63,7 +64,7 @@ class Pruning:
         elif self._free(context.limits.history_bytes):
             self._freed = True
             context.wake(context.now)
-        elif (self._full or self._freed) and self._read < log.last:
+        elif (self._full or self._freed) and self._done < log.last:
             self._resting, self._freed = True, False
             context.wake(self._next_at)
         else:
@@ -80,6 +81,9 @@ class Pruning:
         if self._full and imported:
             self._log.prune_imported(excess)
             return True
+        context, self._done = self._context, self._read
+        if self._full and excess <= 2 * context.share:  # a reader that keeps going gets a little more room
+            self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
         fair = room // max(1, sum(map(bool, held.values())))
         crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
         crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
@@ -95,7 +99,7 @@ class Pruning:
         ):
             if not lane.is_old(ref):
                 break
-            if freed >= wanted or (record.entry > self._read and wanted < math.inf):
+            if freed >= wanted or (record.entry > self._done and wanted < math.inf):
                 return bool(freed)
             freed += record.weight
             self._chains.drop(lane, ref, record)

@@ -35,14 +35,16 @@ class Readers:
         self.bounds: dict[int, Place] = {}  # of this run
         self.offered = log.last  # the last event that the program may have had
         self.opened = self.saved = 0  # how many doubts have been written, and how many are on disk
+        self.at_start = log.last
         self._seen: dict[int, Place] = {}
+        self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         # The last counts. The others come back into force as newcomers finish their replays.
         self._doubts = [rows.read_note(context.store, "doubt", Doubt, Doubt())]
         self._suspect = not (first_start or context.lanes)  # the folder may lack what programs have had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._save_at: float | None = None
-        for urgent in (False, True):
-            self.settle(2 * context.number + urgent, NOWHERE)
+        for id in (2 * context.number, 2 * context.number + 1):
+            self.bounds[id] = self.seen(id)
 
     def open(self, after: int | None, from_oldest: bool) -> "Reader":
         log = self.log
@@ -82,17 +84,26 @@ class Readers:
         """A `Hello` holds this header."""
         self._seen[lane] = max(self._seen.get(lane, NOWHERE), ref.place)
 
-    def has_seen(self, lane: int, ref: Ref) -> bool:
-        return ref.place <= max(self._seen.get(lane, NOWHERE), self.context.lane(lane).state.reach)
+    def seen(self, id: int) -> Place:
+        lane = self.context.lanes.get(id)
+        return max(
+            self._seen.get(id, NOWHERE), max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
+        )
 
-    def settle(self, id: int, place: Place) -> None:
-        """A lane's origin has caught up, and has signed nothing after this place."""
-        if not self.is_settled(id):
-            lane = self.context.lanes.get(id)
-            on_disk = max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
-            self.bounds[id] = max(self._seen.pop(id, NOWHERE), on_disk, place)
-            if self._doubt.lanes and id not in self._doubt.bounds:
-                self._save_doubt()
+    def on_caught_up(self, id: int, place: Place) -> None:
+        """An origin knows of no batch after this place. If it has lost its folder, other peers may."""
+        if not self.is_settled(id) and id not in self._told:
+            self._seen[id] = max(self.seen(id), place)
+            self._told.add(id)
+            if self.context.heard:
+                self.on_heard()
+
+    def on_heard(self) -> None:
+        for id in sorted(self._told):
+            self.bounds[id] = self._seen[id]
+        if self._doubt.lanes and not self._told <= self._doubt.bounds.keys():
+            self._save_doubt()
+        self._told.clear()
 
     def deny_first_start(self) -> None:
         self.first_start, self._suspect, self._doubts = False, True, [self._doubt]
@@ -149,10 +160,15 @@ class Reader:
             return []
         events: list[Event] = []
         size, now = 0, readers.context.world.time_ns() / 1e9
-        while self._done < log.durable and len(events) < limit and size < _MOST_BYTES:
+        last, doubt = log.durable, self._doubt
+        if not readers.context.heard and (self._blind or (doubt.lanes and doubt.keys is None)):
+            last = min(last, readers.at_start)
+        while self._done < last and len(events) < limit and size < _MOST_BYTES:
             event = self._next()
             size += 0 if isinstance(event, Missed) else len(event.payload)
             events.append(event if isinstance(event, Missed) or not event.expires else as_of(event, now))
+        if events:
+            log.readings[self] = self._done, readers.context.world.monotonic()
         if not self._visits:
             readers.offered = max(readers.offered, self._done)
         elif not events and self._done >= self._doubt.through:
@@ -185,7 +201,7 @@ class Reader:
         return self._event(number, entry, number - first, lines[number - first])
 
     def _pruned(self, last: int) -> Missed:
-        count, self._done = last - self._done, last
+        count, self._done, self._log.missed = last - self._done, last, True
         return Missed(self._log.position(last), None, count)
 
     def _event(self, number: int, entry: Lines, index: int, line: Line) -> Delivery | Replayed:

@@ -305,6 +305,7 @@ class Rules:
         self.vouching.tell_all()
         self.watch.changed = True
         self.fetching.sweep()
+        self.log.slowest(self.context.now - self.context.timing.stall)  # it forgets readers that have gone
         self.epochs.earn()
 
     def _apply_rules(self) -> None:

@@ -92,7 +92,7 @@ class Starting:
             context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
         for header in hello.highest:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
-            is_new = not readers.is_settled(lane.id) and not readers.has_seen(lane.id, ref)
+            is_new = (lane.own or not readers.is_settled(lane.id)) and ref.place > readers.seen(lane.id)
             adopts = lane.own and not lane.caught_up
             wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
             if is_new or wanted:
@@ -106,12 +106,12 @@ class Starting:
                 lane.stir()
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
-        self._readers.settle(2 * link.peer.number + message.urgent, message.place)
+        self._readers.on_caught_up(2 * link.peer.number + message.urgent, message.place)
 
     def announce(self, link: Link, lane: Lane) -> None:
         """Until it has caught up, a member may not know all that its own key has signed."""
         if lane.own and lane.caught_up:
-            link.say(CaughtUp(lane.urgent, max(lane.state.reach, lane.state.delivered)))
+            link.say(CaughtUp(lane.urgent, self._readers.seen(lane.id)))
 
     def may_join(self, peers: list[Peer]) -> bool:
         """Rule 7: whether a member in no epoch has fetched its peers' heads, or waited long enough."""
@@ -139,6 +139,7 @@ class Starting:
             elif epoch.quorums.is_quorum(spoken):
                 context.heard = context.effects.readable = True
                 self._heard_at = context.now
+                self._readers.on_heard()
                 context.stir_all()
 
     def fetch(self, lane: Lane) -> None:
