@@ -1,5 +1,7 @@
 """Designs for the controller that were measured and not chosen. Takes the options of live_load.py.
 
+It patches the controller of release 0.5.0, so run it in a checkout of commit b61f0fd:
+
     python -m benchmarks.alternatives.controller_designs unsaved-votes --rate 500
 
 unsaved-votes  votes leave without waiting for the disk, and only the peers' receipts restore them
@@ -15,6 +17,7 @@ journal/controller/controller-redesign.md has their figures.
 
 import sys
 
+# ruff: noqa: I001 - some of these modules exist only at that commit
 from benchmarks import live_load
 from rbfoundry.controller import controller
 from rbfoundry.controller.machine import pace
