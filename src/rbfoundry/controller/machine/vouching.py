@@ -352,8 +352,8 @@ class Vouching:
         chains.remove_ancestors(lane, ref, tally.unsettled)
         if ref in saved.tips:
             saved.stable.append(ref)
-        if len(saved.tips) > 1:
-            saved.tips = [tip for tip in saved.tips if tip == ref or not chains.descends(lane, ref, tip)]
+        if covered := [tip for tip in saved.tips if tip != ref and chains.descends(lane, ref, tip)]:
+            saved.tips = [tip for tip in saved.tips if tip not in covered]
             self._note_tips(lane, tally)
         self._unsaved[lane] = None
 
