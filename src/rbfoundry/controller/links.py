@@ -29,8 +29,9 @@ _MAX_STRANGERS = 128  # accepted connections that have not finished the handshak
 _UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
 _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
-# Charged besides the machine's time: for a connection, and for a frame.
-_CONNECTION_SECONDS, _FRAME_SECONDS = 0.002, 1e-5
+# Charged besides the machine's time: for a connection, for a frame, and for each byte that it is served.
+_CONNECTION_SECONDS, _FRAME_SECONDS, _BYTE_SECONDS = 0.002, 1e-5, 5e-9
+_SERVED_BYTES = 4 << 10  # a shorter frame costs too little to count
 _COUNTERS = "frames_sent", "frames_received", "bytes_sent", "bytes_received"
 
 
@@ -82,6 +83,8 @@ class Links(Owner):
     def send(self, key: bytes, frame: bytes) -> None:
         if (channel := self.channels.get(key)) is not None:
             channel.send(frame)
+            if len(frame) > _SERVED_BYTES:
+                self._charge(key, len(frame) * _BYTE_SECONDS)
 
     def hang_up(self, key: bytes) -> None:
         if (channel := self.channels.get(key)) is not None:
