@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import itertools
 import json
+import math
 import os
 import socket
 import statistics
@@ -27,6 +28,7 @@ from msgspec.structs import replace
 from rbfoundry.cli.proofs import prove_bundle
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.group import Member, make_group
+from rbfoundry.controller.links import Links
 from rbfoundry.core.model import Model
 
 PACKET_BYTES, HEADER_BYTES = 1448, 66
@@ -66,7 +68,7 @@ async def start_group(options, folder, resources):
     sockets = [socket.create_server(("127.0.0.1", 0)) for _ in uplinks]
     members = [Member(f"n{i}", f"127.0.0.1:{s.getsockname()[1]}") for i, s in enumerate(sockets)]
     group, keys = make_group("links", members, [model.fault])
-    nodes = []
+    nodes, Links.second_dial_seconds = [], math.inf  # or the later of a pair would dial past the proxies
     for i in reversed(range(model.n)):
         seen = list(members)
         for j in range(i + 1, model.n):

@@ -1,6 +1,6 @@
 # Half a line from a writer that died is broadcast
 
-Status: open
+Status: gone on the Unix socket, and at the end of a pipe. Between two writers of one pipe it is a limit: see [the shell](../controller/shell.md#pipes)
 
 Rank 1, for programs that write a line in several pieces. Found by the testing of the clients (`scripts/clients6/half_a_line_from_a_dead_writer.py`).
 

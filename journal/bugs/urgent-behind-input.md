@@ -1,6 +1,6 @@
 # An urgent line waits behind a full window on standard input
 
-Status: fixed up to 32 MiB; no fix is possible for any amount
+Status: gone on the Unix socket. On a pipe it is fixed up to 32 MiB, and no fix is possible for any amount
 
 Rank 2. Found by the testing of liars.
 
