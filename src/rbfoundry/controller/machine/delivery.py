@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.wire import Header, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 _MOST_SETBACKS = 2
@@ -80,6 +80,8 @@ class Deliveries:
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
         lane.walks = False
+        if header and lane.is_old(head) and (lane.state.highest or NOWHERE) < head:
+            self._chains.add_head(lane, head, header, None)  # a later member needs an honest set for it too
         if when_stable:
             self._age(lane, head)
             when_stable()
@@ -164,13 +166,13 @@ class Deliveries:
         if parent := record.header.parent:
             chains.drop_head(lane, parent)
             self._set_jump(lane, record, parent)
+        chains.marks.add(lane, ref)
         if ref[:3] > state.delivered:
             self._abandon(lane, state.last, parent)
             state.delivered, state.lines, state.last = ref.place, record.header.lines, ref
         elif not record.fork:
             chains.count_fork(lane, record)
         chains.save(lane, ref, record)
-        chains.marks.add(lane, ref)
         state.newest = max(state.newest, (ref.certificate, record.time))
         lane.changed()
 

@@ -3,7 +3,7 @@
 | Rule | Modules |
 |---|---|
 | 1, accept | `origin` |
-| 2, decide | `voting`, `instance` |
+| 2, decide | `voting`, `instance`, `pacing` |
 | 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
 | 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
@@ -305,6 +305,7 @@ class Rules:
         self.vouching.tell_all()
         self.watch.changed = True
         self.fetching.sweep()
+        self.log.slowest(self.context.now - self.context.timing.stall)  # it forgets readers that have gone
         self.epochs.earn()
 
     def _apply_rules(self) -> None:
