@@ -209,8 +209,12 @@ class World:
                 self.run(gap)
         return payloads
 
+    def _everyone(self):
+        """With the next members to join, so that they do not bridge a cut."""
+        return list(dict.fromkeys([*self.members, *"abcdefg"]))
+
     def _pairs(self, some, others):
-        others = self.members if others is None else others
+        others = self._everyone() if others is None else others
         return [(one, other) for one in some for other in others if one != other]
 
     def cut(self, some, others=None):
@@ -229,7 +233,7 @@ class World:
     def mend(self, some=None, others=None):
         """End cuts and stalls, both ways."""
         self.note(f"the links of {' '.join(some or ['all'])} with {' '.join(others or ['all'])} are mended")
-        for pair in self._pairs(some, others) if some else combinations(self.members, 2):
+        for pair in self._pairs(some, others) if some else combinations(self._everyone(), 2):
             self.network.mend(*pair)
 
     def reset(self, some, others=None):

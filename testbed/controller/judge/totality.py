@@ -3,6 +3,8 @@
 `correct` names the members of the newest certificate that run and do not lie. The rest are within its model.
 """
 
+from functools import cache, partial
+
 from testbed.controller.judge.record import MISSED, Line, Violation
 
 FLOOD_SHARES = 4
@@ -67,6 +69,7 @@ class _Account:
 
     def __init__(self, record, member):
         self._record = record
+        self._is_flooded = cache(partial(_is_flooded, record))
         events = record.programs[member].events
         self.got = {event.line for event in events if event.kind != MISSED}
         self.missed = list({event.position: event for event in events if event.kind == MISSED}.values())
@@ -79,7 +82,7 @@ class _Account:
 
     def may_miss(self, batch):
         old = batch.lane in self._old_before and batch.place < self._old_before[batch.lane]
-        return old or self._record.is_closed(batch) or _is_flooded(self._record, batch.lane)
+        return old or self._record.is_closed(batch) or self._is_flooded(batch.lane)
 
 
 def all_arrive(record, correct):

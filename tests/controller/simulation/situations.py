@@ -39,7 +39,7 @@ def payloads(world, *signed):
 
 def only_b_hears_a(world, count=1, size=0):
     """Under a model without liars, b delivers lines of a that nobody else has heard of."""
-    world.cut("ab", [label for label in world.roster if label not in "ab"])
+    world.cut("ab", "cdefg")
     lines = world.send("a", count, size)
     world.run(0.1)
     assert world.got("b")[-count:] == lines

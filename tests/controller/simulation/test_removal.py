@@ -5,7 +5,15 @@ import pytest
 from rbfoundry.controller.machine import wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
-from tests.controller.simulation.situations import INIT, SHARE, delay, liar_in, payloads, short
+from tests.controller.simulation.situations import (
+    INIT,
+    SHARE,
+    delay,
+    liar_in,
+    only_b_hears_a,
+    payloads,
+    short,
+)
 
 
 def overrun(world):
@@ -173,8 +181,7 @@ def test_a_stolen_keys_lines_are_replayed_after_its_removal_and_end_at_closing()
 def test_a_certificate_may_close_as_soon_as_all_are_up():
     """Only b has a line when it wakes, and its uplink is slow."""
     world = World.running("three-crashes-4")
-    world.cut("ab", "cd")
-    lines = world.send("a", size=100_000, gap=1)
+    lines = only_b_hears_a(world, size=100_000)
     world.crash("a")
     world.change("liar-4", "bcde", via="c")
     world.throttle("b", None, Throttle(200_000))
