@@ -184,6 +184,7 @@ def test_a_certificate_may_close_as_soon_as_all_are_up():
     lines = only_b_hears_a(world, size=100_000)
     world.crash("a")
     world.change("liar-4", "bcde", via="c")
+    world.run(5)
     world.throttle("b", None, Throttle(200_000))
     world.mend()
     world.run_until(world.all_are_up, step=0.001)
