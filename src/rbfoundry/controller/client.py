@@ -4,7 +4,7 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Collection, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 
 from rbfoundry.controller import messages
@@ -31,9 +31,9 @@ class NodeClient:
 
         Raises `InputError` if the node refuses it.
         """
-        check_payload(payload)
+        request = _send(payload, urgent, expires_in, confirm, time.time())
         with self._connect() as (connection, replies):
-            _write(connection, Send(None, bytes(payload), bool(urgent), _seconds(expires_in), bool(confirm)))
+            _write(connection, request)
             for reply in replies:
                 if isinstance(reply, Refused):
                     raise InputError(reply.error)
@@ -49,7 +49,10 @@ class NodeClient:
         expires_in: float | None = None,
         confirm: bool = False,
     ) -> Generator[Answer, None, None]:
-        """Broadcast many in order, and yield the answers. A thread reads `payloads` ahead of them."""
+        """Broadcast many in order, and yield the answers. Nothing is sent until the first is asked for.
+
+        A collection's payloads all have that time. An iterator's have the time at which a thread takes them.
+        """
         sent = answered = 0
         ending: list[BaseException | None] = []
 
@@ -57,11 +60,9 @@ class NodeClient:
             nonlocal sent
             try:
                 for payload in payloads:
-                    check_payload(payload)
+                    request = _send(payload, urgent, expires_in, confirm, began or time.time())
                     sent += 1
-                    if not _write(
-                        connection, Send(None, bytes(payload), bool(urgent), seconds, bool(confirm))
-                    ):
+                    if not _write(connection, request):
                         return
                 ending.append(None)
             except BaseException as error:
@@ -69,7 +70,7 @@ class NodeClient:
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_WR)
 
-        seconds = _seconds(expires_in)
+        began = time.time() if isinstance(payloads, Collection) else None
         with self._connect() as (connection, replies):
             threading.Thread(target=write_all, daemon=True).start()
             for reply in replies:
@@ -133,9 +134,10 @@ class NodeClient:
         return ConnectionError(f"{self._path}: the node has stopped")
 
 
-def _seconds(expires_in: float | None) -> float | None:
-    """JSON would turn nan into null, which never expires."""
-    return None if expires_in is None else messages.checked_expiry(expires_in)
+def _send(payload: bytes, urgent: bool, expires_in: float | None, confirm: bool, made: float) -> Send:
+    check_payload(payload)
+    seconds = None if expires_in is None else messages.checked_expiry(expires_in)  # JSON makes null of nan
+    return Send(None, bytes(memoryview(payload)), bool(urgent), seconds, bool(confirm), made)
 
 
 def _write(connection: socket.socket, request: Request) -> bool:

@@ -66,10 +66,12 @@ class Controller(Driver):
         confirm: bool,
         on_answer: Callable[[Broadcast, str | Exception], None],
         line: int = 0,
+        made_ns: int | None = None,
     ) -> Broadcast:
-        """Check a payload, and give it the present time. Raises `InputError`."""
+        """Check a payload, and give it the present time unless it was made earlier. Raises `InputError`."""
         check_payload(payload)
         payload, now = bytes(memoryview(payload)), self.surroundings.time_ns()
+        now = now if made_ns is None else min(made_ns, now)
         if self._running:
             self.machine.check(payload)
         expires = None if expires_in is None else now + math.ceil(checked_expiry(expires_in) * 1e9)

@@ -1,7 +1,7 @@
 """One writer's broadcasts, on their way from a pipe or a connection to the controller.
 
 Ordinary ones wait in memory for room in their lane, so that an urgent one behind them is sent at once. Each
-takes its time when it is read, so waiting makes none look younger, and versions rise in the writer's order.
+has its writer's time, or else takes one when it is read, so waiting makes none look younger.
 """
 
 import asyncio
@@ -43,7 +43,14 @@ class Feed:
     def is_empty(self) -> bool:
         return not self._unanswered_bytes
 
-    def add(self, payload: bytes, urgent: bool, expires_in: float | None, confirm: bool) -> None:
+    def add(
+        self,
+        payload: bytes,
+        urgent: bool,
+        expires_in: float | None,
+        confirm: bool,
+        made_ns: int | None = None,
+    ) -> None:
         prefix, expiries = self._marks
         urgent = urgent or (prefix is not None and payload.startswith(prefix))
         for start, seconds in expiries:
@@ -51,7 +58,7 @@ class Feed:
                 expires_in = seconds
         try:
             broadcast = self._controller.prepare(
-                payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1
+                payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1, made_ns
             )
         except InputError as error:
             self.refuse(str(error))

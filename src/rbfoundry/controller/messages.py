@@ -24,6 +24,7 @@ class Send(_Request, tag="send"):
     urgent: bool = False
     expires_in: float | None = None
     confirm: bool = False
+    time: Annotated[float, msgspec.Meta(ge=0, le=1e12)] | None = None  # when the client made it
 
 
 class Follow(_Request, tag="follow"):

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import signal
 import socket
 import stat
 import subprocess
@@ -294,3 +295,23 @@ def test_an_event_is_the_same_after_json(payload, kind, binary, expires):
     ):
         assert messages.decode_reply(messages.encode_event(event, binary=binary)) == event
         assert msgspec.json.decode(messages.encode_event(event))["event"] == type(event).__name__.lower()
+
+
+async def test_a_request_that_waits_for_a_paused_node_keeps_its_time(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start", "--expire", "PULSE=0.2")
+        node.send_signal(signal.SIGSTOP)
+        impatient = NodeClient(pair.socket, timeout=0.3)
+        with pytest.raises(TimeoutError):
+            impatient.send(b"close", expires_in=0.2)
+        with pytest.raises(TimeoutError):
+            list(impatient.send_all([b"PULSE"]))
+        resumed = time.time()
+        node.send_signal(signal.SIGCONT)
+        await until(lambda: len(pair.got) == 2)
+        assert [(type(event), event.time < resumed) for event in pair.events.values()] == [
+            (Expired, True)
+        ] * 2
+        with connect(pair, {"request": "send", "text": "from the future", "time": 1e12}):
+            await until(lambda: len(pair.got) == 3)
+        assert resumed < pair.events[b"from the future"].time < time.time()

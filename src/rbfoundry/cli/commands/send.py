@@ -50,9 +50,10 @@ def command(
     Each TEXT is one broadcast. Without any, each line of input is. The node's answers are printed as JSON.
     The exit code is 0 if all were accepted, 2 if one was refused, and 1 if the node stopped or was silent.
     """
-    payloads = map(os.fsencode, texts) if texts else chain.from_iterable(whole_lines(0))
+    payloads: Iterable[bytes] = map(os.fsencode, texts) if texts else chain.from_iterable(whole_lines(0))
+    payloads = _decoded(payloads) if binary else payloads
     answers = NodeClient(socket, timeout=timeout).send_all(
-        _decoded(payloads) if binary else payloads, urgent=urgent, expires_in=expire, confirm=confirm
+        list(payloads) if texts else payloads, urgent=urgent, expires_in=expire, confirm=confirm
     )
     refusal = None
     for answer in answers:
