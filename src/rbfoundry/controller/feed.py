@@ -13,7 +13,7 @@ from rbfoundry.controller.messages import Accepted, Refused
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 
-_OVERHEAD_BYTES = 128  # counted for each broadcast
+_OVERHEAD_BYTES = 512  # the memory that a broadcast takes besides its payload, until it is answered
 
 
 class Marks(NamedTuple):
