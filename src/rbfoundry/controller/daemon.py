@@ -90,9 +90,10 @@ class Daemon:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller))
+        if options.after is not None:
+            controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
         async with AsyncExitStack() as pipes:
             if options.pipes:
-                controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
                 following = asyncio.create_task(printer.follow_reader(self._stop))
                 pipes.push_async_callback(asyncio.wait_for, following, None)
                 pipes.callback(intake.close)

@@ -252,9 +252,9 @@ class Driver:
         self._progress.set()
         if effects.regrouped and self._running:
             self.links.regroup()
-            if self.machine.removed:
-                self._halt()
-                self._release_callers()
+        if self.machine.removed and self.machine.deadline == math.inf and not self._syncing:
+            self._halt()  # Its last events are on the disk, and its last frames have left.
+            self._release_callers()
         if self._running:
             self.sending.fill_room()
             self.set_timer()

@@ -1,0 +1,54 @@
+# The speed of the rebuilt controller
+
+All figures are from `benchmarks/controller/targets.py` on a quiet 32-core AMD EPYC virtual machine, with 16 processes that sync to one virtual disk. Lists give each of three runs.
+The protocol has 99 messages in 3 steps. [Figures](../../docs/figures.md) has the final comparison with 0.5.0.
+
+## Measuring loss between sites
+
+The kernel had no `netem`. A relay of TCP streams can only guess what a loss costs, so the benchmark relays IP packets through a TUN device, and the kernel's own TCP recovers them.
+With a round trip of 20 ms and 1% loss each way, the p99 was 71, 75 and 76 ms, without any tuning. A link carries over a hundred frames a second, so the next frame soon reveals a loss. A lone alarm that is lost waits for TCP's timer instead.
+
+## Beside spamming liars
+
+The first run had a p99 of 1,231 ms on a busy machine, with each member at 0.63 of a core. We suspected the limit on each peer's processor time. It was the reader: it yielded to the loop after 256 events, each turn of the loop includes a sync,
+and the spam came faster than that. It now reads for 10 ms at a stretch.
+
+| Variant | Spam a second | p99, ms |
+|---|---|---|
+| The reader fixed | 44,000 | 255, 212, 228 |
+| And no limit on a peer's processor time | 44,000 | 183, 345, 205 |
+| And 3% of a core for each peer instead of 15% | 37,000 | 91, 99, 109 |
+| **The machine paces a lane that crowds out the others** | 4,500 | 63, 36, 48 |
+
+The tighter share was dropped, although it nearly met the target. It slows a whole link, and so a busy correct member's votes in other lanes, and it does not count what a batch costs after it has been received.
+The pacing costs the top rate, at which all origins are busy: about 20,000 alarms a second instead of 38,000. Those two are from different builds and machines.
+
+## The p99 on loopback, which misses 20 ms
+
+An alarm waits for four syncs in a row, and at each member first for the turn that is under way. A turn takes about 3 ms, of which the shared disk has a third. At 450 batches a second each member uses two thirds of a core:
+14% to receive, half of it for signatures, 16% for the machine's ticks, 4% to send and 9% to sync, when measured beside other work.
+
+| Variant | Median, ms | p99, ms | Kept |
+|---|---|---|---|
+| The loop waits for a quick sync in a thread, as in 0.5.0 | 13.6, 12.2, 12.8 | 37, 25, 26 | |
+| The loop never waits | 12.6, 12.0, 12.4 | 27, 27, 29 | No: a sixth more processor time |
+| No thread | 10.2, 10.1, 9.8 | 34, 36, 27 | No: a hung disk would freeze the program's loop |
+| The first, on a RAM disk | 6.7, 6.5, 6.5 | 18, 17, 20 | |
+| *Second set:* two queues instead of an event and a callback | 14.1, 11.7, 11.9 | 33, 24, 28 | Yes: 0.6 ms off the median on a RAM disk, and nothing measurable here |
+| And a redo file so large that SQLite never runs | 13.5, 11.1, 11.7 | 30, 23, 24 | No |
+| The same on a RAM disk | 5.9, 5.7, 5.8 | 17, 16, 16 | |
+| A redo file of a quarter the size | 13.3, 11.4, 12.5 | 27, 24, 25 | No: within the noise |
+| A batch every 2 ms instead of 5 | 12.7, 11.4, 13.3 | 27, 24, 29 | No |
+| A batch every 10 ms | 16.1, 12.0, 13.7 | 35, 25, 30 | No |
+| The interpreter switches threads every 0.2 ms | 14.1, 11.9, 12.1 | 30, 25, 25 | No |
+| *Third set:* as kept | 13.9, 13.9, 13.4 | 28, 29, 27 | |
+| Direct I/O | 12.7, 12.5, 12.2 | 26, 26, 26 | No: it needs a second way for file systems without it |
+| Direct I/O with `O_DSYNC` | 12.5, 12.7, 12.1 | 26, 26, 25 | No |
+| The same with no thread | 10.5, 10.4, 9.5 | 26, 24, 26 | No |
+
+We expected SQLite to be the tail, as we had once before, since a read that misses the redo file's rows waits for its commit. It is worth 2 to 4 ms at most. No change to the shell reaches 20 ms while sixteen members
+share this disk, and a RAM disk only just does. Each real controller has a disk of its own, which we have not measured. What is left is the processor time for each batch: a faster Ed25519 and fewer passes over the lanes in a tick would come first.
+
+## Memory
+
+A member used 43 to 77 MiB in every scenario, and while it took 300 payloads of 1 MB. The exception was `node --urgent` with 250,000 one-word lines waiting, at 165 MiB: each counted for 128 bytes, and took about 500. It now counts for 512, and the same run takes 87 MiB.
