@@ -1,535 +1,353 @@
-"""A seeded world for the controller's machine: a clock, a network, disks, programs and epochs.
+"""A group of real machines in simulated time, and all that an operator, fate or a liar can do to it.
 
-It judges nothing. A test or a judge reads each member's `events`, `accepted`, `confirmed` and `alarms`.
-A liar is any `Party`: it gets real frames, and may put any bytes on its own connections.
+Members are given by label. Where a method takes several, a string stands for one-letter labels.
 """
 
-import heapq
-import itertools
-import random
-from contextlib import suppress
-from functools import cache
+from itertools import combinations
+from random import Random
+from string import ascii_lowercase
 
-from rbfoundry.controller.config import Config, Limits
-from rbfoundry.controller.events import Missed
-from rbfoundry.controller.group import Group, Keys, Member
-from rbfoundry.controller.machine.member import Machine
-from rbfoundry.controller.machine.signatures import sign
-from rbfoundry.controller.machine.store import ENTRY, Surroundings
-from rbfoundry.controller.machine.wire import Malformed, Past, StreamName, read_frame, read_value
-from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
-from rbfoundry.language.parse import parse
-from testbed.controller.disk import Disk
+from rbfoundry.controller.certificate import DEFAULT_SHARE, Placement
+from rbfoundry.controller.config import Limits
+from rbfoundry.core.protocol import mask
+from testbed.certificates import Operator, unproven
+from testbed.controller.designs import DESIGNS
+from testbed.controller.judge import judge, judge_at_rest
+from testbed.controller.judge.faults import Faults
+from testbed.controller.judge.record import MISSED, Record, Terms, Violation
+from testbed.controller.liar import Liar
+from testbed.controller.member import Member
+from testbed.controller.network import Network
+from testbed.controller.signing import real_keys
+from testbed.controller.tap import Tap
+from testbed.controller.timeline import Timeline
 
-PACKET_BYTES, PACKET_OVERHEAD = 1400, 70  # on a slow uplink, connections take turns by packet
-
-
-@cache
-def _protocol(source, n, fault):
-    return parse(source, Model.parse(n, fault))
+REST_SECONDS = 120  # how long a group in peace may take to keep its promises
 
 
-def _keys(name, key_set, names, secrets):
-    """The world authenticates connections itself, so only each member's own key matters."""
-    return Keys(member=name, key_set=key_set, pairs=dict.fromkeys(names, secrets[name]))
+class _Operator(Operator):
+    """Names its members' keys by label."""
 
+    roster = ()
 
-class Party:
-    """Whatever stands at one name. The world calls these, and the party calls `send` and `reset`."""
-
-    def __init__(self, world, name):
-        self.world, self.name = world, name
-        self.up, self.deaf_until = True, 0.0
-
-    def admits(self, peer, epoch):
-        return True
-
-    def on_connect(self, peer, epoch):
-        pass
-
-    def on_disconnect(self, peer):
-        pass
-
-    def on_frame(self, peer, frame):
-        pass
-
-    @property
-    def busy(self):
-        return False
-
-
-class Node(Party):
-    """A member that runs the real machine, with its disk and its program."""
-
-    machine_class = Machine
-
-    def __init__(self, world, name):
-        super().__init__(world, name)
-        self.up, self.machine, self.disk = False, None, Disk()
-        self.epoch = len(world.epochs)  # of the files that it starts with
-        self.limits = world.limits
-        self.clock_offset = 0.0  # of its wall clock
-        self.lives, self._syncing = 0, False
-        # Over all its lives. `submitted` is id -> (payload, urgent), and the times are by id or by event.
-        self.submitted, self.accepted, self.confirmed = {}, {}, {}
-        self.sent_in, self.sent_once = {}, set()  # by id: life and epoch; the ids confirmed in the same
-        self.events, self.event_times, self.alarms = [], [], []
-        self.own_gaps = set()  # the indices of the events that stand for entries which it has pruned
-        self.made_at, self._entry_times = {}, []  # when it entered the log: by an event's position; by entry
-        self.reading = True  # whether its program takes events; call `wake` after changing it
-        self.position = None  # the program's, if it has one that belongs to this disk
-        # The last one from a disk that an empty one has replaced. Each start is first tried with it.
-        self._void_position, self.wrongly_accepted = None, []
-        self.answers = {}  # by life: the peers whose answer to its start came while it had to wait for them
-        self.started_at = self.paused_until = 0.0
-        self._cursor, self._waits, self._flush_due, self._tick_at = 0, False, False, 0.0
-
-    def start(self, *, first_start=False, resume=True):
-        """With `resume`, the program passes its position if it has one and that is not refused."""
-        world = self.world
-        surroundings = Surroundings(
-            lambda: world.now,
-            lambda: max(int((world.now + self.clock_offset) * 1e9), 0),
-            world.random.randbytes,
-        )
-        config = world.config(self.name, self.epoch, self.limits)
-        self.machine = self.machine_class(config, self.disk, surroundings, first_start=first_start)
-        self.up, self._flush_due, self._tick_at, self.lives = True, False, float("inf"), self.lives + 1
-        self.started_at, self.paused_until = world.now, 0.0
-        del self._entry_times[self.machine.log.position :]
-        self._date_entries(0.0)  # those of a disk that was put back
-        self.sent_once = {
-            key for key in self.sent_once if not self.machine.origin.is_pending(bytes.fromhex(key))
-        }
-        self._try_void_position()
-        after = self.position if resume else None
-        try:
-            self._cursor = self.machine.bookmark.begin(after)
-        except InputError:
-            self._cursor = self.machine.bookmark.begin(after := None)
-        self._waits, self.position = after is None, after
-        # The real controller saves its start before it listens.
-        self._carry_out(self.machine.flush(), sync_at_once=True)
-        self.wake()
-        world.dial_soon(self.name)
-
-    def _try_void_position(self):
-        if self._void_position:
-            with suppress(InputError):
-                self.machine.bookmark.begin(self._void_position)
-                self.wrongly_accepted.append(self._void_position)
-
-    def crash(self, *, keep_unsynced=None):
-        keep = self.world.random.random() < 0.5 if keep_unsynced is None else keep_unsynced
-        self.up, self.machine, self.disk = False, None, self.disk.after_a_crash(keep)
-        self.world.drop_connections(self.name)
-
-    def stop(self):
-        machine, self.up = self.machine, False
-        self.world.drop_connections(self.name)
-        if self._syncing:
-            self.disk.sync()
-            machine.synced()
-        machine.close()
-        self._carry_out(machine.flush(), sync_at_once=True)
-        self._note(machine.flush())
-        self.machine, self.disk = None, Disk(self.disk.durable)
-
-    def stall(self, seconds, *, paused):
-        """Nothing arrives for a while, but no connection is lost. If `paused`, it does nothing either."""
-        self.deaf_until = max(self.deaf_until, self.world.now + seconds)
-        self.paused_until = self.deaf_until if paused else self.paused_until
-
-    def copy_disk(self):
-        return dict(self.disk.durable)
-
-    def put_disk_back(self, copy=()):
-        """While it is down. With no copy the disk is empty. The program gives up its position."""
-        self._void_position = None if copy else self.position
-        self.disk, self.position = Disk(copy), None
-
-    def move(self, epoch=None):
-        """Install an epoch's files, by default the newest, and send SIGHUP if it is running."""
-        self.epoch = epoch or len(self.world.epochs)
-        if self.up:
-            self.machine.reconfigure(self.world.config(self.name, self.epoch, self.limits))
-            self.wake()
-
-    def broadcast(self, payload, *, urgent=False):
-        """Returns the id, or None if the window is full."""
-        if not self.machine.has_room(urgent):
-            return None
-        value_id = self.machine.accept(payload, urgent)
-        self.submitted[value_id], self.sent_in[value_id] = (payload, urgent), self._period
-        self.wake()
-        return value_id
-
-    @property
-    def _period(self):
-        return self.lives, self.machine.epochs.open[0].number
-
-    def admits(self, peer, epoch):
-        return self.machine.admits(peer, epoch)
-
-    def on_connect(self, peer, epoch):
-        self.machine.connect(peer, epoch)
-        self.wake()
-
-    def on_disconnect(self, peer):
-        self.machine.disconnect(peer)
-        self.wake()
-
-    def on_frame(self, peer, frame):
-        if self.clock_offset and self.world.now < self.started_at + self.limits.timing.recovery:
-            with suppress(Malformed):
-                if any(isinstance(section, Past) for section in read_frame(frame)):
-                    self.answers.setdefault(self.lives, set()).add(peer)
-        self.machine.receive(peer, frame)
-        self.wake()
-
-    @property
-    def busy(self):
-        return self.up and (self._flush_due or self.machine.busy)
-
-    def wake(self):
-        if not self._flush_due:
-            self._flush_due = True
-            self.world.at(self.world.now + self.world.turn_seconds, self._flush, self.machine)
-
-    def _flush(self, machine, may_commit=False):
-        if machine is not self.machine:
-            return
-        if self.world.now < self.paused_until:
-            self.world.at(self.paused_until, self._flush, machine, may_commit)
-            return
-        self._flush_due = False
-        machine.may_commit = may_commit or not self.world.puts_commits_off
-        self._carry_out(machine.flush())
-        machine.may_commit = True
-        if machine.wants_commit:  # its frames have left, and more inputs or a power loss may come first
-            self._flush_due = True
-            self.world.at(self.world.now + self.world.turn_seconds, self._flush, machine, True)
-        if self.reading and (machine.bookmark.ready or not self._waits):
-            self._read()
-        timing, now = self.limits.timing, self.world.now
-        if self._tick_at > now + timing.tick:
-            due = now + (timing.tick if machine.busy else timing.idle_tick)
-            if due < self._tick_at:
-                self._tick_at = due
-                self.world.at(due, self._tick, machine, due)
-
-    def _tick(self, machine, due):
-        if self.world.now < self.paused_until:
-            self.world.at(self.paused_until, self._tick, machine, due)
-        elif machine is self.machine and due == self._tick_at:
-            self._tick_at = float("inf")
-            machine.tick()
-            self._flush(machine)
-
-    def _carry_out(self, effects, sync_at_once=False):
-        world = self.world
-        self._note(effects)
-        self._date_entries(world.now)
-        for peer, frames in effects.frames.items() if self.up else ():
-            for frame in frames:
-                world.send(self.name, peer, frame)
-        for peer in effects.hang_up:
-            world.reset(self.name, peer)
-        if sync_at_once:
-            self._syncing = False
-            if effects.sync:
-                self.disk.sync()
-                self.machine.synced()
-        elif effects.sync:
-            self._syncing = True
-            world.at(world.now + world.sync_seconds(self.name), self._synced, self.machine)
-
-    def _date_entries(self, when):
-        self._entry_times += [when] * (self.machine.log.position - len(self._entry_times))
-
-    def _note(self, effects):
-        self.alarms += effects.alarms
-        for alarm in effects.alarms:
-            self.world.on_alarm(self, alarm)
-        for value_id in effects.accepted:
-            self.accepted[value_id] = self.world.now
-        for value_id in effects.confirmed:
-            self.confirmed.setdefault(value_id, self.world.now)
-            if self.sent_in.get(value_id) == self._period:
-                self.sent_once.add(value_id)
-            else:  # also one that was confirmed before, and that a seal has left with too few holders
-                self.sent_once.discard(value_id)
-
-    def _synced(self, machine):
-        if machine is self.machine:
-            self._syncing, epoch = False, machine.saved_epoch
-            self.disk.sync()
-            machine.synced()
-            if machine.saved_epoch > epoch:
-                self.world.dial_soon(self.name)
-            self._flush(machine)
-
-    def _read(self):
-        machine = self.machine
-        while self._cursor < machine.log.durable:
-            events, self._cursor = machine.read(self._cursor)
-            for event in events:
-                self.events.append(machine.bookmark.offer(event))
-                self.event_times.append(self.world.now)
-                self.position = self.events[-1].position
-                if isinstance(event, Missed) and ENTRY + event.position.to_bytes(8) not in self.disk.rows:
-                    self.own_gaps.add(len(self.events) - 1)
-                self.made_at[self.position] = self._entry_times[event.position - 1]
-                machine.bookmark.handle(self.position)
-
-
-class _Connection:
-    """Like TCP: in order, and each end learns of a reset in its own time."""
-
-    def __init__(self, epoch, since):
-        self.epoch, self.since, self.broken = epoch, since, False
-        self.arrives = {}  # by sender: when its last frame does
-        self.packets = {}  # by sender: [bytes left, frame, since when] that wait for its slow uplink
+    def keys(self, member):
+        return real_keys(next(label for label in self.roster if label[0] == member))
 
 
 class World:
-    signs = True  # whether the next epoch has signers, as none had in release 0.4.0
+    def __init__(self, seed=0, share=DEFAULT_SHARE, limits=None, transcript=None, shows_frames=False):
+        self.random, self.machine_random = Random(seed), Random(f"machines {seed}")
+        self.limits = limits or Limits()
+        self.timeline = Timeline(transcript)
+        self.note = self.timeline.note
+        self.record = Record(share, self.limits.timing.overdue)
+        self.tap = Tap(self.timeline, self.record)
+        self.latencies = (0.001,)
+        self.network = Network(
+            self.timeline, self.tap, lambda: self.random.choice(self.latencies), shows_frames
+        )
+        self.operator = _Operator(seed, share=share)
+        self.members, self.liars = {}, {}  # by label; a member that turns liar is in both
+        self.labels = {}  # by public key
+        self.files = self.design = self.terms = None  # of the newest certificate
+        self.bundles = {}  # by certificate
+        self.unrecovered = set()  # those that have lost a folder, until all show them as `up`
+        self.level = set()  # those that are known to have all of the closed epochs
+        self._payloads = 0
 
-    def __init__(self, seed, source, fault, names, limits=None, parties=None, signs=None):
-        """`parties` maps a name to what makes its party from (world, name); the default is Node."""
-        self.random, self.now, self.limits = random.Random(seed), 1000.0, limits or Limits()
-        self.turn_seconds = 0.0002  # inputs that come this close together share a flush
-        self.puts_commits_off = False  # as a member with a quick disk does
-        self.uplinks = {}  # bytes a second, by name; the default is no limit
-        self.cut = set()  # frozenset pairs that cannot connect
-        self.bytes_sent = {}  # by (sender, receiver), without packet overhead
-        self.in_flight = 0
-        self.epochs, self.parties = [], {}
-        self._makers = parties or {}
-        self._events, self._order = [], itertools.count()
-        self._ends = {}  # (name, peer) -> the connection that `name` believes it has
-        self._dialling = set()
-        self._unread = {}  # by name: what has arrived while it hears nothing
-        self._turns = {}  # by name: the (peer, connection) that have packets for its uplink
-        self.signs = self.signs if signs is None else signs
-        self.add_epoch(source, fault, names)
+    @classmethod
+    def running(cls, design, **settings):
+        """A group of members a, b and so on, that has just settled."""
+        world = cls(**settings)
+        world.certify(design, ascii_lowercase[: DESIGNS[design].n])
+        world.start(world.roster)
+        world.run(0.1)
+        return world
 
-    def __getitem__(self, name):
-        return self.parties[name]
+    def __getitem__(self, label):
+        return self.members[label]
 
     @property
-    def nodes(self):
-        return [party for party in self.parties.values() if isinstance(party, Node)]
+    def now(self):
+        return self.timeline.now
 
-    # Override or replace these three to shape time.
+    @property
+    def roster(self):
+        return self.terms.roster
 
-    def delay(self, sender, receiver, frame):
-        return self.random.uniform(0.0005, 0.003)
-
-    def sync_seconds(self, name):
-        return self.random.uniform(0.0005, 0.003)
-
-    def notice_seconds(self):
-        """How long it takes to learn of a reset, or to dial again."""
-        return self.random.uniform(0.001, 0.05)
-
-    def on_alarm(self, node, alarm):
-        """For a judge that must look at that very moment."""
-
-    # Epochs.
-
-    def add_epoch(self, source, fault, names):
-        """Make the files of the next epoch, for one fault model or several. New names are not started."""
-        number, names = len(self.epochs) + 1, list(names)
-        faults = (fault,) if isinstance(fault, str) else fault
-        members = tuple(Member(name, f"{name}:1") for name in names)
-        secrets = {name: self.random.randbytes(32) for name in names}
-        group = Group(
-            name="world",
-            epoch=number,
-            faults=faults,
-            members=members,
-            key_set=str(number),
-            issued=0,
-            signers={name: _keys(name, str(number), names, secrets).signer for name in names if self.signs},
-            earlier=tuple(group.roster for _, group, _ in self.epochs),
-        )
-        self.epochs.append((_protocol(source, len(names), faults[0]), group, secrets))
-        for name in names:
-            if name not in self.parties:
-                self.parties[name] = self._makers.get(name, Node)(self, name)
-
-    def config(self, name, epoch, limits=None):
-        protocol, group, secrets = self.epochs[epoch - 1]
-        return Config(
-            protocol, group, _keys(name, group.key_set, group.names, secrets), limits or self.limits
-        )
-
-    def signed(self, stream, slot, value):
-        """`value`, which may be encoded, as the stream's origin would put it in that slot."""
-        name, value = StreamName.read(stream), read_value(value) if isinstance(value, bytes) else value
-        return sign(self.signing_key(name.origin, name.epoch), stream, slot, value)
-
-    def signing_key(self, name, epoch):
-        _, group, secrets = self.epochs[epoch - 1]
-        return _keys(name, group.key_set, group.names, secrets).signing_key
-
-    def start(self):
-        for node in self.nodes:
-            node.start(first_start=True)
-        return self
-
-    # Time.
-
-    def at(self, when, action, *arguments):
-        heapq.heappush(self._events, (when, next(self._order), action, arguments))
+    @property
+    def honest(self):
+        return [label for label in self.roster if label not in self.liars]
 
     def run(self, seconds):
-        end, events = self.now + seconds, self._events
-        while events and events[0][0] <= end:
-            self.now, _, action, arguments = heapq.heappop(events)
-            action(*arguments)
-        self.now = end
+        self.timeline.run(seconds)
+        self.record.now = self.now
 
-    def until(self, condition, seconds=120.0, step=0.05):
-        """Returns whether it came true in time."""
-        end = self.now + seconds
-        while not (holds := condition()) and self.now < end:
+    def run_until(self, condition, seconds=REST_SECONDS, step=0.01):
+        """Returns how long it took."""
+        began = self.now
+        while not condition():
+            if self.now - began >= seconds:
+                raise Violation("waiting", f"a condition has not come about in {seconds} seconds")
             self.run(step)
-        return bool(holds)
+        return self.now - began
 
-    @property
-    def quiet(self):
-        return not (self.in_flight or self._dialling or any(party.busy for party in self.parties.values()))
+    # The operator.
 
-    def settle(self, seconds=120.0):
-        """Until nothing is in flight and nobody is busy. A retry after a stall may still be to come."""
-        return self.until(lambda: self.quiet, seconds, step=0.037)
+    def certify(self, design=None, roster=None, *, close=False, prefixes=None, shuffles=False, source=None):
+        """Sign the next certificate, and set up its new members. Nobody has been given it yet.
 
-    # The network.
+        With `shuffles`, each origin gets a protocol and ranks of its own.
+        """
+        self.design = design = DESIGNS[design] if design else self.design
+        self.operator.roster = roster = tuple(roster or self.roster)
+        names, prefixes = [label[0] for label in roster], prefixes or {}
+        origins = [self._plan(origin) for origin in range(design.n)] if shuffles or design.plan else []
+        origins = [([names[at] for at in ranks], text) for ranks, text in origins]
+        bundle = unproven(source or design.sources[0], design.n, design.faults, origins)
+        placements = tuple(
+            Placement(mask(lying), mask(down), design.uniform) for lying, down in design.placements
+        )
+        by_name = {label[0]: allowed for label, allowed in prefixes.items()}
+        certificate = self.operator.certify(
+            names, design.faults, bundle, prefixes=by_name, close=close, placements=placements
+        )
+        self.files, self.bundles[certificate.number] = (self.operator.chain, bundle), bundle
+        plans = {
+            origin: (plan.protocol, tuple(roster[at] for at in plan.ranks))
+            for origin, plan in zip(roster, bundle.plans(certificate), strict=True)
+        }
+        faults = self.faults_of(design, roster)
+        self.terms = Terms(
+            certificate.number, self.now, roster, faults, plans, prefixes, certificate.closed_before
+        )
+        self.record.certificates[certificate.number] = self.terms
+        if self.timeline.transcript:
+            protocols = ", ".join(f"{protocol.name} {''.join(ranks)}" for protocol, ranks in plans.values())
+            self.note(f"certificate {certificate.number}{' closes' * close}: {' '.join(roster)}")
+            self.note(f"    {' or '.join(design.faults) or design.placements}; {protocols}; {prefixes or ''}")
+        for label in roster:
+            if label not in self.members:
+                self.members[label] = Member(label, self, self.limits, self.files)
+                self.labels[self[label].key.public] = label
+                self.tap.labels.append(label)
 
-    def partition(self, pairs):
-        """Replaces the last one, so `partition([])` heals."""
-        was, self.cut = self.cut, {frozenset(pair) for pair in pairs}
-        for one, other in sorted(map(sorted, self.cut ^ was)):
-            self.reset(one, other)
+    def _plan(self, origin):
+        design = self.design
+        if design.plan:
+            return design.plan(origin)
+        others = [at for at in range(design.n) if at != origin]
+        return (origin, *self.random.sample(others, len(others))), self.random.choice(design.sources)
 
-    def isolate(self, name):
-        self.partition([(name, other) for other in self.parties if other != name])
+    @staticmethod
+    def faults_of(design, roster):
+        if design.placements:
+            placements = tuple(
+                tuple(frozenset(roster[at] for at in part) for part in placement)
+                for placement in design.placements
+            )
+            return Faults((), placements, design.uniform)
+        models = design.models if design.n != 2 else DESIGNS["pair"].models  # a pair runs as crash:1
+        return Faults(
+            tuple((each.liars, each.crashes) for each in models), (), all(each.uniform for each in models)
+        )
 
-    def reset(self, name, peer):
-        """Break the connection. `name` knows at once. What is in flight arrives until the other end knows."""
-        for end, seconds in (((name, peer), 0.0), ((peer, name), self.notice_seconds())):
-            if (connection := self._ends.get(end)) is not None:
-                connection.broken = True
-                self.at(self.now + seconds, self._notice, end, connection)
-        self._dial_pair(name, peer)
+    def give_files(self, labels):
+        for label in labels:
+            self[label].give_files(self.files)
 
-    def drop_connections(self, name):
-        for peer in self.parties:
-            if peer != name:
-                self.reset(name, peer)
-                self._ends.pop((name, peer), None)
+    def change(self, design=None, roster=None, via=None, **terms):
+        """Sign a certificate, give it to one member that runs, start the new ones, and let a second pass."""
+        self.certify(design, roster, **terms)
+        self.give_files(via or [label for label in self.honest if self[label].is_running][:1])
+        self.start([label for label in self.honest if not self[label].program.facts.lives])
+        self.run(1)
 
-    def _notice(self, end, connection):
-        if self._ends.get(end) is connection:
-            del self._ends[end]
-            if self.parties[end[0]].up:
-                self.parties[end[0]].on_disconnect(end[1])
+    def all_are_up(self):
+        """Whether every honest member runs the newest certificate, and shows every other as `up`."""
+        honest = self.honest
+        if not all(self[label].is_running for label in honest):
+            return False
+        epochs = {self[label].machine.epoch for label in honest}
+        if len(epochs) > 1 or epochs.pop()[0] != self.terms.number:
+            return False
+        if any(self[label].health().states.get(peer) != "up" for label in honest for peer in honest):
+            return False
+        self.unrecovered.clear()
+        self.level.update(honest)
+        return True
 
-    def dial_soon(self, name):
-        for peer in self.parties:
-            if peer != name:
-                self._dial_pair(name, peer)
+    # Programs and fate.
 
-    def _dial_pair(self, name, peer):
-        if (pair := (min(name, peer), max(name, peer))) not in self._dialling:
-            self._dialling.add(pair)
-            self.at(self.now + self.notice_seconds(), self._dial, pair)
+    def start(self, labels, gives_position=True):
+        for label in labels:
+            self[label].start(gives_position, first_start=not self[label].program.facts.lives)
 
-    def _dial(self, pair):
-        """Under the newest keys that both have."""
-        self._dialling.remove(pair)
-        one, other = (self.parties[name] for name in pair)
-        if not (one.up and other.up) or frozenset(pair) in self.cut:
-            return
-        present = self._ends.get(pair)
-        lowest = present.epoch if present and not present.broken else 0
-        for epoch in range(len(self.epochs), lowest, -1):
-            listed = set(pair) <= self.epochs[epoch - 1][2].keys()
-            if listed and one.admits(other.name, epoch) and other.admits(one.name, epoch):
-                self._ends[pair] = self._ends[pair[::-1]] = _Connection(epoch, self.now)
-                one.on_connect(other.name, epoch)
-                other.on_connect(one.name, epoch)
-                return
+    def crash(self, labels):
+        for label in labels:
+            self[label].crash()
 
-    def connected(self, name, peer):
-        return (name, peer) in self._ends
+    def stop(self, labels):
+        for label in labels:
+            self[label].stop()
 
-    def connected_since(self, name, peer):
-        """When the connection was made that both ends have, or infinity."""
-        connection = self._ends.get((name, peer))
-        return connection.since if connection and not connection.broken else float("inf")
+    def lose_folder(self, label, backup=None):
+        self[label].lose_folder(backup)
+        self.unrecovered.add(label)
+        self.level.discard(label)
 
-    def sent_until(self, sender, receiver):
-        """What the sender has said before this time has left its uplink. They must be connected."""
-        packets = self._ends[sender, receiver].packets.get(sender)
-        return packets[0][2] if packets else self.now
+    def payload(self, size=0, prefix=b"p"):
+        self._payloads += 1
+        return (prefix + b"%d" % self._payloads).ljust(size, b".")
 
-    def send(self, sender, receiver, frame):
-        connection = self._ends.get((sender, receiver))
-        if connection is None or connection.broken:
-            return
-        self.bytes_sent[sender, receiver] = self.bytes_sent.get((sender, receiver), 0) + len(frame) + 20
-        self.in_flight += 1
-        if sender not in self.uplinks and sender not in self._turns:
-            self._launch(sender, receiver, connection, frame)
-            return
-        packets, turns = connection.packets.setdefault(sender, []), self._turns.get(sender)
-        packets.append([len(frame) + 20, frame, self.now])
-        if turns is None:
-            self._turns[sender] = [(receiver, connection)]
-            self._next_packet(sender)
-        elif len(packets) == 1:
-            turns.append((receiver, connection))
+    def send(self, label, count=1, size=0, gap=0.02, **options):
+        """Returns the payloads. With the usual `gap`, each is a batch of its own."""
+        payloads = [self.payload(size) for _ in range(count)]
+        for payload in payloads:
+            self[label].send(payload, **options)
+            if gap:
+                self.run(gap)
+        return payloads
 
-    def _next_packet(self, sender):
-        turns = self._turns[sender]
-        if not turns:
-            del self._turns[sender]
-            return
-        packet = turns[0][1].packets[sender][0]
-        size = min(packet[0], PACKET_BYTES)
-        packet[0] -= size
-        seconds = (size + PACKET_OVERHEAD) / self.uplinks.get(sender, float("inf"))
-        self.at(self.now + seconds, self._packet_sent, sender)
+    def _everyone(self):
+        """With the next members to join, so that they do not bridge a cut."""
+        return list(dict.fromkeys([*self.members, *"abcdefg"]))
 
-    def _packet_sent(self, sender):
-        receiver, connection = turn = self._turns[sender].pop(0)
-        packets = connection.packets[sender]
-        if not packets[0][0]:
-            self._launch(sender, receiver, connection, packets.pop(0)[1])
-        if packets:
-            self._turns[sender].append(turn)
-        self._next_packet(sender)
+    def _pairs(self, some, others):
+        others = self._everyone() if others is None else others
+        return [(one, other) for one in some for other in others if one != other]
 
-    def _launch(self, sender, receiver, connection, frame):
-        when = max(self.now + self.delay(sender, receiver, frame), connection.arrives.get(sender, 0.0))
-        connection.arrives[sender] = when
-        self.at(when, self._arrive, sender, receiver, connection, frame)
+    def cut(self, some, others=None):
+        self.note(f"{' '.join(some)} cut off from {' '.join(others or ['all'])}")
+        for pair in self._pairs(some, others):
+            self.network.cut(*pair)
 
-    def _arrive(self, sender, receiver, connection, frame):
-        self._unread.setdefault(receiver, []).append((sender, connection, frame))
-        if len(self._unread[receiver]) == 1:
-            self._read(receiver)
+    def hold(self, senders, receivers=None, trap=None):
+        """Stall these routes now, or from the first message for which `trap` is true."""
+        if not trap:
+            self.note(f"the links from {' '.join(senders)} to {' '.join(receivers or ['all'])} stall")
+        for pair in self._pairs(senders, receivers):
+            route = self.network.route(*pair)
+            route.trap, route.held = trap, route.held or not trap
 
-    def _read(self, receiver):
-        party = self.parties[receiver]
-        if self.now < party.deaf_until:
-            self.at(party.deaf_until, self._read, receiver)
-            return
-        for sender, connection, frame in self._unread.pop(receiver):
-            self.in_flight -= 1
-            if self._ends.get((receiver, sender)) is connection and party.up:
-                party.on_frame(sender, frame)
+    def mend(self, some=None, others=None):
+        """End cuts and stalls, both ways."""
+        self.note(f"the links of {' '.join(some or ['all'])} with {' '.join(others or ['all'])} are mended")
+        for pair in self._pairs(some, others) if some else combinations(self._everyone(), 2):
+            self.network.mend(*pair)
+
+    def reset(self, some, others=None):
+        self.note(f"the links of {' '.join(some)} with {' '.join(others or ['all'])} are reset")
+        for pair in self._pairs(some, others):
+            self.network.reset(*pair)
+
+    def throttle(self, senders, receivers, throttle):
+        """The routes share that one `Throttle`."""
+        self.note(f"the links from {' '.join(senders)} to {' '.join(receivers or ['all'])} get {throttle}")
+        for pair in self._pairs(senders, receivers):
+            self.network.route(*pair).throttle = throttle
+
+    def corrupt(self, label):
+        """The member turns liar, or its key is stolen."""
+        if self[label].is_running:
+            self[label].crash(keeps_unsynced=True)
+        self.note(f"{label} turns liar")
+        self.record.liars.add(label)
+        self.unrecovered.discard(label)
+        self.liars[label] = Liar(label, self)
+        self.network.join(self.liars[label])
+        return self.liars[label]
+
+    def allows(self, liars=(), crashers=(), faults=None, roster=None):
+        """Whether the newest model allows these faults beside those that there are.
+
+        A closed epoch is believed only from an honest set, so one must be left of those that have it.
+        """
+        roster = set(roster or self.roster)
+        lying, down = {*self.liars, *liars} & roster, {*self.unrecovered, *crashers} & roster
+        faults, correct = faults or self.terms.faults, roster - lying - {*crashers}
+        witnesses = correct & self.level
+        believed = not self.terms.closed_before or witnesses == correct or not faults.allow(witnesses)
+        return faults.allow(lying, down) and (believed or not faults.has_liars)
+
+    # Judging.
+
+    def got(self, label, origin=None, kind=None):
+        """The payloads that a member's program has been given."""
+        events = self.record.programs[label].events
+        wanted = (each for each in events if origin in (None, each.origin) and kind in (None, each.kind))
+        return [event.payload for event in wanted if event.kind != MISSED]
+
+    def missed(self, label):
+        return [
+            (each.origin, each.count) for each in self.record.programs[label].events if each.kind == MISSED
+        ]
+
+    def shows(self, label, peer):
+        return self[label].health().states[peer]
+
+    def every(self, seconds, action):
+        action()
+        self.timeline.after(seconds, self.every, seconds, action)
+
+    def judge(self):
+        self.record.now = self.now
+        judge(self.record)
+
+    def rest(self, dead=(), seconds=REST_SECONDS):
+        """Repair all but the `dead`, and demand every promise within `seconds`. Returns how long it took."""
+        if not self.allows(crashers=dead):
+            raise ValueError("the faults are outside the model, so nothing is promised")
+        self.note(f"peace{', without ' + ' '.join(dead) if dead else ''}")
+        self.crash([label for label in dead if self[label].is_running])
+        correct = [label for label in self.honest if label not in dead]
+        self._repair(correct)
+        return self.settle(correct, seconds)
+
+    def _repair(self, correct):
+        self.mend()
+        for route in self.network.routes.values():
+            route.throttle = None
+        for label in correct:
+            member = self[label]
+            member.crash_in, member.program.paused = None, False
+            member.sync_seconds = min(member.sync_seconds, 0.01)
+            if member.is_running:
+                member.program.read()
+                member.wake()
+            else:
+                self.start([label])
+        if all(self[label].files is not self.files for label in correct):
+            self.give_files(correct[:1])
+
+    def settle(self, correct, seconds=REST_SECONDS):
+        """The same, with no repair."""
+        began, step = self.now, 0.5
+        while True:
+            self.run(step)
+            step = self.limits.timing.heartbeat
+            if not (violation := self._unrest(correct)):
+                break
+            if self.now - began >= seconds:
+                self.judge()
+                raise violation
+        self.judge()
+        self.record.rests.append(self.now)
+        self.unrecovered -= set(correct) if len(correct) == len(self.honest) else set()
+        self.level.update(correct)
+        self.note("every promise holds")
+        return self.now - began
+
+    def _unrest(self, correct):
+        for label in correct:
+            member = self[label]
+            if not member.is_running or member.machine.epoch[0] != self.terms.number:
+                return Violation("change", f"{label} does not run certificate {self.terms.number}")
+            if member.program.is_waiting:
+                return Violation("answered", f"{label} has no room for its program's lines")
+            member.health()
+        try:
+            judge_at_rest(self.record, correct)
+        except Violation as violation:
+            return violation
+        return None

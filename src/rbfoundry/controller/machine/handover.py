@@ -1,454 +1,370 @@
-"""Spreads what sealed epochs have left with too few members, through the protocol of the open epoch.
+"""Rules 7, 8 and 10 for the batches of earlier epochs: naming them, following them, and forgetting them.
 
-A member may have delivered a value that the others lack, and they can no longer vote on it or believe one
-witness. So it *carries* each value that n - f members do not get by themselves: it broadcasts the slot, with
-the origin's signature, as a parcel in a lane of its own. Once that is stable, the parcel *lands* at every
-member. It fills the slot that it came from, in its turn, and is delivered as if it had been decided there.
+On entering an epoch a member vouches for its heads. For an epoch that is not closed, one peer's vouch is
+enough to follow, so a member passes on each new vouch with its header. For a batch that it has delivered or
+skipped already, it only answers the peer that named it.
 
-Only a faulty origin signs two values for a slot. A member that finds another in the slot delivers both, and
-*answers* by carrying its own. Under a uniform model, a member that is gone may have delivered what the rest
-have only voted for, so they carry that too.
-
-A liar could carry whatever it can sign with old keys. So each member says when it has nothing left to carry,
-and its parcels are then ignored, until another's has landed, which it may have to answer. Health shows a
-member that does not say so.
+A list can be very long, so it stays on its sender's disk and is read a page at a time, highest first.
 """
 
-import heapq
 import math
-from bisect import bisect_right
-from collections.abc import Iterator
-from dataclasses import dataclass
-from functools import partial
-from itertools import takewhile
+from collections.abc import Callable, Iterator
 
-from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine import store as tables
-from rbfoundry.controller.machine import summaries
-from rbfoundry.controller.machine.comparisons import Comparisons
-from rbfoundry.controller.machine.epochs import Epoch, Epochs
-from rbfoundry.controller.machine.marks import Marks
-from rbfoundry.controller.machine.order import Order
-from rbfoundry.controller.machine.origin import Origin
-from rbfoundry.controller.machine.payloads import Payloads, read_payload
-from rbfoundry.controller.machine.peers import Peer
-from rbfoundry.controller.machine.signatures import Parcel, is_authentic, unpack
-from rbfoundry.controller.machine.store import Store, read_note, read_slot_key, slot_key, write_note
-from rbfoundry.controller.machine.streams import Stream, Streams
+import msgspec
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import ref_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.delivery import Deliveries
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Frame, Link, Peer
 from rbfoundry.controller.machine.wire import (
-    CARRY,
-    MAX_PARCEL,
-    PAGE,
-    Status,
-    StreamName,
-    Value,
-    Vouch,
-    digest,
-    flow_of,
-    read_value,
+    MAX_HEADERS,
+    Covered,
+    Handover,
+    Header,
+    Malformed,
+    More,
+    Probe,
+    Ref,
+    pack,
 )
 
-_VOTED, _DISPUTED, _ANSWERED = b"v", b"d", b"a"  # why a parcel is kept; it follows in the row
-_DIGEST_BYTES = len(digest(b""))
-_OVERTAKING = 128  # entries of the log that may have come between a peer's status and its arrival
+
+class _Vouch(msgspec.Struct, array_like=True, gc=False):
+    header: Header
+    vouchers: int
+    settled: bool = False  # stable, and delivered or skipped
 
 
-@dataclass
-class _Kept:
-    stream: Stream
-    slot: int
-    why: bytes
+_vouches = msgspec.msgpack.Decoder(_Vouch)
 
 
-def _key(parcel: Parcel) -> bytes:
-    return slot_key(tables.PARCEL, parcel.stream, parcel.slot) + digest(parcel.raw)
+class Named:
+    """A batch that peers vouch for, and this member not yet."""
+
+    def __init__(self, header: Header, want: Want, first: Peer) -> None:
+        self.header, self.want, self.first, self.since = header, want, first, want.due
+        self.vouchers = 0
+        self.probes, self.probe_at = 0, math.inf
 
 
-class Handover:
+class _Reading:
+    """How far this member is in one peer's list for one lane."""
+
+    def __init__(self) -> None:
+        self.rest: Ref | None = None  # the highest entry that it has yet to see
+        self.asked = False
+        self.put_off: Ref | None = None  # the highest that it could not follow, and had no room to keep
+        self.resume_at = 0.0
+
+
+class _Writing:
+    """What one link has yet to be told."""
+
+    def __init__(self, lanes: list[Lane]) -> None:
+        self.pages: dict[Lane, Ref | None] = dict.fromkeys(lanes)  # where each begins
+        self.fresh: list[Header] = []
+        self.more: dict[int, Ref] = {}
+        self.complete = False
+
+
+class Handovers:
     def __init__(
         self,
-        limits: Limits,
-        store: Store,
-        epochs: Epochs,
-        streams: Streams,
-        payloads: Payloads,
-        order: Order,
-        origin: Origin,
-        now: float,
+        context: Context,
+        chains: Chains,
+        deliveries: Deliveries,
+        fetching: Fetching,
+        confirm: Callable[[Lane, Ref], None],
     ) -> None:
-        self._limits, self._store, self._epochs, self._streams = limits, store, epochs, streams
-        self._payloads, self._order, self._origin = payloads, order, origin
-        self._epoch = epochs.open[0]
-        self._unheld: dict[Stream, int] = {}  # the most that n - f members have been seen to hold of each
-        self._carried: dict[Stream, int] = {}  # in this epoch, up to here
-        self._on_the_way: dict[bytes, bytes | None] = {}  # by id: the key of the row, if it was kept
-        self._waiting: dict[Stream, tuple[int, list[Parcel]]] = {}  # by lane: the slot that cannot land yet
-        self._lanes: dict[Stream, None] = {}  # the carry lanes of open epochs
-        self._kept: dict[bytes, _Kept] = {}  # by key
-        self._marks = Marks(store)
-        self._comparisons = Comparisons(limits.timing, store, epochs, streams)
-        # By peer that runs the oldest epoch here: where the log was when it last said that this was open.
-        self._met = read_note(store, "met", dict[str, int], {})
-        self._met_at: dict[str, float] = {}  # and when that was, in this life
-        self._checked_at = self._spread_at = now
-        for key, row in store.scan(tables.PARCEL):
-            stream, slot = read_slot_key(key[:-_DIGEST_BYTES])
-            self._kept[tables.PARCEL + key] = _Kept(streams.open(stream), slot, row[:1])
-        self.on_sealed(now)
+        self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
+        self._store, self._confirm = context.store, confirm
+        self.named: dict[Lane, dict[Ref, Named]] = {}
+        self._reading: dict[Link, dict[Lane, _Reading]] = {}
+        self._writing: dict[Link, _Writing] = {}
+        self._forgetting: Iterator[None] | None = None
 
-    def keep_votes(self, stream: Stream) -> None:
-        """Call it before a uniform epoch's stream is shed. A parcel lands only once it is stable."""
-        for slot, instance in stream.instances.items() if stream.name.lane != CARRY else ():
-            voted = dict.fromkeys(each for _, each in instance.sent) if slot >= stream.taken else {}
-            for each in voted:
-                if each.held and is_authentic(self._epochs, stream.name, slot, each.raw, each.value):
-                    self._keep(self._parcel(stream, slot, each.raw), _VOTED)
+    def load(self) -> None:
+        for lane in self._context.lanes.values():
+            for ref, vouch in self._list(lane):
+                if not vouch.settled and self._context.running.quorums.is_quorum(vouch.vouchers):
+                    self._on_stable(lane, ref, vouch)
 
-    def on_sealed(self, now: float) -> None:
-        if self._epoch is not self._epochs.open[0]:
-            self._epoch, self._carried, self._on_the_way = self._epochs.open[0], {}, {}
-            self._origin.forget_parcels()
-            self._marks.clear()
-        self._unheld, self._spread_at, self._lanes = {}, now, {}
-        for stream in self._streams:
-            self.on_taken(stream)
+    def begin_epoch(self) -> None:
+        """Rule 7: the heads are the handover."""
+        rows.clear(self._store, rows.NAMED)
+        self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
+        for lane in self._context.lanes.values():
+            for ref, header in self._chains.heads(lane):
+                if ref.epoch < self._context.running.id:
+                    self._count(lane, ref, _Vouch(header, 0), self._context.running.bit)
 
-    def on_taken(self, stream: Stream) -> None:
-        """For a carry lane, or a stream of an epoch that this member does not run."""
-        if stream.name.lane == CARRY and stream.epoch is not None:
-            self._lanes[stream] = None
-            self._count_landed()
-        if stream.name.epoch < self._epochs.seals.open_from and stream.taken:
-            roster = self._epochs.rosters.get(stream.name.epoch)
-            if roster is not None and roster.signers:
-                self._unheld.setdefault(stream, 0)
+    def on_common(self, link: Link) -> None:
+        self._writing[link] = _Writing(list(self._context.lanes.values()))
+        self._reading[link] = {}
+        for waiting in self.named.values():  # it will name them again, unless it has lost its folder
+            for ref, named in list(waiting.items()):
+                named.vouchers &= ~link.peer.bit
+                named.want.sources.pop(link.peer, None)
+                if not named.vouchers:
+                    del waiting[ref]
+        link.wake()
 
-    def on_status(self, peer: Peer, status: Status, position: int, now: float) -> None:
-        if status.handed_over is not None and status.oldest <= peer.epoch:
-            self._on_finished(peer.name, status.oldest, status.handed_over)
-        if 0 < status.oldest_open <= self._epoch.number and status.oldest <= self._epoch.number:
-            self._met_at[peer.name] = now
-            if self._met.get(peer.name) != position:
-                self._met[peer.name] = position
-                write_note(self._store, "met", self._met)
+    def on_disconnect(self, link: Link) -> None:
+        self._writing.pop(link, None)
+        self._reading.pop(link, None)
 
-    def was_away(self, left: Epoch, now: float) -> bool:
-        """Whether a peer had sealed that epoch first, and no correct one has lately said that it was open."""
-        peers, since = self._epoch.peers, now - self._limits.timing.stall
-        met = [self._met_at.get(peer.name, -math.inf) for peer in peers if peer.name in self._met]
-        is_last = any(peer.status and peer.status.oldest_open > left.number for peer in peers)
-        return is_last and sum(when > since for when in met) < min(self._epoch.liars + 1, len(met))
+    # This member's list.
 
-    def on_overslept(self) -> None:
-        """Void keys may have given it other values than its peers have, which no count would show.
+    def _key(self, lane: Lane, ref: Ref) -> bytes:
+        return rows.lane_key(rows.NAMED, lane.id) + rows.descending(ref)
 
-        So it carries all that it has taken since more than f members last said that the epoch was open. Any f
-        may lie, or have overslept too.
-        """
-        self._dispute(self._unsure(0))
+    def _find(self, lane: Lane, ref: Ref) -> _Vouch | None:
+        data = self._store.get(self._key(lane, ref))
+        return None if data is None else _vouches.decode(data)
 
-    def compare(self) -> None:
-        """It may have overslept even so, and the last word that the epoch was open may have come late."""
-        self._comparisons.begin(self._unsure(_OVERTAKING))
+    def _list(self, lane: Lane, start: Ref | None = None, limit: int = -1) -> list[tuple[Ref, _Vouch]]:
+        first = rows.descending(start) if start else b""
+        found = self._store.scan(rows.lane_key(rows.NAMED, lane.id), first, limit)
+        return [(rows.read_descending(key), _vouches.decode(data)) for key, data in found]
 
-    def on_vouch(self, peer: Peer, vouch: Vouch) -> None:
-        if slots := self._comparisons.on_vouch(peer, vouch):
-            self._dispute({self._streams.by_id[vouch.stream]: slots})
+    def _count(self, lane: Lane, ref: Ref, vouch: _Vouch, vouchers: int) -> None:
+        is_quorum = self._context.running.quorums.is_quorum
+        if vouchers & ~vouch.vouchers and not is_quorum(vouch.vouchers):
+            vouch.vouchers |= vouchers
+            self._store.put(self._key(lane, ref), pack(vouch))
+            if is_quorum(vouch.vouchers):
+                self._on_stable(lane, ref, vouch)
 
-    def _unsure(self, margin: int) -> dict[Stream, range]:
-        met = sorted(
-            (self._met[peer.name] for peer in self._epoch.peers if peer.name in self._met), reverse=True
-        )
-        since = (met[: self._epoch.roster.f + 1][-1] if met else 0) - margin
-        unsure = {}
-        for stream in [each for each in self._unheld if not each.own and each.name.lane != CARRY]:
-            delivered = range(stream.floor, stream.delivered)
-            position = partial(self._streams.position, stream)
-            if slots := range(stream.floor + bisect_right(delivered, since, key=position), stream.taken):
-                unsure[stream] = slots
-        return unsure
+    def _on_stable(self, lane: Lane, ref: Ref, vouch: _Vouch) -> None:
+        """Rule 4."""
+        epoch = self._context.epoch
 
-    def _dispute(self, unsure: dict[Stream, range]) -> None:
-        for stream, slots in unsure.items():
-            for slot in reversed(slots):
-                self._keep(self._parcel(stream, slot, self._streams.value(stream, slot)), _DISPUTED)
-        self._marks.note_unsure({stream.id: slots for stream, slots in unsure.items()})
+        def settle() -> None:
+            self._confirm(lane, ref)
+            if self._context.epoch is epoch:
+                vouch.settled = True
+                self._store.put(self._key(lane, ref), pack(vouch))
 
-    def on_given_back(self, stream: Stream) -> None:
-        for key, kept in list(self._kept.items()):
-            if kept.stream is stream and kept.slot >= stream.taken and kept.why == _DISPUTED:
-                self._discard(key)
+        self._deliveries.deliver(lane, ref, vouch.header, settle)
 
-    def _on_finished(self, name: str, number: int, landed: int) -> None:
-        epoch = self._epochs.find(number)
-        if epoch is not None and number > 1 and landed > epoch.handed_over.get(name, -1):
-            epoch.handed_over[name] = landed
-            self._epochs.save()
-
-    def last_word(self, peer: Peer) -> tuple[int, int]:
-        said = [
-            (each.number, each.handed_over[peer.name])
-            for each in self._epochs.open
-            if peer.name in each.handed_over
-        ]
-        return max(said, default=(0, 0))
-
-    def _keep_its_word(self) -> None:
-        """Peers hold a member to what it said with a disk that it has lost, so it would carry in vain."""
-        epoch = self._epochs.open[0]
-        if said := epoch.vouched(
-            lambda peer: peer.handed_over[1] + 1 if peer.handed_over[0] == epoch.number else 0
-        ):
-            self._on_finished(epoch.config.name, epoch.number, said - 1)
-
-    def on_confirmed(self, value_id: bytes) -> None:
-        if (key := self._on_the_way.pop(value_id, None)) is not None and key in self._kept:
-            if self._kept[key].why == _VOTED:
-                self._discard(key)
+    def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
+        del self.named[lane][ref]
+        self._context.levels_changed = True
+        for link, writing in self._writing.items():
+            if len(writing.fresh) < MAX_HEADERS // 2:
+                writing.fresh.append(named.header)
             else:
-                self._kept[key].why = _ANSWERED
-                self._store.put(key, _ANSWERED)
+                writing.more[lane.id] = max(ref, writing.more.get(lane.id, ref))
+            link.wake()
+        self._count(lane, ref, _Vouch(named.header, 0), named.vouchers | self._context.running.bit)
 
-    # Carrying.
+    def _is_closed(self, ref: Ref) -> bool:
+        return ref.certificate < self._context.running.certificate.closed_before
 
-    def tick(self, now: float) -> None:
-        epoch, seals = self._epoch, self._epochs.seals
-        self._order.parcels |= dict.fromkeys(self._waiting)
-        if now < self._checked_at + self._limits.timing.lag:
+    def _is_past(self, lane: Lane, ref: Ref) -> bool:
+        """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
+        return self._chains.has_delivered(lane, ref) or (lane.is_skipped(ref) and not self._is_closed(ref))
+
+    def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
+        if self._find(lane, ref) or self._is_past(lane, ref):
+            link.say(Covered(lane.id, ref))
+
+    def on_more(self, link: Link, more: More) -> None:
+        self._writing[link].pages[self._context.lane(more.lane)] = more.ref
+        link.wake()
+
+    def is_writing(self, link: Link) -> bool:
+        return link in self._writing and not self._writing[link].complete
+
+    def fill(self, link: Link, frame: Frame) -> None:
+        writing = self._writing[link]
+        page = max(1, min(self._context.limits.heads, MAX_HEADERS) // 2)
+        while frame.room > 0 and (writing.pages or writing.fresh or writing.more or not writing.complete):
+            headers, writing.fresh = writing.fresh, []
+            more, writing.more = list(writing.more.items()), {}
+            while writing.pages and len(headers) + page <= MAX_HEADERS:
+                lane = next(iter(writing.pages))
+                start = writing.pages.pop(lane)
+                found = self._list(lane, start, page + 1)
+                headers += [vouch.header for _, vouch in found[:page]]
+                more += [(lane.id, ref) for ref, _ in found[page:]]
+            writing.complete |= not writing.pages
+            frame.add(pack(Handover(headers, more, writing.complete)))
+
+    # The peers' lists.
+
+    def on_handover(self, link: Link, handover: Handover) -> None:
+        context = self._context
+        for header in handover.headers:
+            lane, ref = context.lane(header.lane), ref_of(context.group, header)
+            if ref.epoch >= context.running.id:
+                raise Malformed("a handover of a batch that is not of an earlier epoch")
+            reading = self._reading[link].get(lane)
+            if reading and reading.asked and ref == reading.rest:
+                reading.rest, reading.asked = None, False
+            self._on_named(link, lane, ref, header)
+        for id, ref in handover.more:
+            self._note_rest(link, context.lane(id), ref)
+        link.handed_over |= handover.complete
+        self._context.levels_changed = True
+
+    def _on_named(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
+        if self.on_covered(link, lane, ref):
             return
-        self._checked_at = now
-        self._keep_its_word()
-        if not self._origin.ready or 1 + len(epoch.present()) < epoch.quorum:
-            self._spread_at = now
+        if self._is_past(lane, ref):
+            self._answer(link, lane, ref)
             return
-        self._comparisons.tick(now)
-        held = {stream: self._held(epoch, stream) for stream in self._unheld}
-        for stream, count in held.items():
-            if count > max(self._unheld[stream], self._carried.get(stream, 0)):
-                self._unheld[stream], self._spread_at = count, now
-            if count >= stream.taken or self._streams.is_doubted(stream):
-                del self._unheld[stream]
-        for key, kept in list(self._kept.items()):
-            if self._is_needless(key, kept):
-                self._discard(key)
-        if seals.recount and not self._unheld:
-            seals.recount = False
-            self._epochs.save()
-        if not self._unheld and all(kept.why == _ANSWERED for kept in self._kept.values()):
-            self._spread_at, may_finish = now, True
+        waiting = self.named.setdefault(lane, {})
+        if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
+            self._note_rest(link, lane, ref)
+            return
+        self._chains.check_header(lane, ref, header)
+        waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
+        self.on_covered(link, lane, ref)
+
+    def _answer(self, link: Link, lane: Lane, ref: Ref) -> None:
+        if self._is_closed(ref):
+            self._chains.marks.pin(lane, ref)
+        link.say(Covered(lane.id, ref))
+
+    def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
+        """Count the peer's vouch. Returns False if the batch is neither in this member's list nor waiting."""
+        lane.stir()
+        if named := self.named.get(lane, {}).get(ref):
+            if not named.vouchers & link.peer.bit:
+                named.want.due = self._context.now
+            named.vouchers |= link.peer.bit
+            named.want.sources[link.peer] = None
+        elif vouch := self._find(lane, ref):
+            self._count(lane, ref, vouch, link.peer.bit)
         else:
-            may_finish = now > self._spread_at + self._limits.timing.stall
-            is_due = may_finish or (now > self._spread_at + self._limits.timing.lag and self._is_scarce(held))
-            if is_due and not epoch.ignores_parcels(epoch.config.name):
-                self._carry(held)
-        if may_finish and not (self._owes(held) or self._comparisons.is_awaited):
-            self._on_finished(epoch.config.name, epoch.number, epoch.landed)
-
-    def _is_scarce(self, held: dict[Stream, int]) -> bool:
-        """Its own lanes wait for what is left, and that has too few holders to be sure to spread."""
-        epoch = self._epoch
-        return any(each.own for each in self._unheld) and all(
-            1 + sum(peer.taken(each.id) > held[each] for peer in epoch.present()) <= 2 * epoch.liars
-            for each in self._unheld
-        )
-
-    def _held(self, epoch: Epoch, stream: Stream) -> int:
-        held = epoch.held(stream.id, stream.saved)
-        return held if self._epochs.seals.recount else max(held, stream.stable)
-
-    def _is_needless(self, key: bytes, kept: _Kept) -> bool:
-        if kept.why == _VOTED:
-            there = self._digest(kept.stream, kept.slot)
-            return kept.slot < kept.stream.delivered and there in (None, key[-_DIGEST_BYTES:])
-        return kept.why == _ANSWERED and kept.slot < kept.stream.floor
-
-    def _owes(self, held: dict[Stream, int]) -> bool:
-        """What can never land, because it waits for something that nobody has, does not count."""
-        own = self._streams.by_origin.get(self._epoch.config.name, ())
-        lanes = (each for each in own if each.name.lane == CARRY and each.epoch is self._epoch)
-        return (
-            bool(self._on_the_way)
-            or any(instance.broadcast for each in lanes for instance in each.instances.values())
-            or any(held[stream] < stream.delivered for stream in self._unheld)
-            or any(
-                kept.slot < kept.stream.delivered
-                if kept.why == _DISPUTED
-                else kept.why == _VOTED
-                and kept.stream.delivered < kept.stream.stable
-                and not self._order.is_blocked(kept.stream)
-                for kept in self._kept.values()
-            )
-        )
-
-    def _carry(self, held: dict[Stream, int]) -> None:
-        """Only what can land, in the order in which it was delivered here, so that the lane never waits."""
-        for stream in self._unheld:
-            if held[stream] < stream.floor and (last := self._streams.last(stream)) is not None:
-                for peer in self._epoch.present():  # they can only skip
-                    if peer.taken(stream.id) < stream.floor:
-                        peer.say(last)
-        stopped: set[bytes] = set()
-        tails = (
-            takewhile(lambda item: item[1] not in stopped, self._tail(stream, held[stream]))
-            for stream in self._unheld
-        )
-        for _, stream_id, slot, raw in heapq.merge(*tails):
-            stream = self._streams.by_id[stream_id]
-            if self._follows_uncarried(stream, read_value(raw), held):
-                stopped.add(stream_id)
-            elif self._send(self._parcel(stream, slot, raw).packed(), None):
-                self._carried[stream] = slot + 1
-            else:
-                return
-        for key, kept in sorted(self._kept.items()):
-            stream, slot = kept.stream, kept.slot
-            if kept.why == _ANSWERED or key in self._on_the_way.values():
-                continue
-            count = held[stream] if stream in self._unheld else stream.taken
-            if slot > max(count, self._carried.get(stream, 0)) or min(count, slot) > stream.delivered:
-                continue
-            packed = (self._store.get(key) or b"")[1:]
-            parcel = unpack(packed, self._epoch.number)[0]
-            if slot >= stream.delivered and self._order.awaits(stream, slot, parcel.value):
-                continue
-            if not parcel.rival and self._follows_uncarried(stream, parcel.value, held):
-                continue
-            if not self._send(packed, key):
-                return
-            if slot >= stream.taken:
-                self._carried[stream] = max(self._carried.get(stream, 0), slot + 1)
-
-    def _follows_uncarried(self, stream: Stream, value: Value, held: dict[Stream, int]) -> bool:
-        """Whether it would wait for what must be carried too, and cannot be until the peers have skipped."""
-        named = ((self._streams.by_id.get(each), count) for each, count in value.after)
-        return any(
-            max(held[earlier], self._carried.get(earlier, 0)) < min(count, earlier.delivered)
-            for earlier, count in named
-            if earlier is not None and earlier is not stream and earlier in self._unheld
-            if earlier.flow == stream.flow and earlier.name.epoch <= stream.name.epoch
-        )
-
-    def _tail(self, stream: Stream, held: int) -> Iterator[tuple[float, bytes, int, bytes]]:
-        first = max(held, self._carried.get(stream, 0))
-        for slot in range(first, stream.taken) if stream.floor <= first and held <= stream.delivered else ():
-            raw = self._streams.value(stream, slot)
-            if slot < stream.delivered:
-                yield self._streams.position(stream, slot), stream.id, slot, raw
-            elif stream.name.lane == CARRY or self._order.awaits(stream, slot, read_value(raw)):
-                return
-            else:
-                yield math.inf, stream.id, slot, raw
-
-    def _send(self, packed: bytes, key: bytes | None) -> bool:
-        """Returns whether there was room."""
-        if len(self._on_the_way) >= PAGE or len(packed) > MAX_PARCEL or not self._origin.has_room(CARRY):
             return False
-        self._on_the_way[self._origin.carry(packed)] = key
         return True
 
-    def _parcel(self, stream: Stream, slot: int, raw: bytes) -> Parcel:
-        value = read_value(raw)
-        return Parcel(stream.id, slot, raw, value, read_payload(self._store, stream.id, slot, value))
+    def _note_rest(self, link: Link, lane: Lane, ref: Ref) -> None:
+        reading = self._reading[link].setdefault(lane, _Reading())
+        if reading.rest is None or ref > reading.rest:
+            reading.rest, reading.asked = ref, False
+        self.named.setdefault(lane, {})
+        lane.stir()
 
-    def _keep(self, parcel: Parcel, why: bytes) -> None:
-        key = _key(parcel)
-        if key not in self._kept or (self._kept[key].why, why) == (_VOTED, _DISPUTED):
-            self._kept[key] = _Kept(self._streams.by_id[parcel.stream], parcel.slot, why)
-            self._store.put(key, why + parcel.packed())
+    def may_follow(self, ref: Ref, named: Named) -> bool:
+        """Rules 8 and 10."""
+        return not self._is_closed(ref) or self._context.running.quorums.is_honest(named.vouchers)
 
-    def _discard(self, key: bytes) -> None:
-        del self._kept[key]
-        self._store.put(key, None)
-
-    # Landing.
-
-    def land(self) -> None:
-        order = self._order
-        while order.parcels:
-            lane = next(iter(order.parcels))
-            while (
-                order.delivering and lane.delivered < min(lane.taken, lane.stable) and self._land_next(lane)
+    def advance(self, lane: Lane) -> None:
+        if (waiting := self.named.get(lane)) is None:
+            return
+        context, chains = self._context, self._chains
+        by_peer: dict[Peer, list[Want]] = {}
+        for ref in sorted(waiting, reverse=True):
+            named = waiting[ref]
+            if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
+                context.levels_changed = True
+                for peer in waiting.pop(ref).want.sources:
+                    if peer.link and peer.link.common:
+                        self._answer(peer.link, lane, ref)
+            elif not self.may_follow(ref, named):
+                self._probe(lane, named)
+            elif (
+                chains.holds(lane, ref)
+                or lane.is_old(ref)
+                or lane.is_skipped(ref)
+                or chains.marks.may_have_forgotten(lane, ref)
             ):
-                order.parcels |= dict.fromkeys(self._waiting)
-            del order.parcels[lane]
+                self._vouch(lane, ref, named)
+            else:
+                for peer in named.want.sources:
+                    by_peer.setdefault(peer, []).append(named.want)
+        for peer, wants in by_peer.items():
+            self._fetching.pursue(lane, ("handover", peer), wants)
+        unread = False
+        for link, readings in self._reading.items():
+            if reading := readings.get(lane):
+                unread |= self._read_on(link, lane, reading)
+        if not waiting and not unread:
+            del self.named[lane]
 
-    def _land_next(self, lane: Stream) -> bool:
-        slot, waiting = lane.delivered, self._waiting.pop(lane, None)
-        self._order.advance_decided()
-        may_land = partial(self._may_land, lane.name.origin)
-        if waiting is not None and waiting[0] == slot and not all(map(may_land, waiting[1])):
-            self._waiting[lane] = waiting
-            return False
-        layers = unpack(self._parcel(lane, slot, self._streams.value(lane, slot)).payload, lane.name.epoch)
-        if not all(map(may_land, layers)):
-            self._waiting[lane] = slot, [each._replace(payload=b"") for each in layers]
-            return False
-        fits = [self._place(lane, parcel) for parcel in reversed(layers)]
-        self._order.deliver_next(lane, None if fits[0] else (flow_of(layers[-1].stream), layers[-1].value))
-        self._count_landed()
-        outer, carrier = layers[0], lane.name.origin
-        is_answer = (outer.rival or outer.doubled) and StreamName.read(outer.stream).origin != carrier
-        if lane.epoch is not None and not is_answer:
-            lane.epoch.brought[carrier] += 1
-        return True
+    def _probe(self, lane: Lane, named: Named) -> None:
+        """Peers that have delivered a batch of a closed epoch name it only if it is their head."""
+        context, want = self._context, named.want
+        if not named.probes:
+            named.probe_at = min(named.probe_at, context.now + context.timing.lag)
+        if context.now >= named.probe_at:
+            for link in context.common_links():
+                if not named.vouchers & link.peer.bit:
+                    link.say(Probe(lane.id, want.ref))
+            named.probe_at = context.now + context.timing.retry * 2 ** min(named.probes, 8)
+            named.probes += 1
+        lane.wake(named.probe_at)
 
-    def _count_landed(self) -> None:
-        for epoch in self._epochs.open:
-            epoch.landed = sum(lane.delivered for lane in self._lanes if lane.epoch is epoch)
+    def _read_on(self, link: Link, lane: Lane, reading: _Reading) -> bool:
+        """Ask for the next page once there is room. Returns whether any of the list is unread."""
+        context, waiting = self._context, self.named[lane]
+        if reading.rest is None and reading.put_off:
+            if context.now < reading.resume_at:
+                lane.wake(reading.resume_at)
+                return True
+            reading.rest, reading.put_off = reading.put_off, None
+        if reading.rest and not reading.asked:
+            its = [ref for ref, each in waiting.items() if each.first is link.peer]
+            if len(its) > context.limits.heads // 2:
+                if not all(waiting[ref].want.tried or waiting[ref].probes > 1 for ref in its):
+                    return True
+                for ref in its:
+                    for peer in waiting.pop(ref).want.sources:
+                        self._put_off(peer.link, lane, ref)
+            reading.asked = True
+            link.say(More(lane.id, reading.rest))
+        return bool(reading.rest or reading.put_off)
 
-    def _may_land(self, carrier: str, parcel: Parcel) -> bool:
-        """A value that lands is delivered at once, so that none can hold up the parcels behind it."""
-        if StreamName.read(parcel.stream).epoch >= self._epochs.seals.open_from:
+    def _put_off(self, link: Link | None, lane: Lane, ref: Ref) -> None:
+        if link and link in self._reading:
+            reading = self._reading[link].setdefault(lane, _Reading())
+            reading.put_off = max(ref, reading.put_off or ref)
+            reading.resume_at = self._context.now + self._context.timing.stall
+            lane.wake(reading.resume_at)
+
+    def is_level(self, link: Link) -> bool:
+        """Whether this member vouches for all that the peer has handed over, as far as it may."""
+        if not link.handed_over or any(lane.fills_gap for lane in self._context.lanes.values()):
             return False
-        if (stream := self._streams.open_on_word(carrier, parcel.stream, self._checked_at)) is None:
-            return False
-        if stream.delivered != parcel.slot:
-            return stream.delivered > parcel.slot
-        if stream.taken == parcel.slot < stream.overtaken:
-            return False  # the slot's own value must be fetched, or be reported as missed
-        # Only the parcel's own proof of a dispute counts, since the others may have nothing in the slot.
-        order, value = self._order, parcel.value
-        return bool(parcel.rival) or not (
-            order.awaits(stream, parcel.slot, value) or order.by_time.holds_parcel(stream, value)
+        for reading in self._reading[link].values():
+            if any(ref and not self._is_closed(ref) for ref in (reading.rest, reading.put_off)):
+                return False
+        return not any(
+            named.vouchers & link.peer.bit and self.may_follow(ref, named)
+            for waiting in self.named.values()
+            for ref, named in waiting.items()
         )
 
-    def _place(self, lane: Stream, parcel: Parcel) -> bool:
-        """Returns False if its slot holds another value, or may have."""
-        stream, slot = self._streams.by_id[parcel.stream], parcel.slot
-        if stream.taken == slot:
-            instance = stream.instance(slot)
-            instance.decided = instance.candidate(parcel.raw)
-            self._payloads.hold(stream, slot, instance.decided, parcel.payload, stream.name.origin)
-            self._order.advance(stream)
-            self._marks.note_unsure({stream.id: range(slot, slot + 1)})
-        is_marked = _key(parcel) in self._marks
-        if (there := self._digest(stream, slot)) is not None:
-            fits = there == digest(parcel.raw)
-        else:  # if it was skipped, it has been counted as missed, unless the slot had two
-            fits = not (parcel.rival or summaries.is_folded(self._store, stream, slot))
-        may_lack_first = there is None or self._marks.is_unsure(stream.id, slot)
-        if parcel.doubled and fits and may_lack_first and not is_marked:
-            self._order.miss_doubled(lane)
-        if is_counted := parcel.doubled or (parcel.rival and there is None):  # the latter is delivered
-            self._marks.add(_key(parcel))
-        is_known = is_counted or is_marked
-        has_landed = stream.name.lane != CARRY or stream.delivered > slot
-        if not fits and has_landed and slot >= stream.floor:
-            self._answer(self._parcel(stream, slot, self._streams.value(stream, slot)), parcel)
-        elif not fits and stream.name.lane != CARRY and not is_known:
-            self._keep(parcel._replace(doubled=True), _DISPUTED)  # for those that lack its first value
-        if stream.delivered == slot:
-            self._order.deliver_next(stream, None)
-        return fits
+    # Rule 10.
 
-    def _answer(self, own: Parcel, other: Parcel) -> None:
-        """A member that has skipped the slot has counted one value, so it needs proof of all the others."""
-        if _key(own) in self._kept and not other.rival:
-            self._keep(other._replace(rival=own.raw, doubled=False), _DISPUTED)
-        self._keep(own._replace(rival=other.raw), _DISPUTED)
+    def forget(self) -> None:
+        """Once every member has handed over again, drop the short hashes of closed epochs."""
+        context = self._context
+        if self._forgetting is None:
+            links = [peer.link for peer in context.running.peers]
+            if not all(link and link.handed_over and self.is_level(link) for link in links) or any(
+                reading.rest for readings in self._reading.values() for reading in readings.values()
+            ):
+                return
+            self._forgetting = self._forget(context.running.certificate.closed_before)
+        for steps, _ in enumerate(self._forgetting):
+            if steps == 256:
+                context.wake(context.now)
+                break
 
-    def _digest(self, stream: Stream, slot: int) -> bytes | None:
-        """Of the value in the slot, if it is known."""
-        if slot < stream.floor:
-            return next(iter(self._streams.digests(stream, slot, slot + 1)), None)
-        return digest(self._streams.value(stream, slot)) if slot < stream.taken else None
+    def _forget(self, before: int) -> Iterator[None]:
+        chains = self._chains
+        for lane in list(self._context.lanes.values()):
+            while lane.tasks:
+                yield
+            for ref, _ in self._list(lane):
+                if self._is_closed(ref) and chains.has_delivered(lane, ref):
+                    chains.marks.pin(lane, ref)
+            yield from chains.marks.forget(lane, before)

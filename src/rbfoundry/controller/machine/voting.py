@@ -1,392 +1,439 @@
-"""Runs the step function in every open instance: votes in, votes and decisions out.
+"""Rule 2: each slot is one instance of its origin's protocol, which `core.step` runs on the batch's hash.
 
 It keeps true what the proof assumes of a correct node.
 
-- *It never forgets.* A vote leaves only once the state that justified it is on disk. Against a disk that goes
-  back in time, each vote also carries that state in a sealed receipt, which its receivers hand back.
-- *Its messages arrive.* Open votes are sent again on each connection, and whenever a peer had no room for
-  them. Room is counted by peer and flow, and a stream's lowest open slot always has some, so each slot gets
-  its turn.
+- *It never forgets.* An instance is saved whenever it acts, before its votes leave.
+- *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
+  had no room for them. The lowest undecided slot always has room, so each slot gets its turn.
+- *A message holds its value.* A vote counts only once the batch is held, so every correct voter can serve it.
 """
 
-from collections.abc import Sequence
+import math
 
-from msgspec import Raw
-
-from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine import receipts
-from rbfoundry.controller.machine.order import CANDIDATE_OVERHEAD, Order
-from rbfoundry.controller.machine.outbox import Job, Outbox
-from rbfoundry.controller.machine.payloads import Payloads
-from rbfoundry.controller.machine.peers import Peer, Peers
-from rbfoundry.controller.machine.store import Commits
-from rbfoundry.controller.machine.streams import Candidate, Instance, Stream, Streams
-from rbfoundry.controller.machine.wire import (
-    CARRY,
-    MAX_FRAME_BYTES,
-    PAGE,
-    PIECE_BYTES,
-    Again,
-    Malformed,
-    Recall,
-    StreamName,
-    Vote,
-    Votes,
-    encode,
-    pages,
-    read_value,
-)
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import expand, inline, ref_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.instance import Candidate, Instance, Slots
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.pacing import Pacing
+from rbfoundry.controller.machine.serving import Serving
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wire import Again, Batch, Inline, Malformed, Ref, Vote, pack
 from rbfoundry.core.step import LocalRule
 
-_MOST_RECALLED = 1 << 15  # votes from one peer
-
-Outgoing = dict[tuple[Stream, int], list[Vote]]  # by stream and ranks
-
-
-def vote_bytes(vote: Vote) -> int:
-    return len(vote[2]) + len(vote[3]) + 16
+_CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
 
 
 class Voting:
     def __init__(
-        self,
-        name: str,
-        limits: Limits,
-        commits: Commits,
-        peers: Peers,
-        streams: Streams,
-        payloads: Payloads,
-        order: Order,
-        first_start: bool,
+        self, context: Context, chains: Chains, fetching: Fetching, serving: Serving, vouching: Vouching
     ) -> None:
-        self.recovered = False  # until the peers have answered, votes are counted but not acted on
-        self.messages_sent = self.messages_received = 0  # to and from other members
-        self._name, self._limits, self._commits, self._peers = name, limits, commits, peers
-        self._streams, self._payloads, self._order, self._first_start = streams, payloads, order, first_start
-        # By the peer that has filled a quota: it and the origin, if the junk must have come from one of them.
-        self.crowding: dict[str, tuple[str, ...]] = {}
-        self._ahead = max(limits.slots // 8, 4)  # undecided slots of one stream that are worked on at once
-        self._own_recalled: list[tuple[Stream, int]] = []  # slots that may await a lost life's payload
-        self._unsaved: Outgoing = {}
-        self._syncing: Outgoing = {}
-        self._ready: Outgoing = {}
-        # Votes are numbered as they are cast. These are the last to be cast, committed, synced and sent.
-        self._cast = self._committed = self._synced = self._sent = 0
-        self._dropped: dict[Stream, dict[Peer, tuple[int, int]]] = {}  # the slots that had no room
-        self._postponed = {stream: set(stream.instances) for stream in streams if stream.instances}
+        self.context, self.chains, self.vouching = context, chains, vouching
+        self._fetching, self._serving = fetching, serving
+        self._pacing = Pacing(context)
+        self.lanes: dict[Lane, Slots] = {}
+        self._owed: dict[Link, tuple[dict[Instance, None], dict[Instance, None]]] = {}  # ordinary and urgent
+        self._unsaved: dict[Instance, None] = {}
 
-    @property
-    def awaits_own_payload(self) -> bool:
-        while self._own_recalled:
-            stream, slot = self._own_recalled[-1]
-            if slot in stream.instances and stream.instances[slot].awaits_payload:
-                return True
-            self._own_recalled.pop()
-        return False
+    def load(self) -> None:
+        context = self.context
+        for key, data in context.store.scan(rows.INSTANCE):
+            lane = context.lane(int.from_bytes(key[:4]))
+            slots, slot = self.slots(lane), int.from_bytes(key[4:])
+            instance = slots.instances[slot] = Instance(slots, slot)
+            instance.restore(data, context.running.id)
+            slots.base = min(slots.base, slot)
+            if (hash := instance.node.delivered) is not None:
+                slots.decided[slot] = ref = instance.candidates[hash].ref
+                self.vouching.expect(lane, ref)
 
-    def propose(self, stream: Stream, slot: int, candidate: Candidate) -> None:
-        instance = stream.instances[slot]
-        instance.broadcast, instance.proposed, instance.disputed = candidate, True, bool(instance.recalled)
-        self.act(stream, slot, instance, candidate, stream.program.on_broadcast)
-        if (
-            instance.decided is None
-        ):  # if the peers have pruned it by the next start, their digests can prove it
-            self._streams.acted[stream, slot] = None
+    def save(self) -> None:
+        for instance in self._unsaved:
+            self.context.store.put(instance.key, instance.saved())
+        self._unsaved.clear()
 
-    def on_votes(self, peer: Peer, section: Votes) -> None:
-        if (stream := self._stream(peer, section.stream)) is None:
+    def end_epoch(self) -> None:
+        for slots in self.lanes.values():
+            for instance in list(slots.instances.values()):
+                self._drop(instance)
+        rows.clear(self.context.store, rows.INSTANCE)
+        self.lanes, self._owed = {}, {}
+
+    def slots(self, lane: Lane) -> Slots:
+        if (slots := self.lanes.get(lane)) is None:
+            epoch = self.context.running
+            if (origin := epoch.certificate.index.get(lane.key)) is None:
+                raise Malformed("a vote in a lane that the epoch lacks")
+            slots = self.lanes[lane] = Slots(lane, epoch, epoch.plans[origin], self.vouching.tally(lane))
+        return slots
+
+    def instance(self, lane: Lane, slot: int) -> Instance:
+        """Opens it if need be."""
+        slots = self.slots(lane)
+        if (instance := slots.instances.get(slot)) is None:
+            instance = slots.instances[slot] = Instance(slots, slot)
+        return instance
+
+    def limit(self, lane: Lane) -> int:
+        """The first slot that may not be opened yet."""
+        return self.vouching.tally(lane).saved.stable_slots + self.context.limits.slots
+
+    # The steps of the protocol.
+
+    def propose(self, lane: Lane, ref: Ref) -> None:
+        """Start the instance of an own batch, which is held."""
+        if ref.slot < self.slots(lane).base:
             return
-        self.messages_received += len(section.items)
-        name, instances, rank = peer.name, stream.instances, stream.ranks[peer.name]
-        tests, types = stream.tests[rank], stream.program.types
-        for slot, kind, raw, receipt in section.items:
-            if kind >= types:
-                raise Malformed("a vote of an unknown type")
-            instance = instances.get(slot)
-            if (instance.finished if instance else slot < stream.base) or not tests[kind]:
-                continue
-            if instance is None or (candidate := instance.candidates.get(raw)) is None:
-                if not self._has_room(peer, stream, slot, instance):
-                    continue
-                value = read_value(raw)
-                if instance is None:
-                    instance = instances[slot] = Instance(stream.program)
-                candidate = instance.candidates[raw] = Candidate(raw, value, not value.size, peer)
-                cost = len(raw) + CANDIDATE_OVERHEAD
-                peer.introduced[stream.flow] = peer.introduced.get(stream.flow, 0) + cost
-            if instance.receive(rank, kind, candidate):
-                candidate.receipts.append((name, kind, receipt))
-                senders = instance.received[kind, candidate]
-                for count, counted in tests[kind]:
-                    # Only a vote that completes a test can enable a rule. Any may be a source of the payload.
-                    if (senders & counted).bit_count() == count or not candidate.held:
-                        self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
-                        break
-        self._order.advance_decided()
+        instance = self.instance(lane, ref.slot)
+        if instance.node.broadcast is None:
+            instance.node.broadcast = ref.hash
+            self._on_held(instance, instance.candidate(ref))
+            self._unsaved[instance] = None
+            record = self.chains.record(lane, ref)
+            if record and record.weight > self.context.limits.inline_bytes:
+                for link in self.context.common_links():
+                    self._serving.push(link, lane, ref)
+            self.act(instance, ref.hash, instance.node.program.on_broadcast)
 
-    def receive(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rank: int, kind: int
-    ) -> None:
-        """This member's vote to itself."""
-        if instance.receive(rank, kind, candidate):
-            self.act(stream, slot, instance, candidate, stream.program.on_receive[kind])
-
-    def act(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, rules: Sequence[LocalRule]
-    ) -> None:
-        """Once a value is decided no other is acted on: votes for another cannot help to spread it."""
-        if instance.decided is not None and instance.decided is not candidate:
+    def on_vote(self, peer: Peer, vote: Vote) -> None:
+        context = self.context
+        lane = context.lane(vote.lane)
+        slots = self.slots(lane)
+        peer.traffic.votes_received += 1
+        if vote.type >= slots.program.types:
+            raise Malformed("a vote of an unknown type")
+        if vote.slot < slots.base or lane.given_up:
             return
-        if not self.recovered or (instance.decided is None and self._must_wait(stream, slot, instance)):
-            self._postponed.setdefault(stream, set()).add(slot)
-        elif candidate.held:
-            sends, delivered = instance.run(rules, candidate)
-            for kind, ranks in sends:
-                self.cast(stream, slot, instance, candidate, kind, ranks)
-            if delivered:
-                self.decide(stream, slot, instance, candidate)
-        elif instance.has_step(candidate):
-            self._payloads.want(stream, slot, candidate)
-
-    def cast(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, ranks: int
-    ) -> None:
-        rank, outgoing = stream.program.rank, self._ready
-        if stream.saves_votes:
-            self._streams.acted[stream, slot] = None
-        if others := ranks & ~(1 << rank):
-            self._cast += 1
-            if _waits_for_disk(stream):
-                self._commits.wanted, outgoing = True, self._unsaved
-            receipt = receipts.make(stream, slot, instance, candidate, kind)
-            candidate.cast.append((kind, others, receipt, self._cast))
-            outgoing.setdefault((stream, others), []).append((slot, kind, candidate.raw, receipt))
-            if slot >= stream.voted:
-                stream.voted = slot + 1
-            self.messages_sent += others.bit_count()
-        if ranks != others:
-            self.receive(stream, slot, instance, candidate, rank, kind)
-
-    def decide(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
-        for kind, ranks in stream.duties:
-            if ranks & ~instance.sent.get((kind, candidate), 0):
-                if stream.saves_votes:  # what has made it deliver may yet make it send
-                    self._streams.acted[stream, slot] = None
-                break
+        batch, header = vote.batch, None
+        if isinstance(batch, Inline):
+            header = expand(vote, batch, slots.epoch.id)
+            ref = ref_of(context.group, header)
         else:
-            instance.finished = True
-        if stream.program.rank or self._trusts_own_word(stream, instance):
-            self._order.decide(stream, slot, instance, candidate)
-
-    def _trusts_own_word(self, stream: Stream, instance: Instance) -> bool:
-        """An origin delivers on its own word only if no lost life can have put another value in the slot.
-
-        Otherwise it learns from witnesses what the slot holds.
-        """
-        epoch = stream.epoch
-        if self._first_start or epoch is None or not epoch.config.liars:
-            return True
-        answered = all(peer.answered >= epoch.number for peer in epoch.peers)
-        return instance.proposed and answered and not instance.disputed
-
-    def _must_wait(self, stream: Stream, slot: int, instance: Instance) -> bool:
-        if not stream.quiet_below <= slot < stream.base + self._limits.slots:
-            return True
-        if (slot >= stream.taken + self._ahead or slot >= stream.reach) and not stream.own:
-            return True
-        if stream.name.lane == CARRY and stream.epoch and stream.epoch.ignores_parcels(stream.name.origin):
-            return True
-        return bool(instance.recalled) and instance.awaits_payload
-
-    def resume_all(self) -> None:
-        for stream in list(self._postponed):
-            self.resume(stream)
-
-    def resume(self, stream: Stream) -> None:
-        """Take the steps that were put off."""
-        if (slots := self._postponed.get(stream)) is None:
+            ref = Ref(*slots.epoch.id, vote.slot, batch)
+        if (found := self._admit(peer, slots, ref)) is None:
             return
-        reach = min(stream.taken + (self._limits.slots if stream.own else self._ahead), stream.reach)
-        due = sorted(slot for slot in slots if slot < reach)
-        slots.difference_update(due)
-        if not slots:
-            del self._postponed[stream]
-        for slot in due:
-            for candidate in stream.candidates(slot):
-                if (instance := stream.instances.get(slot)) is not None:
-                    self.act(stream, slot, instance, candidate, stream.program.rules)
+        instance, candidate = found
+        candidate.holders |= peer.bit
+        if not candidate.held and not candidate.stored and header and isinstance(batch, Inline):
+            self.chains.check_header(lane, ref, header)
+            self.chains.add(lane, ref, self.chains.check_body(lane, header, batch.body), batch.body)
+            self._on_stored(instance, candidate, len(batch.body))
+        if candidate.held:
+            self.receive(instance, slots.rank_of[peer.index], vote.type, ref.hash)
+        else:
+            candidate.votes[slots.rank_of[peer.index], vote.type] = None
+            self._want(slots, candidate, peer)
 
-    def on_payload(self, stream: Stream, slot: int, instance: Instance, candidate: Candidate) -> None:
-        recalled, instance.recalled = instance.recalled, []
-        for vote in recalled:
-            if vote[1] is candidate:
-                self._adopt(stream, slot, instance, *vote[1:])
-            else:
-                instance.recalled.append(vote)
-        self.act(stream, slot, instance, candidate, stream.program.rules)
+    def receive(self, instance: Instance, rank: int, kind: int, hash: bytes) -> None:
+        """A vote that counts. This member's votes to itself come here too."""
+        node = instance.node
+        if node.receive(rank, kind, hash):
+            senders = node.received[kind, hash]
+            for count, counted in instance.slots.tests[rank][kind]:
+                if (
+                    senders & counted
+                ).bit_count() == count:  # only a test that it completes can enable a rule
+                    self.act(instance, hash, node.program.on_receive[kind])
+                    break
 
-    def _stream(self, peer: Peer, stream_id: bytes) -> Stream | None:
-        """The stream, if both this member and the peer, under the keys that it has shown, vote in it."""
-        stream = self._streams.by_id.get(stream_id)
-        if stream is None and self._streams.epoch_of(StreamName.read(stream_id)):
-            stream = self._streams.open(stream_id)
-        return stream if stream and peer.name in stream.ranks and stream.name.epoch <= peer.epoch else None
+    def act(self, instance: Instance, hash: bytes, rules: tuple[LocalRule, ...]) -> None:
+        """Once a batch is decided no other is acted on, since votes for another cannot help to spread it."""
+        node = instance.node
+        if (
+            instance.lane.caught_up
+            and node.delivered in (None, hash)
+            and (instance.begun or self._begin(instance, hash))
+        ):
+            sends, decided = node.run(rules, hash)
+            if decided:
+                self.decide(instance, hash)
+            for kind, ranks in sends:
+                self.cast(instance, hash, kind, ranks)
 
-    # Room for votes.
+    def cast(self, instance: Instance, hash: bytes, kind: int, ranks: int) -> None:
+        slots, lane = instance.slots, instance.lane
+        self._unsaved[instance] = None
+        instance.cast.append((hash, kind, ranks))
+        if slots.epoch.quorums.uniform:
+            self.vouching.expect(lane, instance.candidates[hash].ref)
+        for peer in slots.receivers(ranks):
+            if (link := peer.link) and link.common:
+                self._owed[link][lane.urgent][instance] = None
+                link.wake()
+        if ranks >> slots.program.rank & 1:
+            self.receive(instance, slots.program.rank, kind, hash)
 
-    def _has_room(self, peer: Peer, stream: Stream, slot: int, instance: Instance | None) -> bool:
-        """For a value that is new here."""
-        introduced = 0
-        if instance is not None:
-            introduced = sum(each.introducer is peer for each in instance.candidates.values())
-            if instance.decided is not None:
-                return False
-            if introduced >= stream.running_epoch.most_values:
-                self.crowding.setdefault(peer.name, (peer.name, stream.name.origin))
-                return False
-        in_window = slot < stream.base + self._limits.slots
-        if in_window and peer.introduced.get(stream.flow, 0) < self._limits.vote_bytes:
-            return True
-        if slot == stream.base or (slot < self._near(stream) and introduced < stream.program.types):
-            return True
-        if in_window and stream.running_epoch.repeats_hearsay:
-            self.crowding.setdefault("", ())
-        elif in_window:
-            self.crowding.setdefault(peer.name, (peer.name, stream.name.origin))
-        dropped = self._dropped.setdefault(stream, {})
-        start, stop = dropped.get(peer, (slot, slot))
-        dropped[peer] = min(start, slot), max(stop, slot + 1)
-        return False
+    def decide(self, instance: Instance, hash: bytes) -> None:
+        candidate = instance.candidates[hash]
+        self._unsaved[instance] = None
+        instance.slots.decided[instance.slot] = candidate.ref
+        instance.slots.release(candidate)
+        instance.lane.stir()
 
-    def _near(self, stream: Stream) -> int:
-        """Slots below this have room for a value of each type, whatever is in the others.
+    def _begin(self, instance: Instance, hash: bytes) -> bool:
+        """Returns False if the instance must wait for its turn."""
+        slots, lane = instance.slots, instance.lane
+        if self._pacing.free_at(lane) > self.context.now or (
+            slots.paced and min(slots.paced) < instance.slot
+        ):
+            slots.paced.add(instance.slot)
+            lane.stir()
+            return False
+        if record := self.chains.record(lane, instance.candidates[hash].ref):
+            self._pacing.charge(lane, record)
+        instance.begun = True
+        return True
 
-        Some protocols pass on a liar's vote, and its junk then fills the quota of a correct peer.
-        """
-        slots, used = self._limits.slots, stream.base
-        return stream.base + 1 + min(slots // 8, used if stream.name.generation else used + slots // 64)
+    def _release_paced(self, slots: Slots) -> None:
+        while slots.paced and self._pacing.free_at(slots.lane) <= self.context.now:
+            slot = min(slots.paced)
+            slots.paced.remove(slot)
+            if instance := slots.instances.get(slot):
+                self._act_on_all(instance)
+        if slots.paced:
+            slots.lane.wake(self._pacing.free_at(slots.lane))
 
-    def on_moved(self, stream: Stream) -> None:
-        """Ask again for the votes that now have room."""
-        for peer, (first, last) in self._dropped.pop(stream, {}).items():
-            roomy = peer.introduced.get(stream.flow, 0) <= self._limits.vote_bytes // 2
-            start = max(first, stream.base)
-            stop = min(last, stream.base + self._limits.slots if roomy else self._near(stream))
-            if start < stop:
-                peer.say(Again(stream.id, start, stop))
-                stream.crowded_below = max(stream.crowded_below, stop)
-            if max(start, stop) < last:
-                self._dropped.setdefault(stream, {})[peer] = max(start, stop), last
+    def resume(self, lane: Lane) -> None:
+        """The member has caught up, so it takes the steps that it had put off."""
+        if slots := self.lanes.get(lane):
+            for slot in sorted(slots.instances):
+                self._act_on_all(slots.instances[slot])
+
+    def _act_on_all(self, instance: Instance) -> None:
+        for hash, candidate in list(instance.candidates.items()):
+            if candidate.held:
+                self.act(instance, hash, instance.node.program.rules)
+
+    # Getting the batches.
+
+    def _admit(
+        self, peer: Peer, slots: Slots, ref: Ref, asks_again: bool = True
+    ) -> tuple[Instance, Candidate] | None:
+        """Returns None if the peer has used up its room, and then notes that it must be asked again."""
+        instance = slots.instances.get(ref.slot)
+        if instance and (candidate := instance.candidates.get(ref.hash)):
+            return instance, candidate
+        if instance and (
+            instance.node.delivered is not None
+            or sum(each.introducer is peer for each in instance.candidates.values()) >= slots.most_batches
+        ):
+            return None
+        if ref.slot >= self._room(slots, peer):
+            if asks_again:
+                start, stop = slots.dropped.get(peer, (ref.slot, ref.slot))
+                slots.dropped[peer] = min(start, ref.slot), max(stop, ref.slot + 1)
+            return None
+        instance = self.instance(slots.lane, ref.slot)
+        candidate = instance.candidate(ref, peer)
+        if self.chains.attach(slots.lane, ref):
+            self._on_held(instance, candidate)
+        return instance, candidate
+
+    def _room(self, slots: Slots, peer: Peer) -> int:
+        """The first slot in which the peer has no room for a new batch."""
+        limit = self.limit(slots.lane)
+        if slots.introduced.get(peer, 0) * _CANDIDATE_BYTES < self.context.limits.vote_bytes:
+            return limit
+        return min(limit, slots.tally.own_slots + 1)
+
+    def on_pushed(self, peer: Peer, lane: Lane, ref: Ref, batch: Batch) -> None:
+        """A piece that nobody asked for. An origin sends its large batches to all."""
+        context = self.context
+        if lane.key != peer.key or ref.epoch != context.running.id or lane.given_up:
+            return
+        slots = self.slots(lane)
+        if ref.slot < slots.base or not self._may_store(slots, peer, ref):
+            return
+        if (found := self._admit(peer, slots, ref, asks_again=False)) and not found[1].held:
+            instance, candidate = found
+            want = candidate.want = candidate.want or Want(ref, context.now + context.timing.lag)
+            want.sources[peer] = None
+            # The origin's uplink serves everyone at once. While it makes progress, nobody else is asked.
+            size = self._fetching.sources.take(peer, lane, ref, batch) * context.running.certificate.n
+            want.due = min(
+                want.due + size / context.limits.progress_bytes, context.now + context.timing.stall
+            )
+            if batch.offset + len(batch.data) == batch.length:
+                want.due = min(want.due, context.now + context.timing.lag)
+                slots.look_at.clear()
+                self._on_stored(instance, candidate, batch.length)
+
+    def _may_store(self, slots: Slots, peer: Peer, ref: Ref) -> bool:
+        roomy = slots.stored.get(peer, 0) < self.context.limits.payload_bytes
+        return roomy or ref.slot <= slots.tally.own_slots
+
+    def _want(self, slots: Slots, candidate: Candidate, peer: Peer) -> None:
+        context = self.context
+        want = candidate.want = candidate.want or Want(candidate.ref, context.now + context.timing.lag)
+        if want.tried and peer not in want.sources:
+            want.due = context.now
+        want.sources[peer] = None
+        slots.waiting.setdefault(peer, {})[candidate] = None
+        slots.look_at[peer] = min(slots.look_at.get(peer, -math.inf), want.due)
+        slots.lane.stir()
+
+    def _on_stored(self, instance: Instance, candidate: Candidate, size: int) -> None:
+        if self.chains.attach(instance.lane, candidate.ref):
+            self._on_held(instance, candidate)
+        elif self.chains.staged(instance.lane, candidate.ref):
+            instance.slots.charge(candidate, size)
+
+    def on_held(self, lane: Lane, ref: Ref) -> None:
+        slots = self.lanes.get(lane)
+        if slots is None:
+            return
+        current = ref.epoch == slots.epoch.id
+        instance = slots.instances.get(ref.slot) if current else None
+        if instance and (candidate := instance.candidates.get(ref.hash)):
+            self._on_held(instance, candidate)
+        if following := slots.instances.get(ref.slot + 1 if current else 0):
+            for candidate in following.candidates.values():
+                if not candidate.held:
+                    self.chains.attach(lane, candidate.ref)
+
+    def _on_held(self, instance: Instance, candidate: Candidate) -> None:
+        if candidate.held:
+            return
+        slots, candidate.held = instance.slots, True
+        record = self.chains.record(instance.lane, candidate.ref)
+        slots.charge(candidate, record.weight if record else 0)
+        if candidate.want:
+            slots.stop_waiting(candidate)
+            votes, candidate.votes = candidate.votes, {}
+            for rank, kind in votes:
+                self.receive(instance, rank, kind, candidate.ref.hash)
+
+    def advance(self, lane: Lane) -> None:
+        if (slots := self.lanes.get(lane)) is None:
+            return
+        chains, tally = self.chains, slots.tally
+        for slot in sorted(slots.decided):
+            ref = slots.decided[slot]
+            record = chains.record(lane, ref)
+            parent = record.header.parent if record and slot else None
+            if not lane.tasks and (parent is None or chains.has_passed(lane, parent)):
+                del slots.decided[slot]
+                if record:
+                    self.vouching.on_decided(lane, ref)
+        if slots.base < (base := min(tally.saved.stable_slots, tally.told_slots)):
+            self._prune(slots, base)
+        if slots.paced:
+            self._release_paced(slots)
+        if slots.moved != (moved := (slots.base, tally.saved.stable_slots, tally.version)):
+            slots.moved = moved
+            slots.look_at.clear()
+        if slots.dropped:
+            self._ask_again(lane, slots)
+        for peer, waiting in slots.waiting.items():
+            if (due := slots.look_at.get(peer, -math.inf)) > self.context.now:
+                lane.wake(due)
+            elif not self._fetching.is_busy(lane, ("vote", peer)):
+                wants = [
+                    each.want for each in waiting if each.want and self._may_store(slots, peer, each.ref)
+                ]
+                wants.sort(key=lambda want: want.ref)
+                slots.look_at[peer] = self._fetching.pursue(lane, ("vote", peer), wants)
+
+    def _ask_again(self, lane: Lane, slots: Slots) -> None:
+        tally = slots.tally
+        for peer, (start, stop) in list(slots.dropped.items()):
+            room = self._room(slots, peer)
+            if start < room:
+                del slots.dropped[peer]
+                if stop > room:
+                    slots.dropped[peer] = room, stop
+                if min(stop, room) > slots.base and peer.link and peer.link.common:
+                    peer.link.say(Again(lane.id, start, min(stop, room)))
+        if tally.own_slots >= self.limit(lane):  # only the peers' statuses can open more slots
+            self.vouching.ask_about(lane, tally.saved.tips[-1])
+
+    def _prune(self, slots: Slots, base: int) -> None:
+        """Rule 6. Votes that can leave in this tick do so first, so that no peer has to fetch the batch."""
+        done = [instance for slot, instance in slots.instances.items() if slot < base]
+        owed = [owed[slots.lane.urgent] for link, owed in self._owed.items() if not link.congested]
+        if any(not each.keys().isdisjoint(done) for each in owed):
+            slots.lane.wake(self.context.now)
+            return
+        for instance in done:
+            self._drop(instance)
+        slots.base = base
+
+    def _drop(self, instance: Instance) -> None:
+        slots, lane = instance.slots, instance.lane
+        del slots.instances[instance.slot]
+        slots.decided.pop(instance.slot, None)
+        self._unsaved.pop(instance, None)
+        self.context.store.put(instance.key, None)
+        for owed in self._owed.values():
+            owed[lane.urgent].pop(instance, None)
+        for candidate in instance.candidates.values():
+            if not candidate.held and candidate.stored:
+                self.chains.unstage(lane, candidate.ref)
+            slots.forget(candidate)
 
     # Sending.
 
-    def on_commit(self) -> None:
-        self._syncing, self._unsaved, self._committed = self._unsaved, {}, self._cast
+    def on_common(self, link: Link) -> None:
+        self._owed[link] = {}, {}
+        for lane, slots in self.lanes.items():
+            slots.look_at.clear()
+            self._repeat(link, lane, slots, 0, math.inf)
 
-    def on_synced(self) -> None:
-        syncing, self._syncing, self._synced = self._syncing, {}, self._committed
-        self._send(syncing)
+    def on_disconnect(self, link: Link) -> None:
+        self._owed.pop(link, None)
+        for lane, slots in self.lanes.items():
+            if lane.key == link.peer.key:  # it is sending no more pieces
+                slots.look_at.clear()
+                for waiting in slots.waiting.values():
+                    for want in (each.want for each in waiting if each.want):
+                        want.due = min(want.due, self.context.now)
 
-    def send(self) -> None:
-        if self._ready:
-            ready, self._ready, self._sent = self._ready, {}, self._cast
-            self._send(ready)
+    def on_again(self, link: Link, again: Again) -> None:
+        lane = self.context.lane(again.lane)
+        self._repeat(link, lane, self.slots(lane), again.start, again.stop)
 
-    def _send(self, outgoing: Outgoing) -> None:
-        for (stream, ranks), votes in outgoing.items():
-            # Large pieces cost less, but would hold up a slow link.
-            by_speed: tuple[list[tuple[Peer, Outbox]], ...] = [], []
-            for name, rank in stream.ranks.items():
-                peer = self._peers[name] if ranks >> rank & 1 else None
-                if peer and (outbox := peer.outbox) and stream.name.epoch <= peer.epoch:
-                    by_speed[len(votes) > 1 and outbox.window >= MAX_FRAME_BYTES].append((peer, outbox))
-            for links, most in zip(by_speed, (PIECE_BYTES, MAX_FRAME_BYTES - PIECE_BYTES), strict=True):
-                for page in pages(votes, vote_bytes, most) if links else ():
-                    piece = Raw(encode(Votes(stream.id, page)))
-                    for peer, outbox in links:
-                        if not outbox.offer(stream.flow, piece):
-                            self.send_again(peer, stream, min(page)[0], max(page)[0] + 1)
+    def _repeat(self, link: Link, lane: Lane, slots: Slots, start: int, stop: float) -> None:
+        for slot in sorted(slots.instances):
+            if start <= slot < stop:
+                instance = slots.instances[slot]
+                instance.told.pop(link.peer, None)
+                for candidate in instance.candidates.values():
+                    candidate.holders &= ~link.peer.bit
+                self._owed[link][lane.urgent][instance] = None
+                link.wake()
 
-    def on_again(self, peer: Peer, again: Again) -> None:
-        if (stream := self._streams.by_id.get(again.stream)) is not None:
-            self.send_again(peer, stream, again.start, again.stop)
+    def fill(self, link: Link, frame: Frame, urgent: bool) -> None:
+        owed, peer = self._owed[link][urgent], link.peer
+        while owed and frame.room > 0:
+            instance = next(iter(owed))
+            del owed[instance]
+            rank = instance.slots.rank_of[peer.index]
+            for hash, kind, ranks in instance.cast[instance.told.get(peer, 0) :]:
+                if ranks >> rank & 1:
+                    candidate = instance.candidates[hash]
+                    frame.add(
+                        self._encode(
+                            instance, candidate, kind, rank != 0 and not candidate.holders & peer.bit
+                        )
+                    )
+                    candidate.holders |= peer.bit
+                    peer.traffic.votes_sent += 1
+            instance.told[peer] = len(instance.cast)
 
-    def send_again(self, peer: Peer, stream: Stream, start: int, stop: int) -> None:
-        if peer.outbox is not None and peer.name in stream.ranks and stream.name.epoch <= peer.epoch:
-            first, last, _ = peer.owed.get(stream.id, (start, stop, 0))
-            released = self._synced if _waits_for_disk(stream) else self._sent
-            peer.owed[stream.id] = min(first, start), max(last, stop), released
-            if not peer.outbox.is_serving(stream):
-                peer.outbox.serve(stream.flow, stream, self._owed_votes(peer, stream))
-
-    def _owed_votes(self, peer: Peer, stream: Stream) -> Job:
-        while (owed := peer.owed.pop(stream.id, None)) and peer.name in stream.ranks:
-            slot, stop, rank = max(owed[0], stream.base), min(owed[1], stream.voted), stream.ranks[peer.name]
-            if not rank:  # the origin may be stuck behind a value of a life that it has lost
-                voted = [(slot, 0, each.raw, b"") for each in stream.candidates(slot) if each.cast]
-                yield from (Recall(stream.id, page) for page in pages(voted, vote_bytes))
-            votes: list[Vote] = []
-            while slot < stop and len(votes) < PAGE // 4:
-                for candidate in stream.candidates(slot):
-                    votes += [
-                        (slot, kind, candidate.raw, receipt)
-                        for kind, ranks, receipt, number in candidate.cast
-                        if ranks >> rank & 1 and number <= owed[2]
-                    ]
-                slot += 1
-            if slot < stop:
-                peer.owed[stream.id] = slot, stop, owed[2]
-            for page in pages(votes, vote_bytes):
-                yield Votes(stream.id, page)
-
-    # Receipts.
-
-    def recall(self, peer: Peer, stream: Stream) -> Job:
-        votes = (
-            (slot, kind, candidate.raw, receipt)
-            for slot, instance in list(stream.instances.items())
-            for candidate in list(instance.candidates.values())
-            for sender, kind, receipt in list(candidate.receipts)
-            if sender == peer.name
-        )
-        return (Recall(stream.id, page) for page in pages(votes, vote_bytes))
-
-    def on_recall(self, peer: Peer, recall: Recall) -> None:
-        if (stream := self._stream(peer, recall.stream)) is None:
-            return
-        for slot, kind, raw, receipt in recall.items:
-            if slot < stream.base or not receipts.is_genuine(stream, (slot, kind, raw, receipt)):
-                continue
-            instance = stream.instance(slot)
-            if raw not in instance.candidates:
-                peer.recalled += 1
-            if peer.recalled > _MOST_RECALLED:
-                return
-            candidate = instance.candidate(raw)
-            if candidate.held:
-                self._adopt(stream, slot, instance, candidate, kind, receipt)
-            elif (vote := (peer.name, candidate, kind, receipt)) not in instance.recalled:
-                # A lock without its payload would leave this member unable to finish what it began.
-                instance.recalled.append(vote)
-                self._payloads.want(stream, slot, candidate)
-                if stream.own:
-                    self._own_recalled.append((stream, slot))
-
-    def find_disputes(self, recall: Recall) -> None:
-        """A peer that has lost a disk too may be locked on a lost life's value, with no receipt for it."""
-        stream = self._streams.by_id.get(recall.stream)
-        for slot, _, raw, _ in recall.items:
-            if stream and stream.own and stream.epoch and (instance := stream.instances.get(slot)):
-                other = instance.broadcast is not None and raw != instance.broadcast.raw
-                instance.disputed |= other and receipts.is_own_value(stream, slot, raw)
-
-    def _adopt(
-        self, stream: Stream, slot: int, instance: Instance, candidate: Candidate, kind: int, receipt: bytes
-    ) -> None:
-        receipts.restore(instance, candidate, kind, receipt)
-        self._postponed.setdefault(stream, set()).add(slot)
-
-
-def _waits_for_disk(stream: Stream) -> bool:
-    """Even where votes need not be saved, nothing is broadcast before it is accepted."""
-    return stream.saves_votes or not stream.program.rank
+    def _encode(self, instance: Instance, candidate: Candidate, kind: int, whole: bool) -> bytes:
+        """A small batch rides on the first vote to a peer that may lack it."""
+        if candidate.encoded[:2] != (kind, whole):
+            lane, ref = instance.lane, candidate.ref
+            batch: bytes | Inline = ref.hash
+            record = self.chains.record(lane, ref) if whole else None
+            if (
+                record
+                and record.weight <= self.context.limits.inline_bytes
+                and (body := self.chains.body(lane, ref))
+            ):
+                batch = inline(record.header, body)
+            candidate.encoded = kind, whole, pack(Vote(lane.id, ref.slot, kind, batch))
+        return candidate.encoded[2]

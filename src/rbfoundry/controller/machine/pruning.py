@@ -1,0 +1,113 @@
+"""Rules 6, 9 and 10 as they bear on the disk: dropping old batches, and giving up a lane full of forks."""
+
+import math
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.wire import EVERYWHERE, Place
+
+FORK_SHARES = 4
+_AT_ONCE = 64  # batches of one lane in a tick
+
+
+class Pruning:
+    def __init__(self, context: Context, chains: Chains, log: Log) -> None:
+        self._context, self._chains, self._log = context, chains, log
+        self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
+        self._checked_at = 0  # the log's last event when there was last nothing to do
+        # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
+        self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
+        self._done = 0  # the last event that may be pruned
+        self._full = self._freed = self._resting = False
+
+    def advance(self, lane: Lane) -> None:
+        context, state = self._context, lane.state
+        certificate = context.running.certificate
+        closed = (certificate.closed_before, 0, 0)
+        if lane.key not in certificate.index and state.old_before < closed:
+            state.old_before = closed
+            lane.changed()
+        if state.fork_bytes >= FORK_SHARES * context.share and not lane.given_up and not lane.walks:
+            self._bare.pop(lane, None)
+            if self._prune(lane):
+                lane.wake(context.now)
+            else:
+                self._give_up(lane)
+
+    def _give_up(self, lane: Lane) -> None:
+        state = lane.state
+        state.skipped = EVERYWHERE
+        lane.changed()
+        lane.stir()
+        self._log.add_missed(lane, state.fork_bytes // LEAST_WEIGHT)
+        self._context.alarm(
+            f"{lane.name} has flooded a lane with forks, and it delivers nothing more: replace its key"
+        )
+
+    def make_room(self) -> None:
+        """The origin that holds the most loses its oldest batches, so each is sure of an equal share.
+
+        Looking for old batches reads the disk, so a full history is pruned only a few times a second.
+        """
+        context, log = self._context, self._log
+        if self._checked_at == log.last:
+            return
+        if context.now >= self._next_at:
+            self._read, self._next_read = self._next_read, log.durable
+            self._next_at, self._resting = context.now + context.timing.save, False
+        if self._resting:
+            context.wake(self._next_at)
+        elif self._free(context.limits.history_bytes):
+            self._freed = True
+            context.wake(context.now)
+        elif (self._full or self._freed) and self._done < log.last:
+            self._resting, self._freed = True, False
+            context.wake(self._next_at)
+        else:
+            self._checked_at = log.last
+
+    def _free(self, room: int) -> bool:
+        """Returns whether it has dropped anything."""
+        lanes, imported = self._context.lanes.values(), self._log.imported_bytes
+        held: dict[bytes, int] = {}
+        for lane in lanes:
+            held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
+        excess = sum(held.values()) + imported - room
+        self._full = excess > 0
+        if self._full and imported:
+            self._log.prune_imported(excess)
+            return True
+        context, self._done = self._context, self._read
+        if self._full and excess <= 2 * context.share:  # a reader that keeps going gets a little more room
+            self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
+        fair = room // max(1, sum(map(bool, held.values())))
+        crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
+        crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
+        return any(self._prune(lane, min(excess, held[lane.key] - fair)) for lane in crowded)
+
+    def _prune(self, lane: Lane, wanted: float = math.inf) -> bool:
+        """Drop old batches, lowest first, until `wanted` bytes are free. Returns whether it did."""
+        state, freed = lane.state, 0
+        if self._bare.get(lane) == state.old_before:
+            return False
+        for ref, record in self._chains.lowest(
+            rows.RECORD, lane, int(min(_AT_ONCE, wanted / LEAST_WEIGHT + 1))
+        ):
+            if not lane.is_old(ref):
+                break
+            if freed >= wanted or (record.entry > self._done and wanted < math.inf):
+                return bool(freed)
+            freed += record.weight
+            self._chains.drop(lane, ref, record)
+            self._log.drop(record.entry)
+            if record.fork:
+                state.fork_bytes -= min(record.weight, self._context.share)
+            if state.forked and (record.fork or not record.entry) and self._chains.is_head(lane, ref):
+                state.fork_bytes += LEAST_WEIGHT  # its header stays
+        if not freed:
+            self._bare[lane] = state.old_before
+        return bool(freed)
