@@ -11,9 +11,10 @@ from functools import lru_cache
 from operator import add, sub
 from typing import Any, Literal
 
-from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import astuple, replace
 
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -28,6 +29,8 @@ MAX_WAIT = 3600
 MAX_SHARDS = 1024
 MAX_LABEL = 200
 MAX_FAULT = 64
+MAX_NETWORK_MODELS = 64
+MAX_NETWORK_FAULT = 1024
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
@@ -123,6 +126,16 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 @lru_cache(maxsize=4096, typed=True)
 def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
     return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
+
+
+def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[str, ...] | None) -> Problem:
+    require_within("the number of fault models", len(faults), 1, MAX_NETWORK_MODELS)
+    for fault in faults:
+        require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
+    problem = Problem.on_network(text, faults, ranks)
+    if n not in (None, problem.n):
+        raise InputError(f"n is {n}, but the network has {problem.n} nodes: leave n out")
+    return problem
 
 
 class Effort(Struct, frozen=True):
@@ -277,19 +290,44 @@ class Atlas(Struct, frozen=True):
 
 
 class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
-    """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker."""
+    """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker.
+
+    With the text of a `network` file it is a plan. Then `fault` may be several models, `n` may be left out,
+    and `ranks` are the nodes in the plan's order, which by default is the file's.
+    """
 
     source: str
-    n: int
-    fault: str
+    n: int | None = None
+    fault: str | tuple[str, ...] = ()
     reduce: str | None = None
     max_states: int | None = None
     shards: int | None = None
+    network: str | UnsetType = UNSET
+    ranks: tuple[str, ...] | UnsetType = UNSET
+
+    @property
+    def faults(self) -> tuple[str, ...]:
+        return (self.fault,) if isinstance(self.fault, str) else tuple(self.fault)
+
+    def problem(self) -> Problem:
+        """Raises InputError. On a network this lists the placements, so keep it off an event loop."""
+        if self.network is not UNSET:
+            return _on_network(self.network, self.n, self.faults, None if self.ranks is UNSET else self.ranks)
+        if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
+            raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")
+        return Problem.of_size(self.n, self.faults)
+
+    def about(self, problem: Problem) -> "CheckQuestion":
+        """The same text and limits for a problem on a network, in the spelling that the ledger keeps."""
+        return replace(
+            self, n=problem.n, fault=problem.faults, network=problem.network_text, ranks=problem.ranks
+        )
 
 
 class Check(Struct, frozen=True):
     """A check on the cluster. Once done, `verdict` is `Verdict.to_json()` in the caller's terms.
 
+    A plan's also has its `origin`, `ranks`, `price`, `delay`, `most_sends` and `warnings`.
     Before, `progress` has its `phase` ("checking", "sharded" or "re-checking"), `states` and `seconds`.
     """
 
@@ -320,6 +358,8 @@ class ListedCheck(Struct, frozen=True):
     state: CheckState
     outcome: Literal["verified", "failed", "inconclusive"] | None = None
     key: str | None = None
+    origin: str | None = None
+    """Of a plan on a network."""
 
 
 class SavedRecheck(Struct, frozen=True):
@@ -332,7 +372,7 @@ class SavedRecheck(Struct, frozen=True):
 
 
 class SavedVerdict(Struct, frozen=True):
-    """`verdict` is `Verdict.to_json()`; its trace speaks of the key's canonical text."""
+    """`verdict` is `Verdict.to_json()`; its trace speaks of the key's canonical text, or a plan's own."""
 
     build: str
     worker: str
@@ -340,6 +380,8 @@ class SavedVerdict(Struct, frozen=True):
     withdrawn: bool = False
     source: str | None = None
     """The spelling that was checked. A pass's accounts balance for that text."""
+    problem: Problem | None = None
+    """For a plan, the network and the ranks in which it was checked."""
 
     def result(self) -> Verdict:
         return Verdict.from_json(self.verdict)
@@ -358,7 +400,11 @@ class Alarm(Struct, frozen=True):
 
 
 class KeyReport(Struct, frozen=True):
-    """Everything saved under a key. `source` is the canonical text."""
+    """Everything saved under a key. `source` is the canonical text.
+
+    A plan's `source` is a text that was checked, and its `problem` has the network and the ranks of that
+    check. The key holds on any network with the same placements, whatever its links.
+    """
 
     key: str
     n: int
@@ -369,6 +415,10 @@ class KeyReport(Struct, frozen=True):
     rechecks: tuple[SavedRecheck, ...] = ()
     live: tuple[LiveRun, ...] = ()
     disputes: tuple[Alarm, ...] = ()
+    problem: Problem | None = None
+
+    def faults(self) -> Faults:
+        return self.problem.adversary if self.problem else Model.parse(self.n, self.fault)
 
 
 class Audit(Struct, frozen=True):

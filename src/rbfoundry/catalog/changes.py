@@ -7,6 +7,7 @@ hearing of one twice does no harm.
 from collections.abc import Iterator
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.catalog import audits, problems, runs
@@ -125,7 +126,9 @@ class _Page:
             case "job":
                 job = changes.jobs[name] = tables.jobs.get(name)
                 if isinstance(job, CheckJob):
-                    changes.jobs[name] = replace(job, question=replace(job.question, source=""))
+                    changes.jobs[name] = replace(
+                        job, question=replace(job.question, source="", network=UNSET)
+                    )
                 elif isinstance(job, LiveJob):
                     self.add("live", job.key)
                 return job

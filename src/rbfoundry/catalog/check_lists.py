@@ -22,7 +22,7 @@ def listed(tables: Tables, query: ListChecks) -> CheckListing:
     page, size = list[api.ListedCheck](), 0
     for scanned, (name, is_earlier) in enumerate(_newest_first(tables, query), 1):
         record, asked = jobs.load_check(tables, name), tables.check_numbers.get(name)
-        size += len(record.job.question.source) + len(record.body)
+        size += record.job.size + len(record.body)
         if is_earlier == (asked is None) and query.engineer in (None, record.job.engineer):
             page.append(_summary(jobs.view_check(tables, name), asked.at if asked else None))
         if len(page) >= query.limit or scanned == MOST_SCANNED or size > PAGE_BYTES:
@@ -53,9 +53,10 @@ def _summary(check: api.Check, submitted: float | None) -> api.ListedCheck:
         check.engineer,
         submitted,
         name[1] if (name := _NAME.search(question.source)) else "",
-        question.n,
-        question.fault,
+        question.n or 0,
+        " or ".join(question.faults),
         check.state,
         verdict.get("verdict"),
         verdict.get("key") or None,
+        question.ranks[0] if question.ranks else None,
     )

@@ -397,7 +397,7 @@ class Changes(Struct):
 
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
     `families` have had all their problems sent, and `recent` ones are worth asking for. `attempts` gives, by
-    key, the number of the next live run, or 0 if none is needed. A check comes without its text.
+    key, the number of the next live run, or 0 if none is needed. A check comes without its texts.
     `ledger` tells this ledger from any other. `staff` is as it was last reported.
     `cancelled` says, by the id of background work, whether that is cancelled now.
     """

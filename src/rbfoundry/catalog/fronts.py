@@ -23,6 +23,8 @@ from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.catalog.verdicts.parcels import wrap
+from rbfoundry.core.adversary import Faults
+from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, Problem
 
 MOST_REMEMBERED = 4096
@@ -56,7 +58,8 @@ def offer(tables: Tables, command: Offer) -> None:
     tables.texts.put(digest, Text(source, (*kept, *(proof for proof in proofs if proof not in kept))))
     # Proofs under other models may have come by themselves, as they do when a text is proved again.
     size = proofs[0].model.n
-    models = list(dict.fromkeys(proof.model for proof in (*proofs, *kept) if proof.model.n == size))
+    proven = dict.fromkeys(proof.model for proof in (*proofs, *kept))
+    models = [model for model in proven if isinstance(model, Model) and model.n == size]
     offered = {proof.model for proof in proofs}
     for subset in (
         one for count in range(api.MAX_MODELS) for one in combinations(models[:_MOST_MODELS], count + 1)
@@ -79,7 +82,7 @@ def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
     return trusted and proof.era == tables.meta.restored_at and not is_disputed(tables, proof.key)
 
 
-def found(tables: Tables, digest: str, models: Models) -> api.Found | None:
+def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found | None:
     """The text as an engineer gets it, if a proof of it stands under each model."""
     text = tables.texts.get(digest) or Text("", ())
     by_model = {proof.model: proof for proof in reversed(text.proofs) if proof_stands(tables, proof)}

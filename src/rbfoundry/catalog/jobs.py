@@ -8,12 +8,19 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck
-from rbfoundry.catalog.records import AnyJob, CheckJob, CheckNumber, CheckRecord, unpack_verdict
+from rbfoundry.catalog.records import (
+    AnyJob,
+    CheckJob,
+    CheckNumber,
+    CheckRecord,
+    VerdictRecord,
+    unpack_verdict,
+)
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
+from rbfoundry.language.tariff import Charges
 
 
 def enqueue(tables: Tables, job: AnyJob) -> None:
@@ -90,16 +97,29 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
     if record.state != "queued" or not set(builds).isdisjoint(tables.meta.withdrawn):
         return
     said, question = unpack_verdict(command.body), record.job.question
-    if said.outcome is Outcome.VERIFIED and not (
-        proof
-        and evidence
-        and (evidence.verdict.source, proof.key) == (question.source, said.key)
-        and proof.model == Model.parse(question.n, question.fault)
-    ):
+    is_proven = proof and evidence and proof.key == said.key and _is_about(evidence.verdict, question)
+    if said.outcome is Outcome.VERIFIED and not is_proven:
         raise InputError(f"check {command.job} is called verified without a proof of its text and model")
+    plan = evidence.verdict.plan if evidence else None
+    if (
+        evidence
+        and plan
+        and not (_is_about(evidence.verdict, question) and said.faults == evidence.verdict.model)
+    ):
+        raise InputError(f"check {command.job} is answered with the verdict of another plan")
     if key:
         tables.handed.put(f"{key}/{command.job}", command.job)
-    _close_check(tables, CheckRecord(record.job, "done", key, command.body, builds, tables.meta.restored_at))
+    done = CheckRecord(record.job, "done", key, command.body, builds, tables.meta.restored_at)
+    _close_check(tables, replace(done, charges=plan.charges if plan else None))
+
+
+def _is_about(verdict: VerdictRecord, question: api.CheckQuestion) -> bool:
+    """It lists no placements: admission has tied a plan's to its network and ranks."""
+    if verdict.source != question.source or bool(verdict.plan) != bool(question.network):
+        return False
+    if verdict.plan:
+        return question.about(verdict.plan.problem) == question
+    return (verdict.model,) == question.problem().models
 
 
 def _close_check(tables: Tables, record: CheckRecord) -> None:
@@ -136,7 +156,11 @@ def view_check(tables: Tables, check_id: str) -> api.Check:
     if verdict.outcome is not Outcome.INCONCLUSIVE and is_disputed(tables, record.key):
         why = f"its key is disputed: see `rbfoundry show {record.key[:16]}`"
         verdict = verdict.doubted(Reason.DISAGREEMENT, why)
-    return replace(check, verdict=verdict.to_json())
+    shown = verdict.to_json()
+    if ranks := record.job.question.ranks:
+        shown |= record.charges._asdict() if record.charges else dict.fromkeys(Charges._fields)
+        shown |= {"origin": ranks[0], "ranks": ranks, "warnings": record.job.warnings}
+    return replace(check, verdict=shown)
 
 
 def load_check(tables: Tables, check_id: str) -> CheckRecord:

@@ -10,10 +10,12 @@ import msgspec
 from msgspec import Struct
 
 from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState, TaskKind
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, Problem
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.tariff import Charges
 
 FORMAT = 1
 BACKGROUND_AUDIT = "background"
@@ -51,20 +53,33 @@ class Leader(Record, frozen=True):
     pulse: int = 0
 
 
+class Placed(Record, frozen=True):
+    """The network and the ranks in which a checker read a plan, and what it found the plan to cost there."""
+
+    problem: Problem
+    charges: Charges | None
+
+
+def size_of(source: str, plan: Placed | None) -> int:
+    """The bytes of a record's texts."""
+    return len(source.encode()) + (len(plan.problem.network_text.encode()) if plan else 0)
+
+
 class VerdictRecord(Record, frozen=True):
     """One exhaustive check of `source`. `body` is the whole verdict, with its trace or accounts.
 
     `note` is the search's word to the learner. It is None for an engineer's own file, which the search must
-    never learn from.
+    never learn from. A verdict has a `plan` if, and only if, its model is an adversary on a network.
     """
 
     key: str
-    model: Model
+    model: Faults
     source: str
     outcome: Literal["verified", "failed", "inconclusive"]
     build: str
     body: bytes
     note: bytes | None = None
+    plan: Placed | None = None
 
     def result(self) -> Verdict:
         return unpack_verdict(self.body)
@@ -91,6 +106,7 @@ class RecheckRecord(Record, frozen=True):
     detail: str | None = None
     checker: str = ""
     era: float = 0.0
+    plan: Placed | None = None
 
 
 class Evidence(Record, frozen=True):
@@ -104,7 +120,7 @@ class ProofRecord(Record, frozen=True):
     """Both agreed on a text. Up to format 3, `body` held a copy of the verdict."""
 
     key: str
-    model: Model
+    model: Faults
     messages: int
     steps: int
     states: int
@@ -225,6 +241,11 @@ class CheckJob(Job, frozen=True):
     engineer: str
     question: CheckQuestion
     redone: bool = False
+    warnings: tuple[str, ...] = ()
+
+    @property
+    def size(self) -> int:
+        return len(self.question.source) + len(self.question.network or "")
 
 
 class ReproveJob(Job, frozen=True):
@@ -306,6 +327,7 @@ class CheckRecord(Record, frozen=True):
     era: float = 0.0
     has_slot: bool = True
     """While it is queued, it counts toward the limits on open work."""
+    charges: Charges | None = None
 
 
 class CheckNumber(Record, frozen=True):

@@ -13,6 +13,7 @@ from rbfoundry.catalog.fronts import proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import is_disputed, raise_alarm
+from rbfoundry.core.model import Model
 
 PAGE_KIB = 2048
 """A record counts for its text's size, and at least 1."""
@@ -61,7 +62,7 @@ def review(tables: Tables) -> None:
             continue
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
         doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}
-        for model in sorted(doubted - standing):
+        for model in sorted(model for model in doubted - standing if isinstance(model, Model)):
             jobs.enqueue(
                 tables, ReproveJob(f"reprove/{name}/{model.n}/{model.fault}", record.source, (model,))
             )
@@ -117,4 +118,4 @@ def _records(tables: Tables, table: str, start: str) -> Iterator[tuple[str, str,
 
 
 def _size(record: Text | CheckRecord) -> int:
-    return 1 + len(record.source if isinstance(record, Text) else record.job.question.source) // 1024
+    return 1 + (len(record.source) if isinstance(record, Text) else record.job.size) // 1024

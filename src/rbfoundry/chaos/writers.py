@@ -173,7 +173,7 @@ class Writer:
         self.doubtful.append(passed.key)
         if await self._save([passed]):
             await self._save(
-                [self._verdicts.contradicting(passed.key, passed.model, passed.source, FAULTY_BUILD)]
+                [self._verdicts.contradicting(passed.key, passed.result().model, passed.source, FAULTY_BUILD)]
             )
 
     async def _dispute(self, found: api.Found) -> None:
@@ -187,7 +187,7 @@ class Writer:
     async def _contradict_at_once(self) -> None:
         passed = self._verdicts.new(BUILD, "verified")
         self.doubtful.append(passed.key)
-        failed = self._verdicts.contradicting(passed.key, passed.model, passed.source, FAULTY_BUILD)
+        failed = self._verdicts.contradicting(passed.key, passed.result().model, passed.source, FAULTY_BUILD)
         others = [self._verdicts.new(BUILD) for _ in range(self._random.choice(MIXED_BATCHES))]
         await self._save(self._shuffled([passed, failed, *others]))
         await self._save([samples.by_another_build(passed, SECOND_BUILD)])  # The key stays disputed.

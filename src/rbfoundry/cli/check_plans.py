@@ -1,14 +1,26 @@
 """`check --network`: plans from protocol files or from saved answers, against the network as it is now."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import click
 
-from rbfoundry.cli.checking import EXIT_CODES, LOCAL_SECONDS, local_checker, print_outcome, print_story
+from rbfoundry import api
+from rbfoundry.cli.checking import (
+    EXIT_CODES,
+    LOCAL_SECONDS,
+    local_checker,
+    on_cluster,
+    print_outcome,
+    print_story,
+)
+from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import Plan, naming, read_plans
 from rbfoundry.cli.terminal import bullets, print_json, printable, status_line
+from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
@@ -19,7 +31,7 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import Misfit, misfit
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import require_links
+from rbfoundry.language.tariff import Charges, require_links, undelayed
 from rbfoundry.proof.prove import PlanVerdict, check_plan, confirm_plan
 
 NO_LONGER_FITS = 2
@@ -33,7 +45,13 @@ class _Fitting(NamedTuple):
 
 
 def check_plans(
-    files: Sequence[Path], problem: Problem, options: dict[str, Any], *, has_ranks: bool, as_json: bool
+    files: Sequence[Path],
+    problem: Problem,
+    options: dict[str, Any],
+    cluster: str | None,
+    *,
+    has_ranks: bool,
+    as_json: bool,
 ) -> set[int]:
     """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
     plans = [
@@ -41,6 +59,16 @@ def check_plans(
     ]
     for warning in problem.warnings:
         click.echo(f"warning: {warning}", err=as_json)
+    with connected(cluster, None) if cluster is not None else nullcontext() as client:
+        return _check_each(plans, problem, partial(_decide, client, options), as_json)
+
+
+def _check_each(
+    plans: Sequence[tuple[Path, Plan, _Fitting | Misfit]],
+    problem: Problem,
+    decide: Callable[[str, _Fitting], PlanVerdict],
+    as_json: bool,
+) -> set[int]:
     codes, is_reviewed = set(), False
     for path, plan, fit in plans:
         ranks = plan.ranks or problem.ranks
@@ -60,7 +88,7 @@ def check_plans(
         notes = slips(fit.protocol, fit.problem.adversary)
         for note in notes:
             click.echo(printable(f"note: {path} from {ranks[0]}: {note}"), err=True)
-        verdict, charges = result = _decide(plan.source, fit.problem, options)
+        verdict, charges = result = decide(plan.source, fit)
         codes.add(EXIT_CODES[verdict.outcome])
         if as_json:
             fields |= {"floodable": floodable(fit.protocol, verdict.faults), "notes": notes}
@@ -91,9 +119,15 @@ def _read(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> _Fitting
         return _Fitting(ranked, parse(plan.source, ranked.adversary))
 
 
-def _decide(text: str, problem: Problem, options: dict[str, Any]) -> PlanVerdict:
-    seconds = options["seconds"] or LOCAL_SECONDS
+def _decide(client: Client | None, options: dict[str, Any], text: str, fit: _Fitting) -> PlanVerdict:
+    (problem, protocol), seconds = fit, options["seconds"] or LOCAL_SECONDS
     with status_line() as show:
+        if client:
+            question = api.CheckQuestion(text).about(problem)
+            verdict, fields = on_cluster(client, question, protocol, problem.adversary, options, show)
+            if fields.get("price") is None:
+                return PlanVerdict(verdict, undelayed(protocol, problem.network))
+            return PlanVerdict(verdict, Charges(*(fields[name] for name in Charges._fields)))
         first = check_plan(text, problem, checker=local_checker(options, show), seconds=seconds)
         if options["no_recheck"]:
             return first

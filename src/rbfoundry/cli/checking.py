@@ -1,18 +1,25 @@
-"""What `check` does alike for a protocol and for a plan: running the checker here, and telling the result."""
+"""What `check` does alike for a protocol and for a plan: having it checked, and telling the result."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.check import check
+from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.cli.terminal import bullets, paragraph, printable
+from rbfoundry.client import Client
+from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.verdict import Verdict
+from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import counted
+from rbfoundry.shard.progress import in_words
 
 EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
 LOCAL_SECONDS = 600.0
@@ -33,6 +40,34 @@ def local_checker(options: dict[str, Any], show: Show) -> Callable[..., Verdict]
     from rbfoundry.worker.shards.local import check_sharded
 
     return partial(check_sharded, shards=options["shards"], progress=show, **limits)
+
+
+def on_cluster(
+    client: Client,
+    question: api.CheckQuestion,
+    protocol: Protocol,
+    model: Faults,
+    options: dict[str, Any],
+    show: Show,
+) -> tuple[Verdict, dict[str, Any]]:
+    """The cluster's verdict, if it holds up here, and the fields that came with it. Ctrl-C cancels it."""
+    question = replace(question, **{name: options[name] for name in ("reduce", "max_states", "shards")})
+    check_id = api.new_id()
+    with cancelling(client) as asked:
+        asked[check_id] = Asked(question, is_acknowledged=False)
+        check = client.submit_check(question, check_id, wait=1)
+        asked[check_id] = Asked(question, is_acknowledged=True)
+        while not check.closed:
+            show(in_words(check.state, check.progress))
+            check = client.check(check_id, wait=1)
+    if (verdict := check.result()) is None:
+        stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
+        verdict = conclude(protocol, model, Reduction(options["reduce"]), stopped)
+    elif verdict.outcome == "verified" and not verdict.rechecked:
+        verdict = verdict.doubted(Reason.NOT_RECHECKED, "the cluster's verdict has not been re-checked")
+    elif verdict.trace and (flaw := verdict.flaw(protocol)):
+        verdict = verdict.doubted(Reason.ERROR, flaw)
+    return verdict, check.verdict or {}
 
 
 def print_story(protocol: Protocol, verdict: Verdict, ranks: Sequence[str] = ()) -> None:

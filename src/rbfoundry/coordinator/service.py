@@ -23,9 +23,9 @@ from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.telemetry import Sample
@@ -159,13 +159,12 @@ class Service:
     async def submit_check(
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
     ) -> api.Check:
-        api.require_within("the fault model's length", len(question.fault), 0, api.MAX_FAULT)
-        await asyncio.to_thread(parse, question.source, Model.parse(question.n, question.fault))
+        job = await asyncio.to_thread(_check_job, check_id, engineer, question)
         if question.reduce is not None and question.reduce not in list(Reduction):
             raise InputError(f"reduce is {question.reduce[:40]!r}: expected one of {', '.join(Reduction)}")
         api.require_within("max_states", question.max_states, 1, 2**62)
         api.require_within("shards", question.shards, 1, api.MAX_SHARDS)
-        command = c.SubmitCheck(CheckJob(check_id, engineer.name, question))
+        command = c.SubmitCheck(job)
         with self._cancels.submitting((c.SubmitCheck, engineer.name, check_id), command):
             return await self._call(command)
 
@@ -290,6 +289,18 @@ class Service:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)
+
+
+def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestion) -> CheckJob:
+    """Raises InputError for all that `check` refuses on its own machine."""
+    for fault in () if question.network else question.faults:
+        api.require_within("the fault model's length", len(fault), 0, api.MAX_FAULT)
+    problem = question.problem()
+    protocol = parse(question.source, problem.models[0])
+    if problem.is_threshold:
+        return CheckJob(check_id, engineer.name, question)
+    require_links(protocol, problem.network)
+    return CheckJob(check_id, engineer.name, question.about(problem), warnings=tuple(problem.warnings))
 
 
 def _installed() -> tuple[str, str]:

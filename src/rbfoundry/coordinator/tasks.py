@@ -83,7 +83,9 @@ class Tasks:
     def _of_job(self, job: r.AnyJob) -> _Entry:
         match job:
             case r.CheckJob(question=question):
-                entry = _Entry(job.id, "check", f"n={question.n}, {question.fault}", job.engineer)
+                about = f"n={question.n}, {' or '.join(question.faults)}"
+                origin = f", from {question.ranks[0]}" if question.ranks else ""
+                entry = _Entry(job.id, "check", about + origin, job.engineer)
             case r.AuditJob() if r.is_background(job):
                 entry = self._background(r.BACKGROUND_AUDIT, "the ledger, while the cluster is idle")
             case r.AuditJob():

@@ -135,7 +135,10 @@ class Adversary(NamedTuple):
 
     @classmethod
     def from_json(cls, n: Any, data: Any) -> "Adversary":
-        """Raises ValueError, KeyError or TypeError on anything that `to_json` could not have written."""
+        """Raises ValueError, KeyError or TypeError on anything that `to_json` could not have written.
+
+        It lists no placements, so a replica can afford it. Too many are refused when they are first needed.
+        """
         models = []
         for model in data:
             terms = tuple(
@@ -146,7 +149,7 @@ class Adversary(NamedTuple):
             if {*map(type, numbers)} != {int} or {*names} != {str} or type(model["uniform"]) is not bool:
                 raise TypeError('expected terms of a kind, a count, a domain and units, and a flag "uniform"')
             models.append(FaultModel(terms, model["uniform"]))
-        _listed(adversary := cls(n, tuple(models)))
+        _require_shape(adversary := cls(n, tuple(models)))
         return adversary
 
 
@@ -216,12 +219,17 @@ class _Listed(NamedTuple):
     liar_sets: tuple[int, ...]
 
 
-@lru_cache(maxsize=32)
-def _listed(adversary: Adversary) -> _Listed:
+def _require_shape(adversary: Adversary) -> None:
     n, models = adversary
     units = [unit for model in models for term in model.terms for unit in term.units]
     if not (1 <= n <= MAX_NETWORK_NODES and models and all(0 < unit < 1 << n for unit in units)):
         raise InputError(f"these are not the fault models of a network of {n} nodes")
+
+
+@lru_cache(maxsize=32)
+def _listed(adversary: Adversary) -> _Listed:
+    _require_shape(adversary)
+    n, models = adversary
     found: set[Placement] = set()
     for terms, uniform in models:
         lying = crashing = ONLY_EMPTY

@@ -1,14 +1,16 @@
 """What a verified verdict proves, and what it takes for granted, in words for a design review."""
 
-from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.words import counted, faults_in_words
 
 
-def review(protocol: Protocol, model: Model) -> dict[str, list[str]]:
+def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
     """All that goes with a pass, by heading."""
+    if isinstance(model, Adversary):
+        return review_plan(model)
     return {
         "What is proven": proven(model),
         "What is assumed": assumed(model),
@@ -20,14 +22,14 @@ def review_plan(adversary: Adversary) -> dict[str, list[str]]:
     """The same for a plan on a network."""
     crashing = [placement for placement in adversary.placements if placement.crashers]
     counted = [adversary.placement(liars, crashers) for liars, crashers, _ in crashing]
-    scope = (
+    extent = (
         f"For one broadcast from the plan's origin, in each of the {len(adversary.placements):,} placements "
         f"of {adversary.fault} and in whatever order messages arrive:"
     )
     limit = "The faulty controllers are exactly those of one placement. Beyond that, nothing is promised."
     return {
         "What is proven": [
-            scope,
+            extent,
             *_properties(bool(counted) and all(each and each.uniform for each in counted)),
         ],
         "What is assumed": [limit, *_always_assumed(adversary.liar_sets != (0,))],

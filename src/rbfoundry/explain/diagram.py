@@ -3,13 +3,14 @@
 A send to many is one row, and so is the same step at several nodes.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.trace import Deliver, Trace
-from rbfoundry.explain.story import Scene, cast, ending, label, scenes
+from rbfoundry.explain.story import Scene, by_name, cast, ending, label, scenes
 
 
 class Line(NamedTuple):
@@ -35,17 +36,23 @@ class Diagram:
     frames: list[Frame]
     ending: str
     delivered: dict[int, int]
+    names: Sequence[str]
+    """Of a plan's nodes, by rank. Otherwise there are none."""
 
 
-def diagram(protocol: Protocol, model: Model, trace: Trace, violation: str) -> Diagram:
+def diagram(
+    protocol: Protocol, model: Faults, trace: Trace, violation: str, names: Sequence[str] = ()
+) -> Diagram:
     """The trace must already have been replayed."""
+    who = by_name(names)
     return Diagram(
         model.n,
         trace,
-        cast(trace),
-        [Frame(scene.sentence, _lines(scene)) for scene in scenes(protocol, trace)],
-        ending(model, trace, violation),
+        cast(trace, who),
+        [Frame(scene.sentence, _lines(scene)) for scene in scenes(protocol, trace, who)],
+        ending(model, trace, violation, who),
         {step.node: step.value for step in trace.steps if isinstance(step, Deliver)},
+        names,
     )
 
 

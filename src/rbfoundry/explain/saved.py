@@ -1,17 +1,18 @@
 """What is saved under a key, in words, with its counterexample replayed before it is shown."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.core.adversary import Faults
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.explain.answers import moment
 from rbfoundry.explain.words import counted
+from rbfoundry.language.parse import parse
 
 STANDINGS = {
     "verified": "The exhaustive check and the independent re-check agree that no run breaks it.",
@@ -40,12 +41,22 @@ def replayed(protocol: Protocol, model: Faults, trace: Trace, claimed: object) -
     return Counterexample(trace, str(claimed or shown[0]))
 
 
-def counterexample_of(verdict: Verdict, protocol: Protocol, model: Model) -> Counterexample | None:
+def counterexample_of(verdict: Verdict, protocol: Protocol, model: Faults) -> Counterexample | None:
     """None unless the verdict has a trace. Raises TraceError unless that replays."""
     return replayed(protocol, model, verdict.trace, verdict.violation) if verdict.trace else None
 
 
-def saved_counterexample(report: KeyReport, protocol: Protocol, model: Model) -> Counterexample | None:
+def subject(faults: Faults, ranks: Sequence[str] = ()) -> str:
+    """What a verdict is for. A plan has `ranks`."""
+    return f"n={faults.n}, {faults.fault}" + (f", from {ranks[0]}" if ranks else "")
+
+
+def ranks_in_words(ranks: Sequence[str]) -> list[str]:
+    """Nothing, unless it is a plan."""
+    return [f"The nodes take the ranks from 0 in this order: {', '.join(ranks)}."] if ranks else []
+
+
+def saved_counterexample(report: KeyReport, protocol: Protocol, model: Faults) -> Counterexample | None:
     """The first that replays; `records` names any that does not. `protocol` is the report's text, parsed."""
     for saved in sorted(report.verdicts, key=lambda saved: saved.withdrawn):
         with suppress(TraceError):
@@ -54,7 +65,7 @@ def saved_counterexample(report: KeyReport, protocol: Protocol, model: Model) ->
     return None
 
 
-def records(report: KeyReport, protocol: Protocol, model: Model) -> list[str]:
+def records(report: KeyReport, protocol: Protocol, model: Faults) -> list[str]:
     """A sentence for each record under the key."""
     lines = []
     for saved in report.verdicts:
@@ -68,7 +79,8 @@ def records(report: KeyReport, protocol: Protocol, model: Model) -> list[str]:
             f"{_build(saved.build, saved.withdrawn)} on {saved.worker}."
         )
         try:
-            counterexample_of(verdict, protocol, model)
+            own = parse(saved.source, verdict.faults) if saved.problem and saved.source else protocol
+            counterexample_of(verdict, own, verdict.faults if saved.problem else model)
         except TraceError as error:
             lines[-1] += f" Its trace does not replay, so it shows nothing: {error}."
     lines += [f"Independent re-check: {r.outcome}; {_build(r.build, r.withdrawn)}." for r in report.rechecks]

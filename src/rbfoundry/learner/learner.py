@@ -7,6 +7,7 @@ from msgspec import Struct, field
 
 from rbfoundry.catalog.records import VerdictRecord, unpack_body
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
 from rbfoundry.search.learning.library import Family, Faults, Library
 
 FORMAT = 5
@@ -54,6 +55,8 @@ class Learner:
         state.chain = hashlib.sha256(state.chain + record.key.encode()).digest()
         # Earlier versions saved millions of passes that nobody had asked for. Only those have a note.
         if record.outcome != "verified" or record.note:
+            return
+        if not isinstance(record.model, Model):  # A plan's roles fit only its own network.
             return
         try:
             body = unpack_body(record.body)

@@ -37,12 +37,21 @@ def conflict(verdict: Verdict, second: Opinion) -> str | None:
     )
 
 
-def conflict_on_charges(build: str, charges: Charges, second: Recheck) -> str | None:
+def charges_in(second: Recheck) -> Charges | None:
+    """None unless it decided a plan."""
+    if second.price is None or second.most_sends is None:
+        return None
+    return Charges(second.price, second.delay, second.most_sends)
+
+
+def conflict_on_charges(
+    build: str, charges: Charges | None, second: Opinion, theirs: Charges | None
+) -> str | None:
     """How the two differ on a plan's price, delay or most sends. None if the re-checker did not decide."""
-    theirs = second.price, second.delay, second.most_sends
     if Outcome(second.outcome) is Outcome.INCONCLUSIVE or charges == theirs:
         return None
-    one, other = ("price {}, delay {} and most sends {}".format(*said) for said in (charges, theirs))
+    words = "price {}, delay {} and most sends {}"
+    one, other = (words.format(*said) if said else "nothing of the price" for said in (charges, theirs))
     return f"the checker ({build}) says {one}, but the re-checker ({second.build}) says {other}"
 
 

@@ -18,7 +18,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Charges, charges, undelayed
-from rbfoundry.proof.agreement import agree, conflict, conflict_on_charges
+from rbfoundry.proof.agreement import agree, charges_in, conflict, conflict_on_charges
 from rbfoundry.recheck import Recheck, recheck, recheck_plan
 from rbfoundry.system.durable import write_file
 
@@ -159,7 +159,7 @@ def judge(verdict: Verdict, second: Recheck, charged: Charges | None = None) -> 
     A plan's charges must agree too.
     """
     if detail := conflict(verdict, second) or (
-        charged and conflict_on_charges(verdict.build, charged, second)
+        charged and conflict_on_charges(verdict.build, charged, second, charges_in(second))
     ):
         return verdict.doubted(Reason.DISAGREEMENT, detail)
     if agree(verdict, second):

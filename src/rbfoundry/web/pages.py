@@ -1,21 +1,26 @@
 """Renders each console page from the API's own types. No I/O but reading templates."""
 
+from collections.abc import Sequence
 from functools import cache
 from itertools import groupby
 from typing import TYPE_CHECKING, NamedTuple, get_args
 
 from rbfoundry import api
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.answers import live_result
+from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
     counterexample_of,
+    ranks_in_words,
     records,
     saved_counterexample,
+    subject,
 )
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
@@ -122,18 +127,20 @@ def request(shown: api.Request | api.Check) -> str:
 
 
 def key(report: api.KeyReport) -> str:
-    model = Model.parse(report.n, report.fault)
+    model = report.faults()
     protocol = parse(report.source, model)
     return _protocol_page(
         protocol,
         model,
+        report.problem.ranks if report.problem else (),
         report.standing,
         saved_counterexample(report, protocol, model),
-        title=f"Protocol {report.key[:12]}",
+        title=f"{'Plan' if report.problem else 'Protocol'} {report.key[:12]}",
         source=report.source,
         key=report.key,
         records=records(report, protocol, model),
         check=None,
+        warnings=report.problem.warnings if report.problem else [],
     )
 
 
@@ -146,18 +153,26 @@ def check_again(earlier: api.Check) -> str:
 
 
 def check(shown: api.Check) -> str:
-    model = Model.parse(shown.question.n, shown.question.fault)
+    problem = shown.question.problem()
+    (model,) = problem.models
     protocol = parse(shown.question.source, model)
     verdict = shown.result()
     notes = [verdict and verdict.detail, *slips(protocol, model)]
     if verdict and verdict.steps is not None:
         notes.append(f"Messages in a broadcast with no faults: {verdict.messages}. Steps: {verdict.steps}.")
+    if (fields := shown.verdict or {}).get("delay") is not None:
+        notes.append(
+            f"Price on this network: {fields['price']:,}. Delay: {fields['delay']:,} ms. "
+            f"Most messages that one node sends: {fields['most_sends']}."
+        )
     return _protocol_page(
         protocol,
         model,
+        problem.ranks,
         verdict.outcome.value if verdict else shown.state,
         counterexample_of(verdict, protocol, model) if verdict else None,
-        title=f"Protocol {protocol.name}",
+        title=f"{'Protocol' if problem.is_threshold else 'Plan'} {protocol.name}",
+        warnings=problem.warnings,
         source=shown.question.source,
         key=verdict and verdict.key,
         records=[note for note in notes if note],
@@ -178,16 +193,24 @@ def withdrawal(shown: api.Withdrawal) -> str:
 
 
 def _protocol_page(
-    protocol: Protocol, model: Model, standing: str, broken: Counterexample | None, **context: object
+    protocol: Protocol,
+    model: Faults,
+    ranks: Sequence[str],
+    standing: str,
+    broken: Counterexample | None,
+    **context: object,
 ) -> str:
+    is_verified = standing == "verified"
     return _render(
         "protocol",
         model=model,
+        subject=subject(model, ranks),
+        claims=review_plan(model) if is_verified and isinstance(model, Adversary) else None,
         standing=standing,
         meaning=STANDINGS.get(standing, ""),
-        words=protocol_in_words(protocol),
-        facts=facts(protocol, [model]) if standing == "verified" else [],
-        diagram=diagram(protocol, model, *broken) if broken else None,
+        words=ranks_in_words(ranks) + protocol_in_words(protocol),
+        facts=facts(protocol, [model]) if is_verified and isinstance(model, Model) else [],
+        diagram=diagram(protocol, model, *broken, ranks) if broken else None,
         **context,
     )
 

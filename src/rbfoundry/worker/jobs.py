@@ -32,6 +32,7 @@ from rbfoundry.catalog.records import (
     VerdictRecord,
     is_background,
     pack_body,
+    size_of,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
@@ -179,7 +180,9 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
 
 async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:
     question = (await session.query(c.GetCheck(job.id))).question  # An order comes without the text.
-    source, model = question.source, Model.parse(question.n, question.fault)
+    source = question.source
+    problem = await prover.offload.on_thread(question.problem) if question.network else question.problem()
+    (model,) = problem.models
     reduce = Reduction(question.reduce or Reduction.FULL)
     if give_up:
         nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
@@ -187,7 +190,8 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
         return
     limits = reduce, question.max_states, question.shards
     seconds = None if job.redone else RECHECK_SECONDS
-    evidence = await prover.evidence(source, model, None, *limits, recheck_seconds=seconds)
+    under = model if isinstance(model, Model) else problem
+    evidence = await prover.evidence(source, under, None, *limits, recheck_seconds=seconds)
     if job.redone and not is_decided(evidence) and evidence.verdict.result().reason is not Reason.STATE_LIMIT:
         raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
@@ -198,12 +202,12 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
     """The verdict with the re-checker's word on it, or with its trace replayed in the terms of `source`."""
     verdict, second = evidence.verdict.result(), evidence.recheck
     if second is not None:
-        verdict = judge(
-            verdict,
-            Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build),
-        )
+        said = Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build)
+        if second.plan and second.plan.charges:
+            said = said._replace(**second.plan.charges._asdict())
+        verdict = judge(verdict, said, evidence.verdict.plan.charges if evidence.verdict.plan else None)
     elif verdict.trace is not None:
-        protocol = parse(source, verdict.model)
+        protocol = parse(source, verdict.faults)
         if evidence.verdict.source != source:
             verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
         if flaw := verdict.flaw(protocol):
@@ -218,7 +222,7 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
     start, nice = job.start, SPARE_NICENESS if is_background(job) else 0
     while start < job.end:
         page = await session.query(c.ReadVerdicts(start, job.end - start, "trusted"))
-        sizes = accumulate(len(record.source.encode()) for _, record in page.verdicts)
+        sizes = accumulate(size_of(record.source, record.plan) for _, record in page.verdicts)
         count = max(1, sum(size <= AUDIT_BYTES for size in sizes))
         end = page.verdicts[count][0] if count < len(page.verdicts) else page.next
         examined = partial(examine, page.verdicts[:count])

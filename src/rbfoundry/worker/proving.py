@@ -12,19 +12,23 @@ from dataclasses import replace
 from functools import cache
 from typing import Any, NoReturn
 
-from rbfoundry.catalog.records import Evidence, RecheckRecord, VerdictRecord, pack_body
+from rbfoundry.catalog.records import Evidence, Placed, RecheckRecord, VerdictRecord, pack_body
 from rbfoundry.check import check
 from rbfoundry.check.local import NO_MEMORY
 from rbfoundry.core.accounts import Reduction
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import charges
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts
-from rbfoundry.recheck import build_id, recheck
+from rbfoundry.proof.agreement import charges_in
+from rbfoundry.recheck import build_id, recheck, recheck_plan
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
@@ -47,19 +51,26 @@ RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
 
-def record_of(source: str, verdict: Verdict, note: bytes | None) -> VerdictRecord:
+def record_of(source: str, verdict: Verdict, note: bytes | None, plan: Placed | None = None) -> VerdictRecord:
     outcome: Any = verdict.outcome.value
     return VerdictRecord(
-        verdict.key, verdict.model, source, outcome, verdict.build, pack_body(verdict.to_json()), note
+        verdict.key, verdict.faults, source, outcome, verdict.build, pack_body(verdict.to_json()), note, plan
     )
 
 
 def recheck_of(record: VerdictRecord, seconds: float | None = None) -> RecheckRecord:
-    source, model = record.source, record.model
-    result = recheck(source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
+    source, model, plan = record.source, record.model, record.plan
+    if plan:
+        problem = plan.problem
+        result = recheck_plan(source, problem.network_text, problem.faults, problem.ranks, seconds)
+        plan = Placed(problem, charges_in(result))
+    elif isinstance(model, Model):
+        result = recheck(source, model.n, model.liars, model.crashes, model.uniform, seconds=seconds)
+    else:
+        raise ValueError("the verdict of a plan has no network")
     detail = result.violation or result.reason
     return RecheckRecord(
-        record.key, source, result.outcome, result.build, result.messages, result.steps, detail
+        record.key, source, result.outcome, result.build, result.messages, result.steps, detail, plan=plan
     )
 
 
@@ -87,7 +98,8 @@ def recheck_within(record: VerdictRecord, cpu_seconds: float | None) -> RecheckR
             return recheck_of(record)
     except _TimeUpError:
         detail = f"the re-check stopped: it used up its {cpu_seconds:g} s of CPU time"
-        return RecheckRecord(record.key, record.source, "inconclusive", build_id(), detail=detail)
+        plan = record.plan and Placed(record.plan.problem, None)
+        return RecheckRecord(record.key, record.source, "inconclusive", build_id(), detail=detail, plan=plan)
 
 
 def is_decided(evidence: Evidence) -> bool:
@@ -96,12 +108,22 @@ def is_decided(evidence: Evidence) -> bool:
 
 
 def evidence_of(
-    source: str, verdict: Verdict, note: bytes | None, recheck_seconds: float | None = None
+    source: str,
+    verdict: Verdict,
+    note: bytes | None,
+    recheck_seconds: float | None = None,
+    on: Problem | None = None,
 ) -> Evidence:
-    """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text."""
+    """A pass is re-checked as the exact text. Anything else is kept in the terms of its canonical text.
+
+    A plan is `on` a network, and is always kept as it came, so that its ranks go on naming its nodes.
+    """
+    plan = Placed(on, charges(parse(source, on.adversary), on.adversary, on.network)) if on else None
     if verdict.outcome is Outcome.VERIFIED:
-        record = record_of(source, verdict, note)
+        record = record_of(source, verdict, note, plan)
         return Evidence(record, recheck_within(record, recheck_seconds))
+    if plan:
+        return Evidence(record_of(source, verdict, note, plan), None)
     form = canonical(parse(source, verdict.model))
     if not form.readable:  # It is past a limit of the language, though the text is not.
         return Evidence(record_of(source, verdict, note), None)
@@ -176,7 +198,7 @@ class Prover:
     async def evidence(
         self,
         source: str,
-        model: Model,
+        under: Model | Problem,
         note: bytes | None,
         reduce: Reduction = Reduction.FULL,
         max_states: int | None = None,
@@ -185,8 +207,15 @@ class Prover:
         local: bool = False,
         recheck_seconds: float | None = RECHECK_SECONDS,
     ) -> Evidence:
-        """Raises ChildFailed if a checker crashes. A `local` one stops where it would move to shards."""
+        """Raises ChildFailed if a checker crashes. A `local` one stops where it would move to shards.
 
+        A plan is proved `under` its problem, which has its ranks.
+        """
+        model: Faults
+        if isinstance(under, Problem):
+            on, model = under, await self.offload.on_thread(lambda: under.adversary)
+        else:
+            on, model = None, under
         gauge = pace.current().gauge = pace.Gauge()
 
         def locally() -> Evidence:
@@ -209,7 +238,7 @@ class Prover:
 
         def conclude(verdict: Verdict) -> Evidence:
             (gauge.rechecking if verdict.outcome is Outcome.VERIFIED else gauge.checking)(verdict.states)
-            return evidence_of(source, verdict, note, recheck_seconds)
+            return evidence_of(source, verdict, note, recheck_seconds, on)
 
         @cache
         def loan() -> Loan:
@@ -252,7 +281,7 @@ class Prover:
             seeking.cancel()
 
     async def _on_shards(
-        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: Loan
+        self, protocol: Protocol, model: Faults, reduce: Reduction, max_states: int | None, loan: Loan
     ) -> Verdict:
         fills, pause = _Fills(loan), RETRY_SECONDS
         await loan.borrow()
@@ -271,7 +300,7 @@ class Prover:
                     return result
 
     async def _direct(
-        self, protocol: Protocol, model: Model, reduce: Reduction, max_states: int | None, loan: Loan
+        self, protocol: Protocol, model: Faults, reduce: Reduction, max_states: int | None, loan: Loan
     ) -> tuple[Verdict, Progress]:
         """One try on the hosts that are lent, and how it stood at its end."""
         its_pace, last = pace.current(), Progress()

@@ -10,11 +10,13 @@ from contextlib import suppress
 
 from rbfoundry.api import MAX_MODELS
 from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.canonical import KeyTooHard, canonical
+from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import require_links
 
 MAX_NOTE_BYTES = 4096
 
@@ -28,6 +30,7 @@ def flaw_in(record: VerdictRecord) -> str | None:
     if not record.body or len(record.note or b"") > MAX_NOTE_BYTES:
         return f"expected a body, and a note of at most {MAX_NOTE_BYTES} bytes"
     try:
+        _require_placements(record)
         if record.outcome == "verified":
             return _verdict_in(record).gap(parse(record.source, record.model).classes())
     except InputError as error:
@@ -41,18 +44,32 @@ def flaw_in_depth(record: VerdictRecord, *, saved: bool = True) -> str | None:
     A `saved` key may be older than today's limit on that work, which says nothing against it.
     """
     try:
+        _require_placements(record)
         verdict, protocol = _verdict_in(record), parse(record.source, record.model)
+        if record.plan:
+            require_links(protocol, record.plan.problem.network)
         with suppress(*[KeyTooHard] if saved else ()):
-            if canonical(protocol).key(record.model) != record.key:
+            if key_of(protocol, record.model) != record.key:
                 return "the key is not that of the text"
         return verdict.flaw(protocol)
     except InputError as error:
         return str(error)
 
 
+def _require_placements(record: VerdictRecord) -> None:
+    """The re-checker reads a plan's network and ranks, so they must give the faults that the checker had."""
+    if (plan := record.plan) is None:
+        if isinstance(record.model, Adversary):
+            raise InputError("the verdict of a plan does not say on which network it was checked")
+    elif plan.problem.is_threshold or plan.problem.adversary != record.model:
+        raise InputError("the verdict's placements are not those of its network, fault models and ranks")
+    elif plan.charges is None:
+        raise InputError("the verdict of a plan does not say what it costs")
+
+
 def _verdict_in(record: VerdictRecord) -> Verdict:
     verdict = record.result()
-    said = verdict.key, verdict.model, verdict.outcome, verdict.build
+    said = verdict.key, verdict.faults, verdict.outcome, verdict.build
     if said != (record.key, record.model, record.outcome, record.build):
         raise InputError("the verdict's body is of another key, model, outcome or build than its record")
     return verdict
@@ -68,6 +85,8 @@ def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:
     """The test of a discovered text, which must mean one protocol under all its models."""
     if len({(piece.verdict.source, piece.verdict.model.n) for piece in evidence}) != 1:
         raise InputError("expected evidence on one text and one n")
+    if any(piece.verdict.plan for piece in evidence):
+        raise InputError("expected evidence under threshold models")
     if len(evidence) > MAX_MODELS:
         raise InputError(f"expected evidence under at most {MAX_MODELS} models")
     for piece in evidence:

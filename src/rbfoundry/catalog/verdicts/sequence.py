@@ -9,7 +9,7 @@ from typing import cast
 import msgspec
 
 from rbfoundry.catalog.commands import Page, ReadVerdicts
-from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode
+from rbfoundry.catalog.records import Record, VerdictRecord, decode, encode, size_of
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.catalog.verdicts.parcels import unwrap
@@ -83,7 +83,7 @@ def read(tables: Tables, query: ReadVerdicts) -> Page:
     kept, following = [], query.start
     for row in rows(tables, query.start):
         for position, verdict in enumerate(row.verdicts(), row.first):
-            size += len(verdict.source) + len(verdict.body)
+            size += size_of(verdict.source, verdict.plan) + len(verdict.body)
             wanted = query.start <= position < stop and _stands(tables, verdict)
             if wanted and (query.keep == "trusted" or _teaches(tables, verdict, position, row)):
                 kept.append((position, verdict))

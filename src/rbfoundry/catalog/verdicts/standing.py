@@ -2,16 +2,26 @@
 
 from itertools import islice
 
+from msgspec import to_builtins
 from msgspec.structs import asdict, replace
 
 from rbfoundry import api
-from rbfoundry.catalog.records import KeyEntry, RecheckRecord, VerdictRecord, is_hex, text_digest, unpack_body
+from rbfoundry.catalog.records import (
+    KeyEntry,
+    RecheckRecord,
+    VerdictRecord,
+    is_hex,
+    size_of,
+    text_digest,
+    unpack_body,
+)
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import sequence
 from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import dispute, is_disputed
 from rbfoundry.core.errors import InputError
-from rbfoundry.proof.agreement import agree, conflict
+from rbfoundry.core.problem import Problem
+from rbfoundry.proof.agreement import agree, conflict, conflict_on_charges
 
 SHORTEST_PREFIX = 8
 RECHECKED_TEXT_KEPT = 256 << 10
@@ -23,6 +33,8 @@ def save_recheck(
     """Keep the re-check of a pass, and dispute the key if the two differ. True if they agree."""
     if recheck.key != record.key or recheck.source != record.source:
         raise InputError(f"the re-check of {recheck.key[:64]} is for another text than its verdict")
+    if _problem(recheck) != _problem(record):
+        raise InputError(f"the re-check of {recheck.key[:64]} is for other placements than its verdict")
     if recheck.build in tables.meta.withdrawn:
         return False
     recheck = replace(recheck, checker=record.build, era=era)
@@ -31,17 +43,31 @@ def save_recheck(
         tables.rechecks.put(recheck.key, [*earlier, recheck])
         credit(tables, recheck.build, rechecks=1)
     verdict = record.result()
-    if message := conflict(verdict, recheck):
-        evidence = {"checker": verdict.to_json(), "rechecker": asdict(recheck)}
+    message, evidence = (
+        conflict(verdict, recheck),
+        {"checker": verdict.to_json(), "rechecker": asdict(recheck)},
+    )
+    del evidence["rechecker"]["plan"]
+    if record.plan and recheck.plan:
+        ours, theirs = record.plan.charges, recheck.plan.charges
+        message = message or conflict_on_charges(record.build, ours, recheck, theirs)
+        evidence["problem"] = to_builtins(record.plan.problem)
+        evidence["checker"]["charges"], evidence["rechecker"]["charges"] = ours, theirs
+    if message:
         dispute(tables, record.key, kind, message, evidence)
-    return agree(verdict, recheck)
+    return agree(verdict, recheck) and not message
+
+
+def _problem(record: VerdictRecord | RecheckRecord) -> Problem | None:
+    return record.plan.problem if record.plan else None
 
 
 def _is_news(recheck: RecheckRecord, earlier: list[RecheckRecord]) -> bool:
     """Endless texts share one key. Past a size, only a result that says something else is worth keeping."""
-    if sum(len(one.source) for one in earlier) < RECHECKED_TEXT_KEPT:
+    if sum(len(one.source) + size_of("", one.plan) for one in earlier) < RECHECKED_TEXT_KEPT:
         return recheck not in earlier
-    return all(replace(one, source=recheck.source, detail=recheck.detail) != recheck for one in earlier)
+    spelling = {"source": recheck.source, "detail": recheck.detail, "plan": recheck.plan}
+    return all(replace(one, **spelling) != recheck for one in earlier)
 
 
 def live_name(tables: Tables, key: str) -> str:
@@ -57,15 +83,17 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
     saved = [sequence.saved_at(tables, entry.position) for entry in entries]
     rechecks = tables.rechecks.get(key) or []
     first, _ = saved[0]
-    source, standing = _standing(tables, first, rechecks)
+    shown, standing = _standing(tables, first, rechecks)
     return api.KeyReport(
         key=key,
         n=first.model.n,
-        fault=first.model.fault,
-        source=source,
+        fault=" or ".join(shown.plan.problem.faults) if shown.plan else first.model.fault,
+        source=shown.source,
         standing=standing,
         verdicts=tuple(
-            api.SavedVerdict(one.build, worker, unpack_body(one.body), one.build in withdrawn, one.source)
+            api.SavedVerdict(
+                one.build, worker, unpack_body(one.body), one.build in withdrawn, one.source, _problem(one)
+            )
             for one, worker in saved
         ),
         rechecks=tuple(
@@ -74,24 +102,25 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
         ),
         live=tuple(run for runs in tables.live.values(key) for run in runs),
         disputes=tuple(tables.alarms[place(number)] for number in tables.disputes.get(key) or ()),
+        problem=_problem(shown),
     )
 
 
 def _standing(
     tables: Tables, verdict: VerdictRecord, rechecks: list[RecheckRecord]
-) -> tuple[str, api.Standing]:
-    """A key's standing, with the text to show: for "verified", one that both checkers have read."""
+) -> tuple[VerdictRecord | RecheckRecord, api.Standing]:
+    """A key's standing, and whose text to show: for "verified", one that both checkers have read."""
     if is_disputed(tables, verdict.key):
-        return verdict.source, "disputed"
+        return verdict, "disputed"
     if verdict.build in tables.meta.withdrawn:
-        return verdict.source, "withdrawn"
+        return verdict, "withdrawn"
     if verdict.outcome != "verified":
-        return verdict.source, verdict.outcome
+        return verdict, verdict.outcome
     for recheck in rechecks:
         trusted = {recheck.build, recheck.checker}.isdisjoint(tables.meta.withdrawn)
         if recheck.outcome == "verified" and trusted and recheck.era == tables.meta.restored_at:
-            return recheck.source, "verified"
-    return verdict.source, "unconfirmed"
+            return recheck, "verified"
+    return verdict, "unconfirmed"
 
 
 def _find(tables: Tables, prefix: str) -> tuple[str, list[KeyEntry]]:

@@ -22,7 +22,7 @@ def answers_are_right(facts: Facts, finding: Finding) -> None:
         finding.demand(problem is None, f"request {name} is {request.state}, but {problem}")
     for done in facts.checks.values():
         asked, got = done.question, done.verdict or {}
-        model = Model.parse(asked.n, asked.fault)
+        (model,) = asked.problem().thresholds
         known, calm = textbook.outcome(asked.source, model), _calm(asked.source, model, asked.reduce)
         finding.demand(known in (None, got["verdict"]), f"check {done.id} is known to be {known}")
         same = got["verdict"] == calm.outcome and (calm.outcome != "verified" or got["states"] == calm.states)

@@ -1,7 +1,7 @@
 """The promises about verdicts themselves: accounts, traces, re-checks and live runs. None is left out."""
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 from rbfoundry.catalog.records import unpack_body
 from rbfoundry.chaos.history import AuditCall, CheckCall, ShowCall, Struck
@@ -10,7 +10,7 @@ from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.canonical import canonical
+from rbfoundry.language.canonical import key_of
 from rbfoundry.language.parse import parse
 from rbfoundry.recheck import recheck
 
@@ -20,9 +20,9 @@ _Claim = tuple[str, Model, dict[str, Any]]
 def _claims(facts: Facts, outcome: str) -> Iterator[_Claim]:
     """Verdicts with this outcome, each with the text and the model that it speaks of."""
     for check, verdict in facts.check_verdicts(outcome):
-        yield check.question.source, Model.parse(check.question.n, check.question.fault), verdict
+        yield check.question.source, check.question.problem().thresholds[0], verdict
     for record in (one.record for one in facts.stored if one.record.outcome == outcome):
-        yield record.source, record.model, unpack_body(record.body)
+        yield record.source, cast(Model, record.model), unpack_body(record.body)  # A trial checks no plans.
 
 
 def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
@@ -31,10 +31,10 @@ def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
     for source, model, body in claims:
         try:
             verdict, protocol = Verdict.from_json(body), parse(source, model)
-            own = (verdict.outcome, verdict.model, verdict.key) == (
+            own = (verdict.outcome, verdict.faults, verdict.key) == (
                 outcome,
                 model,
-                canonical(protocol).key(model),
+                key_of(protocol, model),
             )
             flaw = verdict.flaw(protocol) if own else "it is of another text, model or outcome"
         except InputError as error:

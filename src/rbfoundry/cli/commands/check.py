@@ -10,7 +10,6 @@ from typing import Any, NoReturn
 import click
 
 from rbfoundry import api
-from rbfoundry.check.conclude import Stopped, conclude
 from rbfoundry.cli.check_plans import check_plans
 from rbfoundry.cli.checking import (
     EXIT_CODES,
@@ -18,6 +17,7 @@ from rbfoundry.cli.checking import (
     LOCAL_SECONDS,
     Show,
     local_checker,
+    on_cluster,
     print_outcome,
     print_story,
 )
@@ -35,17 +35,15 @@ from rbfoundry.cli.options import (
 )
 from rbfoundry.cli.terminal import bullets, printable, status_line
 from rbfoundry.client import Client
-from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.core.verdict import Verdict
 from rbfoundry.explain import claims, facts
 from rbfoundry.explain.words import counted, faults_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.proof.prove import confirm
-from rbfoundry.shard.progress import in_words
 
 
 @click.command()
@@ -98,15 +96,13 @@ def command(
     if network is None:
         only_one(None, None, faults)
     problem = problem_of(n, network, faults, ranks)
-    if not problem.is_threshold:
-        if cluster is not None:
-            raise InputError("a plan is checked on this machine, so --network cannot go with --cluster")
-        _exit(check_plans(files, problem, options, has_ranks=ranks is not None, as_json=as_json))
-    model = Model.parse(problem.n, faults[0])
     if cluster is not None and (options["no_recheck"] or options["seconds"] or options["memory"]):
         raise InputError(
             "--no-recheck, --time and --memory are for this machine, so cannot go with --cluster"
         )
+    if not problem.is_threshold:
+        _exit(check_plans(files, problem, options, cluster, has_ranks=ranks is not None, as_json=as_json))
+    (model,) = problem.thresholds
     sources = [read_protocol(path, model) for path in files]
     codes = set()
     with ExitStack() as stack:
@@ -143,25 +139,8 @@ def _decide_here(text: str, protocol: Protocol, model: Model, options: dict[str,
 def _decide_on_cluster(
     client: Client, text: str, protocol: Protocol, model: Model, options: dict[str, Any], show: Show
 ) -> Verdict:
-    question = api.CheckQuestion(
-        text, model.n, model.fault, options["reduce"], options["max_states"], options["shards"]
-    )
-    check_id = api.new_id()
-    with cancelling(client) as asked:
-        asked[check_id] = Asked(question, is_acknowledged=False)
-        check = client.submit_check(question, check_id, wait=1)
-        asked[check_id] = Asked(question, is_acknowledged=True)
-        while not check.closed:
-            show(in_words(check.state, check.progress))
-            check = client.check(check_id, wait=1)
-    if (verdict := check.result()) is None:
-        stopped = Stopped(Reason.CANCELLED, "the check was cancelled on the cluster")
-        return conclude(protocol, model, Reduction(options["reduce"]), stopped)
-    if verdict.outcome == "verified" and not verdict.rechecked:
-        return verdict.doubted(Reason.NOT_RECHECKED, "the cluster's verdict has not been re-checked")
-    if verdict.trace and (flaw := verdict.flaw(protocol)):
-        return verdict.doubted(Reason.ERROR, flaw)
-    return verdict
+    question = api.CheckQuestion(text, model.n, model.fault)
+    return on_cluster(client, question, protocol, model, options, show)[0]
 
 
 def _print_verdict(path: Path, protocol: Protocol, verdict: Verdict) -> None:

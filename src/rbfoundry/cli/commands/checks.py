@@ -28,7 +28,8 @@ def command(client: Client, as_json: bool, **filters: Any) -> None:
     rows = []
     for check in found:
         submitted = None if check.submitted is None else moment(check.submitted)
-        question, state = f"n={check.n}, {check.fault}", check.outcome or check.state
+        origin, state = f", from {check.origin}" if check.origin else "", check.outcome or check.state
+        question = f"n={check.n}, {check.fault}{origin}"
         rows.append(
             (check.id, submitted, check.engineer, check.name, question, state, check.key and check.key[:12])
         )

@@ -2,6 +2,7 @@
 
 import re
 import sys
+from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
@@ -27,10 +28,11 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims
 from rbfoundry.explain.words import protocol_in_words
-from rbfoundry.language.canonical import KeyTooHard, canonical
+from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
-from rbfoundry.proof.prove import confirm, prove, prove_plan
+from rbfoundry.language.tariff import charges
+from rbfoundry.proof.prove import PlanVerdict, confirm, confirm_plan, prove, prove_plan
 from rbfoundry.recheck.export.claims import MOST_SECONDS_FOR_A_PROOF, RefutedError
 from rbfoundry.recheck.export.folder import Evidence, OnNetwork, evidence_files, write_folder
 
@@ -101,7 +103,7 @@ def command(
         for report in reports:
             if report.standing != "verified":
                 _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
-        results = [_evidence(text, _confirm_saved(text, report, seconds), report) for report in reports]
+        results = [_confirm_saved(text, report, seconds) for report in reports]
     else:
         raise InputError(
             f"{what or ''!r}: expected a FILE with --fault and either --n or --network, 8 to 64 hex digits "
@@ -176,12 +178,19 @@ def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool
             if ranks and (found := misfit(text, ranks, problem)):
                 raise InputError(f"from {ranks[0][:64]}, {found.detail}")
             ranked = problem.ranked(ranks or problem.ranks)
-            verdict, charges = prove_plan(text, ranked, seconds=seconds)
-            words = _in_words(text, ranked.adversary) | claims.review_plan(ranked.adversary)
-            plan = OnNetwork(ranked.network_text, ranked.faults, ranked.ranks)
-            fields = verdict.to_json() | charges._asdict()
-            results.append((verdict, Evidence(text, ranked.adversary.fault, fields, words, plan=plan)))
+            results.append(_plan_evidence(text, ranked, prove_plan(text, ranked, seconds=seconds)))
     return results
+
+
+def _plan_evidence(
+    text: str, problem: Problem, result: PlanVerdict, report: KeyReport | None = None
+) -> _Result:
+    words = _in_words(text, problem.adversary) | claims.review_plan(problem.adversary)
+    plan = OnNetwork(problem.network_text, problem.faults, problem.ranks)
+    fields = result.verdict.to_json() | result.charges._asdict()
+    return result.verdict, Evidence(
+        text, problem.adversary.fault, fields, words, msgspec.to_builtins(report), plan
+    )
 
 
 def _fetch(
@@ -206,22 +215,36 @@ def _chosen(request: Request, key: str) -> Found:
     raise InputError(f"the answer to request {request.id} holds no protocol {key}".rstrip())
 
 
-def _confirm_saved(text: str, report: KeyReport, seconds: float) -> Verdict:
-    """The saved pass, once its accounts balance and the re-checker agrees on the text to be exported."""
-    model = Model.parse(report.n, report.fault)
+def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
+    """The saved pass, once its accounts balance and the re-checker agrees on the text to be exported.
+
+    A plan's accounts balance only in its own ranks, so the spelling that was checked is the one exported.
+    """
     passes = [one for one in report.verdicts if not one.withdrawn and one.result().outcome == "verified"]
     if not passes:
         raise click.ClickException(f"the ledger calls {report.key} verified but gave no verdict that says so")
-    saved, protocol = passes[0].result(), parse(passes[0].source or report.source, model)
+    checked = passes[0].source or report.source
+    if (problem := passes[0].problem) is None:
+        saved = _sound(passes[0].result(), checked, text, report.faults())
+        return _evidence(text, confirm(text, saved, seconds=seconds), report)
+    saved = _sound(passes[0].result(), checked, checked, problem.adversary)
+    first = PlanVerdict(saved, charges(parse(checked, problem.adversary), problem.adversary, problem.network))
+    return _plan_evidence(checked, problem, confirm_plan(checked, problem, first, seconds=seconds), report)
+
+
+def _sound(saved: Verdict, checked: str, text: str, model: Faults) -> Verdict:
+    protocol = parse(checked, model)
     try:
-        keys = {canonical(protocol).key(model), canonical(parse(text, model)).key(model)}
+        keys = {key_of(protocol, model), key_of(parse(text, model), model)}
     except KeyTooHard:  # It is older than that limit. The re-checker still proves the text itself.
         keys = {saved.key}
-    if keys != {saved.key} or saved.model != model:
-        return saved.doubted(Reason.ERROR, "the saved verdict is for another text or model")
+    if keys != {saved.key} or saved.faults != model:
+        return replace(
+            saved.doubted(Reason.ERROR, "the saved verdict is for another text or model"), faults=model
+        )
     if flaw := saved.flaw(protocol):
         return saved.doubted(Reason.UNBALANCED, flaw)
-    return confirm(text, saved, seconds=seconds)
+    return saved
 
 
 def _in_words(text: str, faults: Faults) -> dict[str, list[str]]:

@@ -5,13 +5,13 @@ from pathlib import Path
 
 import click
 
+from rbfoundry.api import KeyReport
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import Failure, PlanFailure, naming, read_any_failure, read_plans, read_protocol
 from rbfoundry.cli.options import json_option, network_option, problem_of
 from rbfoundry.cli.terminal import bullets, listing, print_json, printable
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import faults_to_json
 from rbfoundry.explain.saved import Counterexample, replayed, saved_counterexample
@@ -63,7 +63,10 @@ def command(
     elif subject.lower().endswith(".rbp"):
         raise InputError(f"to replay {subject}, pass --trace with the saved output of `check --json`")
     else:
-        source, protocol, model, broken = _from_ledger(subject.lower(), cluster, data)
+        with consulted(cluster, data, small=True) as client:
+            report = client.show(subject.lower())
+        source, protocol, model, broken = _from_ledger(report)
+        ranks = report.problem.ranks if report.problem else ()
 
     who = by_name(ranks)
     told = story(protocol, model, *broken, who)
@@ -108,10 +111,8 @@ def _from_file(path: str, failure: Failure) -> Replayed:
     return source, protocol, model, replayed(protocol, model, trace, violation)
 
 
-def _from_ledger(key: str, cluster: str | None, data: Path | None) -> Replayed:
-    with consulted(cluster, data, small=True) as client:
-        report = client.show(key)
-    model = Model.parse(report.n, report.fault)
+def _from_ledger(report: KeyReport) -> Replayed:
+    model = report.faults()
     protocol = parse(report.source, model)
     broken = saved_counterexample(report, protocol, model)
     if broken is None:

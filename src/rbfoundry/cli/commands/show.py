@@ -6,9 +6,8 @@ from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, heading, listing, print_json
 from rbfoundry.client import Client
-from rbfoundry.core.model import Model
 from rbfoundry.explain import claims, saved
-from rbfoundry.explain.story import story
+from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.parse import parse
 
@@ -18,23 +17,23 @@ from rbfoundry.language.parse import parse
 @consulting(small=True)
 @json_option
 def command(client: Client, key: str, as_json: bool) -> None:
-    """Show a saved protocol, its verdict and its evidence.
+    """Show a saved protocol or plan, its verdict and its evidence.
 
     KEY may be shortened to its first 8 digits or more.
     """
     report = client.show(key.lower())
-    model = Model.parse(report.n, report.fault)
+    model, ranks = report.faults(), report.problem.ranks if report.problem else ()
     protocol = parse(report.source, model)
     broken = saved.saved_counterexample(report, protocol, model)
     if as_json:
         print_json(report)
         return
     click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}\n")
-    heading(f"{report.key}: n={model.n}, {model.fault}")
+    heading(f"{report.key}: {saved.subject(model, ranks)}")
     listing(report.source)
-    bullets("In plain words", protocol_in_words(protocol))
+    bullets("In plain words", saved.ranks_in_words(ranks) + protocol_in_words(protocol))
     if broken:
-        bullets("How it breaks", story(protocol, model, *broken))
+        bullets("How it breaks", story(protocol, model, *broken, by_name(ranks)))
     if report.standing == "verified":
         for title, sentences in claims.review(protocol, model).items():
             bullets(title, sentences)

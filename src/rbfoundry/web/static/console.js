@@ -183,10 +183,13 @@ function restoreDraft(path) {
     if (field.type === "checkbox") field.checked = field.name in draft;
     else field.value = draft[field.name] ?? field.value;
   }
-  showBoth(form);
+  showRelevant(form);
 }
 
-function showBoth(form) {
+function showRelevant(form) {
+  const hasNetwork = Boolean(form.elements.network?.value.trim());
+  for (const field of form.querySelectorAll("[data-without-network]")) field.disabled = hasNetwork;
+  if (hasNetwork) find("[data-network]", form).open = true;
   const both = find("[data-when-both]", form);
   if (both) both.hidden = !(Number(form.elements.liars.value) && Number(form.elements.crashes.value));
 }
@@ -327,7 +330,11 @@ const forms = {
     const tidy = { ...values, n: values.n && String(Number(values.n)), text: values.text.trim() };
     location.hash = `#/${form.dataset.page}?${new URLSearchParams(Object.entries(tidy).filter(([, value]) => value))}`;
   },
-  check: ({ source, n, fault }, form) => create(form, "checks", JSON.stringify({ source, n: Number(n), fault })),
+  check: ({ source, n, fault, network, ranks }, form) => {
+    const plan = { source, fault: fault.split(/\s+or\s+/), network, ranks: ranks.match(/[^\s,]+/g) ?? undefined };
+    if (ranks.trim() && !network.trim()) throw new Error("Ranks name the nodes of a network: add its file, or clear the ranks.");
+    return create(form, "checks", JSON.stringify(network.trim() ? plan : { source, n: Number(n), fault }));
+  },
   request: (values, form) => {
     const question = {
       n: Number(values.n),
@@ -357,9 +364,17 @@ document.addEventListener("submit", async (event) => {
   }
 });
 
-document.addEventListener("input", ({ target: { form } }) => {
+// A browser's own reader takes every file for UTF-8, and Windows often saves UTF-16.
+async function textOf(file) {
+  const bytes = new Uint8Array(await file.slice(0, MAX_BODY).arrayBuffer());
+  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.slice(0, 2).join()] ?? "utf-8";
+  return new TextDecoder(encoding).decode(bytes);
+}
+
+document.addEventListener("input", async ({ target, target: { form } }) => {
+  if (target.files?.length) form.elements[target.dataset.fills].value = await textOf(target.files[0]);
   if (form.dataset.draft) saveDraft(form);
-  showBoth(form);
+  showRelevant(form);
 });
 
 document.addEventListener("click", ({ target }) => {
