@@ -34,15 +34,19 @@ DATABASE = "history.db"
 
 _FILES = DATABASE, f"{DATABASE}-wal", f"{DATABASE}-redo"
 _DAMAGED = "damaged"
-_FILE_HEADER = struct.Struct("!16s44xI")  # SQLite's own, with the user's version
+# SQLite's name, and its versions for writing, reading and the schema. Then our format, as the user's version
+# and, since format 5, again as the application's id.
+_FILE_HEADER = struct.Struct("!16s2xBB24xI12xI4xI")
 _SQLITE = b"SQLite format 3\0"
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
+_TABLE = "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER)"
 _SCHEMA = f"""
 PRAGMA page_size = 8192;
 PRAGMA journal_mode = OFF;
 PRAGMA synchronous = OFF;
 PRAGMA user_version = {FORMAT};
-CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER);
+PRAGMA application_id = {FORMAT};
+{_TABLE};
 """
 _PRAGMAS = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -76,13 +80,15 @@ def _checksum(key: bytes, value: bytes) -> int:
 
 
 def format_of(database: Path) -> int | None:
-    """None if it is no database. SQLite is not asked, since it would change a folder that is then refused.
+    """None if its header is damaged. SQLite is not asked, since it would change a folder that is then refused.
 
     Never call it while this process has the database open, which would lose its lock.
     """
     with database.open("rb") as file:
-        kind, version = _FILE_HEADER.unpack(file.read(_FILE_HEADER.size).ljust(_FILE_HEADER.size))
-    return version if kind == _SQLITE else None
+        header = file.read(_FILE_HEADER.size).ljust(_FILE_HEADER.size)
+    kind, writing, reading, schema, version, again = _FILE_HEADER.unpack(header)
+    is_sound = kind == _SQLITE and max(writing, reading) <= 2 and schema <= 4 and again in (0, version)
+    return version if is_sound else None
 
 
 class Disk:
@@ -123,6 +129,8 @@ class Disk:
         files.callback(self._db.close)
         self._db.text_factory = bytes  # a damaged row may pass for text
         self._db.executescript(_PRAGMAS)
+        if self._db.execute("SELECT sql FROM sqlite_master").fetchall() != [(_TABLE.encode(),), (None,)]:
+            raise self._damaged()
         self._redo = Redo(Path(f"{path}-redo"))
         files.callback(self._redo.close)
         self._writer = files.enter_context(ThreadPoolExecutor(1))

@@ -93,6 +93,11 @@ def test_an_epoch_that_names_its_bundle_refuses_the_one_before():
         load_bundle(Path("bracha.bundle"), second).check(second.certificate)
 
 
+def test_an_epoch_without_a_bundle_says_that_every_member_needs_its_files():
+    provision()
+    assert "names no protocol" in run("keys", "two", "--after", "one/group.json").output
+
+
 def test_an_enrolled_key_never_leaves_its_device():
     printed = run("enrol", "d", "--keys", "device/member.keys")
     (argument,) = {word for word in printed.split() if word.startswith("d=")}

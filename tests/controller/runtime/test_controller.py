@@ -76,6 +76,7 @@ async def test_a_reader_resumes_after_its_position_and_is_told_of_what_was_prune
         await rig.settle()
         node, positions = rig.nodes["b"], [event.position for event in rig.events["b"]]
         assert (await anext(node.deliveries(after=positions[47]))).payload.strip() == b"alarm 48"
+        await until(lambda: isinstance(rig.log("b")[0], Missed))
         events, missed = node.deliveries(after=0), 0
         while isinstance(event := await anext(events), Missed):
             missed += event.count

@@ -7,7 +7,7 @@ import sqlite3
 import stat
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -229,6 +229,19 @@ def test_a_damaged_page_is_named_and_the_next_start_keeps_the_files_aside(tmp_pa
         assert (disk.set_aside / "history.db").read_bytes() == pages
     with closing(Disk(tmp_path)) as disk:
         assert disk.set_aside is None
+
+
+def test_no_flipped_bit_in_the_header_or_schema_stops_a_member_for_good(tmp_path):
+    write(tmp_path / "sound")
+    Disk(tmp_path / "sound").close()
+    sound = (tmp_path / "sound/history.db").read_bytes()
+    schema = sound.index(b"CREATE TABLE")
+    for at in [*range(16, 108), *range(schema - 70, schema + 66)]:
+        (folder := tmp_path / str(at)).mkdir()
+        (folder / "history.db").write_bytes(sound[:at] + bytes([sound[at] ^ 1 << at % 3]) + sound[at + 1 :])
+        with suppress(Damaged), closing(Disk(folder)) as disk:
+            assert [disk.get(key) for key in KEYS] == [b"value of " + key.upper() for key in KEYS]
+        shutil.rmtree(folder)
 
 
 def test_a_copy_of_an_open_folder_does_not_unlock_it(tmp_path):

@@ -198,6 +198,11 @@ def _report(
         ),
     )
     paragraph(f"Only {operator} can sign the next epoch. Back it up, and give it to no member.")
+    if isinstance(last, Group) and group.certificate.bundle is None:
+        paragraph(
+            "Without --bundle this epoch names no protocol, so members cannot pass one on: "
+            "give every member group.json and the bundle, and send each SIGHUP."
+        )
     if isinstance(last, EarlierGroup):
         paragraph(f"Epoch {last.epoch} is from rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}.")
 
