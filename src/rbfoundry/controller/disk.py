@@ -80,7 +80,7 @@ def _checksum(key: bytes, value: bytes) -> int:
 
 
 def format_of(database: Path) -> int | None:
-    """None if its header is damaged. SQLite is not asked, since it would change a folder that is then refused.
+    """None if its header is damaged. SQLite is not asked, as it would change a folder that is refused.
 
     Never call it while this process has the database open, which would lose its lock.
     """

@@ -95,7 +95,7 @@ def test_an_epoch_that_names_its_bundle_refuses_the_one_before():
 
 def test_an_epoch_without_a_bundle_says_that_every_member_needs_its_files():
     provision()
-    assert "names no protocol" in run("keys", "two", "--after", "one/group.json").output
+    assert "names no protocol" in run("keys", "two", "--after", "one/group.json")
 
 
 def test_an_enrolled_key_never_leaves_its_device():
