@@ -223,4 +223,4 @@ class _Client:
         self.flush()
         self._writer.close()
         with suppress(OSError):
-            await self._writer.wait_closed()
+            await asyncio.shield(self._writer.wait_closed())  # Whoever waits next shares its future.

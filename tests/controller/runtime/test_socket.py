@@ -315,3 +315,15 @@ async def test_a_request_that_waits_for_a_paused_node_keeps_its_time(tmp_path):
         with connect(pair, {"request": "send", "text": "from the future", "time": 1e12}):
             await until(lambda: len(pair.got) == 3)
         assert resumed < pair.events[b"from the future"].time < time.time()
+
+
+async def test_a_stop_is_clean_while_a_client_has_yet_to_take_its_last_replies(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start")
+        with connect(
+            pair, *[{"request": "health"}] * 5000, {"request": "send", "text": "last"}
+        ) as connection:
+            connection.shutdown(socket.SHUT_WR)
+            await until(lambda: pair.got)
+            node.terminate()
+            assert await ended(node) == 0
