@@ -104,14 +104,14 @@ def test_a_long_list_is_filtered_and_paged(console, service):
 def test_a_check_is_watched_cancelled_and_edited(console):
     text = f"{source('bracha')}# </textarea>{HOSTILE}\n"
     console.get_by_role("link", name="Check", exact=True).click()
-    console.locator("textarea").fill(text)
+    console.locator("textarea[name=source]").fill(text)
     console.get_by_label("Controllers").fill("9")
     console.get_by_role("button", name="Check", exact=True).click()
     expect(console.locator("#page")).to_contain_text("4,321")
     console.get_by_role("button", name="Cancel check").click()
     expect(console.locator("h1")).to_contain_text("cancelled")
     console.get_by_role("link", name="Edit and check again").click()
-    expect(console.locator("textarea")).to_have_value(text)
+    expect(console.locator("textarea[name=source]")).to_have_value(text)
     expect(console.get_by_label("Controllers")).to_have_value("9")
 
 

@@ -50,7 +50,7 @@ def test_a_cheaper_protocol_that_is_still_over_the_budget(console, service):
 
 def test_a_count_above_the_groups_size_is_not_given_as_another(console):
     text = "protocol p\non broadcast: send ECHO to next 9 of others\non ECHO from 9 of all: deliver\n"
-    go(console, "check").locator("textarea").fill(text)
+    go(console, "check").locator("textarea[name=source]").fill(text)
     console.get_by_role("button", name="Check", exact=True).click()
     expect(console.locator("#page")).to_contain_text("ECHO from more nodes than the group's 4")
     expect(console.locator("#page")).to_contain_text("sends ECHO to all the following nodes round the ring")
@@ -102,11 +102,11 @@ def test_a_half_filled_form_outlasts_filters_and_other_pages(console):
 
 
 def test_a_pasted_protocol_is_there_after_going_back_until_signing_out(console):
-    go(console, "check").locator("textarea").fill(source("bracha"))
+    go(console, "check").locator("textarea[name=source]").fill(source("bracha"))
     console.get_by_role("button", name="Check", exact=True).click()
     expect(console.locator("h1")).to_contain_text("running")
     console.go_back()
-    expect(console.locator("textarea")).to_have_value(source("bracha"))
+    expect(console.locator("textarea[name=source]")).to_have_value(source("bracha"))
     console.get_by_role("button", name="Sign out").click()
     assert console.evaluate("sessionStorage.length") == 0
 
@@ -115,10 +115,10 @@ def test_a_late_reply_does_not_leave_the_page(console):
     held = []
     console.route("**/api/v1/requests/*", lambda route: held.append(route))
     ask(console)
-    go(console, "check").locator("textarea").fill("protocol mine")
+    go(console, "check").locator("textarea[name=source]").fill("protocol mine")
     held.pop().continue_()
     expect(console.locator("#news")).to_contain_text("Your request is saved")
-    expect(console.locator("textarea")).to_have_value("protocol mine")
+    expect(console.locator("textarea[name=source]")).to_have_value("protocol mine")
     console.get_by_role("link", name="Open it").click()
     expect(console.locator("h1")).to_contain_text("searching")
 

@@ -80,7 +80,7 @@ def test_the_caret_is_under_the_mistake(console, service):
     with pytest.raises(InputError, match="column 15"):
         parse(text, Model(4, 1))
     service.submit_check = refuse
-    go(console, "check").locator("textarea").fill(text)
+    go(console, "check").locator("textarea[name=source]").fill(text)
     console.get_by_role("button", name="Check", exact=True).click()
     expect(error := console.locator("#page [data-error]")).to_contain_text("column 15")
     left_of = """(element, word) => {

@@ -52,11 +52,17 @@ def wrap(verdicts: Sequence[VerdictRecord], flaws: Sequence[str | None], *, comp
         numbers = bytes(
             labels.setdefault(Label(one.outcome, one.build, one.note is not None), len(labels)) for one in own
         )
-        content = encode([None if at in refused else one for at, one in enumerate(own)])
+        content = encode([None if at in refused else _fields(one) for at, one in enumerate(own)])
         content = zstandard.compress(content, 1) if compress else content
         keys = [bytes.fromhex(one.key) if is_hex(one.key, 64) else b"" for one in own]
         parcels.append(Parcel(keys, numbers, list(labels), refused, content))
     return parcels
+
+
+def _fields(verdict: VerdictRecord) -> tuple[object, ...]:
+    """Without a plan it lacks that last field, so an earlier release's entry writes the same row again."""
+    fields = msgspec.structs.astuple(verdict)
+    return fields if verdict.plan else fields[:-1]
 
 
 def unwrap(content: bytes, unsaved: Sequence[int]) -> list[VerdictRecord]:
