@@ -67,7 +67,7 @@ def keys(found):
         (listed().replace("South,RTU-14", ",RTU-14"), ("blank", "Group"), "above", SEVENS),
         (
             listed().replace("RTU-14", "RTU-14 & IED 3"),
-            ("controller", "... & IED #"),
+            ("controller", "RTU-14 & IED 3"),
             "2",
             SEVENS | {"South": 8},
         ),
@@ -86,7 +86,7 @@ def keys(found):
         (listed().replace("RTU-14", "RTU-1"), ("shared", "RTU-1"), "each", SEVENS),
         (
             listed("Rack", "R1", "R2").replace("RTU-14", "RTU-13"),
-            ("repeat", "Rack"),
+            ("repeat", "Controller", "Rack"),
             "once",
             SEVENS | {"South": 6},
         ),
@@ -195,7 +195,9 @@ def test_what_a_workbook_holds_beside_its_values(tmp_path, decorate, kind):
 def test_a_group_that_is_named_like_a_total_is_not_dropped(tmp_path):
     text = "Group,Size,Max crashes,Budget\nNorth,7,2,100\nTotal Refinery,7,2,100\n"
     (key,) = keys(read(tmp_path, text))
-    assert sizes(read(tmp_path, text, answers={key: "read"})) == {"North": 7, "Total Refinery": 7}
+    assert sizes(
+        read(tmp_path, text, answers={key: "read", ("value", "group", "Total Refinery"): "count"})
+    ) == {"North": 7, "Total Refinery": 7}
 
 
 def test_a_part_that_is_not_known(tmp_path):
@@ -299,7 +301,7 @@ def test_a_terminal_asks_and_keeps_the_answers(dry_run, tmp_path):
 
 @pytest.mark.parametrize(
     ("mapping", "words"),
-    [('column.Quota = "yes"', "expected ignore"), ("column.Quota = ignore", "not valid TOML")],
+    [('column.Quota = "yes"', "expected values"), ("column.Quota = ignore", "not valid TOML")],
 )
 def test_a_wrong_answer_is_refused(dry_run, tmp_path, mapping, words):
     (tmp_path / "fleet.mapping.toml").write_text(mapping)

@@ -11,8 +11,8 @@ from rbfoundry.controller.group import MAX_NAME, Member, split_address
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.cells import Unreadable, Unsettled, reads, whole_number
 from rbfoundry.fleet.grid import fold, letter
-from rbfoundry.fleet.labels import NO_NAME
 from rbfoundry.fleet.reading import Entry
+from rbfoundry.fleet.shapes import NO_NAME
 
 DEFAULT_PORT = 7600
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"

@@ -39,10 +39,10 @@ _AROUND_NUMBER = re.compile(
 )
 _GROUPED = re.compile(r"[1-9]\d{0,2}(?:([,' \u2019])\d{3})(?:\1\d{3})*(?:\.0+)?|[1-9](?:\.\d{3})+(?:,0+)?")
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
-_MONTH = rf"(?:{'|'.join(_MONTHS)})(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?"
+MONTH = rf"(?:{'|'.join(_MONTHS)})(?:uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?"
 DATE = (
     r"(?:\b\d{4}[-/.]\d\d?[-/.]\d\d?|\b\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?"
-    rf"|\b(?:\d\d?(?:st|nd|rd|th)?[ -]?)?{_MONTH}[ -]?(?:\d\d?,? )?\d\d(?:\d\d)?"
+    rf"|\b(?:\d\d?(?:st|nd|rd|th)?[ -]?)?{MONTH}[ -]?(?:\d\d?,? )?\d\d(?:\d\d)?"
     r"|\b(?:19|20)\d\d(?:-?[01]\d(?:[0-3]\d)?)?\b)(?:[ t]\d\d?:\d\d[\d:.+z-]*(?: ?[ap]m)?)?"
 )
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
@@ -188,7 +188,9 @@ def failure_kind(cell: str) -> Kind:
 def _classify(text: str) -> list[tuple[str, str]]:
     if _INDEFINITE.search(text):
         raise Unreadable("does not give a definite, whole number of failures")
-    rest = " ".join(re.findall(r"\d+|[^\W\d_]+|[+&]", text[:200]))
+    if len(text) > 200:
+        raise Unreadable("is too long for a failure kind")
+    rest = " ".join(re.findall(r"\d+|[^\W\d_]+|[^\w\s:,;.()\[\]=/<≤\u2013-]", text))
     words = []
     while rest:
         match = _WORD.match(rest)

@@ -19,6 +19,7 @@ _BUILT_IN = {
 
 _TOKEN = re.compile(r'"[^"]*"|[\\_*].|\[[^\]]*\]|general|e[+-]|.', re.IGNORECASE)
 _DIGITS = re.compile(r"[0#?@]|general|e[+-]", re.IGNORECASE)
+_PLAIN_DIGITS = re.compile(r"[0#?,]*(\.[0#?]*)?(e[+-]0+)?|general|@", re.IGNORECASE)
 _DATE_PART = re.compile(r"[ymdhs]|\[[hms]+\]", re.IGNORECASE)
 _LAST_DAY = 2_957_000
 _HUES = ((20, "red"), (42, "orange"), (70, "yellow"), (170, "green"), (260, "blue"), (320, "purple"))
@@ -61,14 +62,21 @@ def number_text(value: float) -> str:
 def number_format(code: str) -> NumberFormat | None:
     """None for a format that only groups, rounds or aligns the digits."""
     tokens = _TOKEN.findall(code)
+    unknown = NumberFormat(after=f" shown in the format {code}")
+    if re.search(r"\[[<=>]", code):  # It depends on the value.
+        return unknown
     last = list(takewhile(";".__ne__, reversed(tokens)))[::-1]  # A last section with words is for text.
     tokens = last if "@" in last and _words([one for one in last if one != "@"]) else tokens
     tokens = list(takewhile(";".__ne__, tokens))
     places = [index for index, token in enumerate(tokens) if _DIGITS.fullmatch(token)]
     if any(map(_DATE_PART.fullmatch, tokens[: places[0]] if places else tokens)):
-        return NumberFormat(is_date=True)
-    if not places:  # It shows words in place of the number.
-        return NumberFormat(after=f" shown as {words}") if (words := _words(tokens)) else None
+        return unknown if re.search(r'"[^"]*[^\W\d]{2}[^"]*"', code) else NumberFormat(is_date=True)
+    if not places:
+        return unknown if _words(tokens) else None
+    if not _PLAIN_DIGITS.fullmatch("".join(tokens[places[0] : places[-1] + 1])) or tokens[places[-1] + 1 :][
+        :1
+    ] == [","]:
+        return unknown  # It may scale the number, or put words among its digits.
     before, after = (_words(part) for part in (tokens[: places[0]], tokens[places[-1] + 1 :]))
     digits = tokens[places[0] : places[-1] + 1]
     padding = len(digits) if set(digits) == {"0"} and len(digits) > 1 else 0
@@ -121,6 +129,7 @@ class Styles:
         ink = self._colour(font.find("{*}color"), "000000")
         names = (name for tag, name in (("b", "bold"), ("i", "italic"), ("u", "underlined")) if tag in has)
         is_tiny = any(float(size.get("val", 11)) < 6 for size in font.iterfind("{*}sz"))
+        is_raised = font.find("{*}vertAlign[@val='superscript']") is not None
         pattern = None if fill is None else fill.find("*")
         kind = "none" if pattern is None else pattern.get("patternType", "shaded" if len(pattern) else "none")
         paper = (
@@ -129,7 +138,7 @@ class Styles:
         paper = paper if kind in ("none", "solid") else f"{kind} {paper}".strip()
         return Look(
             "struck out" * ("strike" in has),
-            " ".join([*names, *["tiny"] * is_tiny]),
+            " ".join([*names, *["tiny"] * is_tiny, *["raised"] * is_raised]),
             ink and f"{ink} text",
             paper and f"{paper} fill",
         )

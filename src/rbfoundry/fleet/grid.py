@@ -59,6 +59,7 @@ class Sheet:
     damage: str | None = None
     separator: str | None = None
     looks: dict[int, dict[int, Look]] = field(default_factory=dict)  # by row number and column
+    blank_fills: list[tuple[int, int, str]] = field(default_factory=list)  # of empty cells, by row and column
     hidden_rows: set[int] = field(default_factory=set)
     hidden_columns: set[int] = field(default_factory=set)
     formulas: dict[int, set[int]] = field(default_factory=dict)  # row numbers by column

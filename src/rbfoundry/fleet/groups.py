@@ -2,20 +2,20 @@
 
 import re
 import unicodedata
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from itertools import accumulate, combinations, groupby, pairwise
+from itertools import combinations, groupby, pairwise
 from statistics import median
 
-from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted
-from rbfoundry.fleet.labels import NOT_IN_SERVICE, is_name, stem
+from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted, word_set
 from rbfoundry.fleet.reading import Entry, Reading, Table
-from rbfoundry.fleet.titles import REQUIREMENTS, title_words
+from rbfoundry.fleet.shapes import DEVICES, Words, is_name, stem, unknown_words, words
+from rbfoundry.fleet.titles import REQUIREMENTS
 
 Groups = Mapping[str, list[Entry]]
 """The rows of each group's controllers."""
 
-_OWNERS = re.compile(r"(location|owner|operator|company|tenant|city|town|country)( name)?")
+_UNITS = DEVICES | word_set("group ring site substation station zone cluster scheme system bay panel rack")
 _MOST_ALIKE = 4  # More names that are alike are a scheme.
 RIGHT_NAME = {"NAME": "its right name, which is its own if it is a group by itself"}
 _ONE_GROUP = {"one": "all rows with this name are one group"}
@@ -24,7 +24,6 @@ _ONE_GROUP = {"one": "all rows with this name are one group"}
 def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
     for table in tables:
         if "controller" in table.roles:
-            _places(table, groups, reading)
             _runs(table, reading)
     for group, entries in groups.items():
         if apart := next(
@@ -37,42 +36,6 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
         text = f"The group {quoted(small[0].name)} may be the same as {quoted(large[0].name)}."
         if not any(reading.interview.known("name", rows[0].name) for rows in (small, large)):
             reading.ask(("name", small[0].name), small[0].place(), text, RIGHT_NAME, (one, other))
-    _shared(groups, reading)
-
-
-def homes(groups: Groups) -> dict[str, str]:
-    """Where each group numbers its controllers with a stem of its own, the group for each stem."""
-    found: dict[str, list[str]] = defaultdict(list)
-    for group, entries in groups.items():
-        usual, count = Counter(stem(fold(entry["controller"])) for entry in entries).most_common(1)[0]
-        found[usual] += [group] * (2 * count > len(entries) > 2)
-    own = {usual: some[0] for usual, some in found.items() if len(some) == 1}
-    return own if 2 * len(own) > len(groups) > 1 else {}
-
-
-def _places(table: Table, groups: Groups, reading: Reading) -> None:
-    """A group that spans places may be two, unless it gives its size or most groups are spread thinly."""
-    for column, sort in table.sorts.items() if "region" not in table.chosen else ():
-        is_place = sort in ("site", "place")
-        if not (is_place or _OWNERS.fullmatch(title_words(table.title(column)))):
-            continue
-        spread = {}
-        for group, entries in groups.items():
-            cells = [fold(entry.row.cell(column)) for entry in entries if entry.table is table]
-            places = Counter(place for place in accumulate(cells, _or_above) if place)
-            if len(places) > 1 and not any(entry["size"] for entry in entries):
-                spread[group] = places.most_common(2)[1][1]
-        is_rare = 2 * len(spread) <= len(groups) > 1
-        fewest = (1 if is_rare else 2 if sort == "place" else 3) if is_place else 2 if is_rare else 4
-        for group in (group for group, second in spread.items() if second >= fewest):
-            first = groups[group][0]
-            text = f"The group {quoted(first.name)} has more than one {quoted(table.title(column))}."
-            choices = {"ignore": "a group may span them", "region": "each has its own group of that name"}
-            reading.ask(("column", table.title(column)), first.place(column), text, choices, [group])
-
-
-def _or_above(above: str, cell: str) -> str:
-    return cell or above
 
 
 def _runs(table: Table, reading: Reading) -> None:
@@ -107,22 +70,6 @@ def _runs(table: Table, reading: Reading) -> None:
                 reading.ask(
                     ("group", run[own].name), run[own].place(), text, _ONE_GROUP, (group, beside.group)
                 )
-
-
-def _shared(groups: Groups, reading: Reading) -> None:
-    """A controller in two groups may have moved, unless each group numbers its own from the start."""
-    first: dict[str, Entry] = {}
-    pairs = [
-        (entry, other)
-        for entries in groups.values()
-        for entry in entries
-        if entry.fate == "controller" and not entry.is_in_question
-        if (other := first.setdefault(fold(entry["controller"]), entry)).group != entry.group
-    ]
-    for entry, other in pairs if 4 * len(pairs) <= len(first) else ():
-        text = f"{quoted(entry['controller'])} is in {quoted(entry.name)}, and in {quoted(other.name)} too."
-        choices = {"each": "it counts in each group"}
-        reading.ask(("shared", entry["controller"]), entry.place(), text, choices, (entry.group, other.group))
 
 
 def _alike(groups: Groups) -> Iterator[tuple[str, str]]:
@@ -178,10 +125,29 @@ def _could_be_one(one: list[Entry], other: list[Entry]) -> bool:
     return agree and names.isdisjoint(others) and not has_own_scheme and not is_sized
 
 
-def check_name(entry: Entry, reading: Reading) -> None:
-    """A group's name that holds a remark, such as "North (retired)"."""
-    inner = re.search(r"[(\[*\u2020].*| - .*", entry.name)
-    is_odd = inner and not (is_name(inner[0]) and re.fullmatch(r"[\w ()\[\]/.'-]+", inner[0]))
-    if is_odd or NOT_IN_SERVICE.fullmatch(entry.group.removesuffix("s").rpartition(" ")[2]):
-        text = f"The name {quoted(entry.name)} may hold a remark."
-        reading.count_or_skip(("value", "group", entry.name), [entry], None, text, entry.name)
+def check_names(groups: Groups, reading: Reading) -> None:
+    """A plain name has words for places, codes, a short prefix that all have, and one word of its own.
+
+    Beside that word, it may have a number or a word such as "Ring" only if all names have the same.
+    """
+    names = [
+        (part, entry)
+        for entry, *_ in groups.values()
+        for part in entry.name.split(" / ", "region" in entry.table.roles)
+    ]
+    in_all = Words.intersection(*(unknown_words(name) for name, _ in names)) if names[1:] else Words()
+    prefixes = {word for word in in_all if word.isalpha() and len(word) < 5}
+    forms = {name: (words(name) & _UNITS, stem(name) != name) for name, _ in names}
+    plain_forms = {(Words(), False), *(forms.values() if len(set(forms.values())) == 1 else ())}
+    odd = [
+        (entry.name, entry)
+        for name, entry in names
+        if (own := unknown_words(name) - prefixes) and not (is_name(own) and forms[name] in plain_forms)
+    ]
+    text, meaning = (
+        "Some names of groups may hold a remark",
+        "whatever a group's name says, it is only a name",
+    )
+    for name, entry in odd if reading.one_by_one(("names", "groups"), odd, text, meaning) else ():
+        text = f"The name {quoted(name)} may hold a remark. If that changes the group, correct the inventory."
+        reading.count_or_skip(("value", "group", name), groups[entry.group], None, text, name, touched=None)

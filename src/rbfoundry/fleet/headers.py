@@ -20,7 +20,7 @@ _CATEGORY = re.compile(  # an upper title that adds nothing to those below it
 )
 # For each role, the sorts of title that can have it, the surest first.
 _SORTS = {
-    "group": ("group", "site", "name"),
+    "group": ("group", "ring", "site", "name"),
     "size": ("size",),
     "controller": ("controller", "device", "name", "host", "serial", "id"),
     **{role: (role,) for role in REQUIREMENTS},
@@ -91,12 +91,8 @@ class Headers:
         for role, fitting in _SORTS.items():
             is_by_group = "size" in table.roles or "size" in table.sorts.values()
             if role == "group" and is_by_group:
-                fitting = ("group", "name", "site")
+                fitting = ("group", "name", "ring", "site")
             fits = [[one for one, its in table.sorts.items() if its == sort] for sort in fitting]
-            if role == "group" and not (fits[0] or "site" in table.sorts.values()):  # such as "Trip group"
-                fits[0] = [
-                    one for one, its in table.sorts.items() if its == "unknown" and _is_a_group(titles[one])
-                ]
             fits = fits[:2] if role == "controller" and is_by_group else fits
             best = sorted(chain(*fits)) if role == "status" else next(filter(None, fits), [])
             if role == "group":  # "Group name" goes before "Group ID".
@@ -104,18 +100,24 @@ class Headers:
             if role in table.chosen:
                 table.sorts |= dict.fromkeys(best if role in (*VALUES, "status") else (), "settled")
             elif best:
-                if (
-                    role == "group"
-                ):  # Beside a mere place, even a "Support group" may be the one that is meant.
-                    is_sure = table.sorts[best[0]] == "group"
-                    rivals = [
-                        one for one in table.sorts if "group" in title_words(titles[one]) and not is_sure
-                    ]
-                    table.sorts |= dict.fromkeys([*best, *rivals], "other group")
                 for column in best[:1] if role in ("group", "controller") else best:
                     table.roles.setdefault(role, []).append(column)
                     del table.sorts[column]
+        _sort_the_rest(table)
         return table if "group" in table.roles and table.roles.keys() & {"controller", *VALUES} else None
+
+
+def _sort_the_rest(table: Table) -> None:
+    """A title that could have named the group or the controller, and does not, gives a second name."""
+    own = [title_words(table.header.cell(column)) for column in table.roles.get("controller", ())]
+    is_sure = any(sort_of(table.header.cell(column)) == "group" for column in table.roles.get("group", ()))
+    for column, sort in table.sorts.items():
+        title = title_words(table.header.cell(column))
+        is_another = title in own or re.search(r"\b(ied|rtu|plc|relay|member)\b|^(controller|ctrl)$", title)
+        if sort == "ring":
+            table.sorts[column] = "site" if is_sure else "group"
+        elif sort in ("device", "controller") and ("controller" in table.chosen or not is_another):
+            table.sorts[column] = "id"
 
 
 def _refine(table: Table, samples: dict[int, list[str]]) -> None:
@@ -133,7 +135,7 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
         ):
             sorts[column] = "controller"
         elif sort == "name" and "group" in present and 2 * sum(map(_has_digit, sample)) < len(sample):
-            sorts[column] = "describing" if has_members else "unknown"  # They may be people's names.
+            sorts[column] = "site" if has_members else "unknown"  # They may be people's names.
         elif sort == "quantity" and not has_members:
             sorts[column] = "size"
         elif name == "count" and present.isdisjoint(("kind", "crashes", "liars")):
@@ -151,10 +153,6 @@ def numbers_the_rows(values: Sequence[str]) -> bool:
 
 def _has_digit(text: str) -> bool:
     return any(map(str.isdigit, text))
-
-
-def _is_a_group(title: str) -> bool:
-    return bool(re.fullmatch(r"\w+ group( id| name)?", title_words(title)))
 
 
 def _exceeds(count: str, kind: str) -> bool:

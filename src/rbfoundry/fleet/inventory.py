@@ -5,6 +5,7 @@ that none is passed over. A value that the file does not settle is None. Nothing
 """
 
 import gc
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -22,16 +23,17 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_name, homes
+from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_names
 from rbfoundry.fleet.headers import Headers
-from rbfoundry.fleet.labels import is_footer, is_label, is_name
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Question
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
 from rbfoundry.fleet.requirements import Asked, Values
+from rbfoundry.fleet.shapes import DOCUMENT, is_footer, is_label, is_name, unknown_words
 from rbfoundry.fleet.sheets import read_sheets
+from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
 
 __all__ = ["Group", "Inventory", "ReadOptions", "read_inventory"]
@@ -106,7 +108,9 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     for entry in (entry for table in tables for entry in table.entries):
         entries[entry.group].append(entry)
     for table in tables:
-        check_columns(table, set(entries), reading)
+        table.titles_elsewhere = {cell for one in tables if one is not table for cell in one.header.cells}
+        read_statuses(table, set(entries), reading)
+        check_columns(table, reading)
         check_looks(table, reading)
     _count(tables, entries, reading)
     read = {key: _group(its, reading) for key, its in entries.items() if any(one.fate != OUT for one in its)}
@@ -149,7 +153,7 @@ def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Rea
     loose: list[rows.Loose] = []
     doubts: dict[Sheet, str] = {}
     listed: set[str] = set()
-    for sheet in sorted(offered, key=lambda one: (one.is_hidden, not is_label(one.name, (), ()))):
+    for sheet in sorted(offered, key=lambda one: (one.is_hidden, not is_label(one.name))):
         parts, header_rows, above = found[sheet]
         by_rows = ((table.roles["group"][0], below) for table, below in parts if "controller" in table.roles)
         its = {fold(row.cell(column)) for column, below in by_rows for row in below[:-1]} - {""}
@@ -158,8 +162,11 @@ def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Rea
         if not wanted and answer != "read" and (doubt or answer):
             doubts[sheet] = doubt or "The sheet has a table."
             continue
-        if not (wanted or tables or is_name(sheet.name)):
-            text = "The sheet's name may say that its controllers are not in service."
+        is_plain = _is_plain(sheet) or (
+            len(offered) == 1 and is_name(unknown_words(sheet.name) - DOCUMENT - {*"()"})
+        )
+        if not (wanted or tables or is_plain):
+            text = "The sheet's name is not known to be harmless."
             reading.ask(("sheet", sheet.name), sheet.place(0), text, {"read": "its table is read"})
         listed |= its
         loose += [rows.Loose(sheet, row) for row in above]
@@ -189,16 +196,19 @@ def _doubt(sheet: Sheet, listed_twice: set[str]) -> str | None:
         return "The sheet has a table, but is hidden."
     if listed_twice:
         return f"The sheet lists controllers of {quoted(min(listed_twice))}, as another sheet does."
-    return (
-        None
-        if is_label(sheet.name.title(), (), ()) and not is_footer(sheet.name)
-        else "The sheet has a table, and a name that is not understood."
-    )
+    return None if _is_plain(sheet) else "The sheet has a table, and a name that is not known to be harmless."
+
+
+def _is_plain(sheet: Sheet) -> bool:
+    """Whether a sheet is named with words for a document and no date, or after a cell of most of its rows."""
+    name = re.sub(r"^Sheet\d+$", "Sheet", sheet.name)
+    is_in_rows = 2 * sum(name in row.cells for row in sheet.rows) > len(sheet.rows)
+    return (is_label(name) and not is_footer(name)) or is_in_rows
 
 
 def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Reading) -> None:
+    check_names(entries, reading)
     for its in entries.values():
-        check_name(its[0], reading)
         heading = its[0]
         if heading.fate == OUT and not heading["controller"] and len(its) > 1 and its[1]["controller"]:
             for entry in its:  # What is said of a group's own row is said of its controllers.
@@ -211,9 +221,7 @@ def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Readin
         if its[0].table.roles.keys().isdisjoint(("size", "controller")):
             text = f"The group {quoted(its[0].name)} has requirements, but no table gives its controllers."
             reading.ask(("name", its[0].name), its[0].place(), text, RIGHT_NAME)
-    stems = homes(members)
-    for some in members.values():
-        count_members(some, stems, reading)
+    count_members(tables, reading)
     check_groups(tables, members, reading)
 
 

@@ -19,6 +19,8 @@ def check_looks(table: Table, reading: Reading) -> None:
     for entry in table.entries:
         if entry.row.number in sheet.hidden_rows:
             marks[entry]["hidden"].add(table.naming)
+    for entry, column, fill in _marked_blanks(table):
+        marks[entry][fill].add(column)
     # Headings are compared with each other, and so are the controllers' rows.
     for is_heading in (False, True) if sheet.looks else ():
         entries = [entry for entry in table.entries if is_heading != bool(entry["controller"])]
@@ -41,6 +43,19 @@ def check_looks(table: Table, reading: Reading) -> None:
         reading.count_or_skip(("format", look), entries, None, text, word, is_out)
 
 
+def _marked_blanks(table: Table) -> Iterator[tuple[Entry, int, str]]:
+    """Empty cells with a fill that is neither their row's nor their column's."""
+    sheet, entries = table.sheet, {entry.row.number: entry for entry in table.entries}
+    blanks = [one for one in sheet.blank_fills if one[0] in entries and not entries[one[0]].row.cell(one[1])]
+    counts = Counter((column, fill) for _, column, fill in blanks)
+    for column in {column for column, _ in counts}:
+        counts.update((column, sheet.looks.get(number, {}).get(column, _PLAIN).fill) for number in entries)
+    for number, column, fill in blanks:
+        is_of_row = any(look.fill == fill for look in sheet.looks.get(number, {}).values())
+        if not is_of_row and counts[column, fill] < len(entries):
+            yield entries[number], column, fill
+
+
 def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, str]]:
     if not entries:
         return
@@ -57,14 +72,14 @@ def _unusual(table: Table, entries: list[Entry]) -> Iterator[tuple[Entry, int, s
     for column, cells in enumerate(zip_longest(*(entry.row.cells for entry in entries), fillvalue="")):
         at = list(compress(range(len(entries)), cells))
         own = [look.get(column, _PLAIN) for look in compress(looks, cells)]
-        is_explained = column in explained or (column in table.sorts and 2 * len(set(cells)) < len(cells))
+        is_explained = column in explained or table.sorts.get(column) == "grade"
         for part, kinds in enumerate(map(set, zip(*set(own), strict=True))):
             if kinds == {""} or (part and len(kinds) == 1):
                 continue
             values, usual = [look[part] for look in own], ""
             if part:
                 is_pale = all(map(_is_pale, kinds))
-                patterns = [*(bands if is_pale else ()), firsts]
+                patterns = [*bands, firsts] if is_pale else [firsts] if kinds <= {"", "bold"} else []
                 if any(_follows(values, list(compress(one, cells))) for one in patterns):
                     continue
                 if is_explained and _follows(values, list(filter(None, cells)), 1):

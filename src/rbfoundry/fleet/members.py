@@ -1,164 +1,184 @@
 """Counts a group's controllers. Only a plain name counts as one, and only a sure repeat is dropped."""
 
 import re
-from collections import Counter
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from functools import lru_cache
 
 from rbfoundry.core.model import MAX_NODES
-from rbfoundry.fleet import cells
+from rbfoundry.fleet import cells, shapes
 from rbfoundry.fleet.cells import UNIT
 from rbfoundry.fleet.grid import fold, quoted
-from rbfoundry.fleet.labels import NO_NAME, is_equipment, is_name, stem, unnumbered, words
-from rbfoundry.fleet.reading import OUT, Entry, Reading
+from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
+from rbfoundry.fleet.shapes import NO_NAME, Words, stem, unnumbered
 from rbfoundry.fleet.titles import sort_of
 
-_PLAIN = re.compile(r"\w+([ .:#-]{1,3}\w+)*")
-_PATH = re.compile(r"[=+]?\w[\w .-]*([/+][\w .-]{2,})+")
+Mark = tuple[str, str]
+"""A column's title, and an identifier in it."""
+
 _JOINT = re.compile(r" ?(?:[,;/&+|\n]| and ) ?")
 _RANGE = re.compile(r"(.*\D)(\d{1,6})(?: ?(?:[-\u2013]|\.\.+) ?| (?:to|through|thru) )\1(\d{1,6})")
-_NOT_ONE = re.compile(
-    r"\.\.|\d (to|through|thru) | and |(^|\W)(x ?\d|\d ?x)(\W|$)|\d\.?\d*e\+\d"
-    r"|(?<![a-z])(lan|wan|eth|nic|port|mgmt|prp|copy|old|new)[ab]?(?![a-z])"
-)
+_DOMAIN = re.compile(r"(?:\.[a-z][\w-]*){2,}$")
+_ENDS_AS_ONE = re.compile(rf"(?i)(?<![a-z]){UNIT}[\W\d]*$")
 _PARTS = re.compile(r"[1-9]\d*|[^\W\d_]+")
-_COMPARED = 4 * MAX_NODES  # names; a longer list is no group anyway
-_HOW_MANY = {"NUMBER": "how many controllers such a cell names, which may be 0"}
-_REPEAT = {"once": "the rows are one controller", "each": "each row is a controller of its own"}
+_SPACING = re.compile(r"^0+|[ :-]|/\d+$")
+_NAMES = ""  # the title in a controller's own mark
+_ONE_OR_NONE = {"1": "each such name is one controller", "0": "such rows are left out"}
+_HOW_MANY = {"NUMBER": "how many controllers this cell names, which may be 0"}
+_REPEAT = {"once": "such rows are one controller", "each": "each such row is a controller of its own"}
 
 
-def count_members(entries: list[Entry], homes: Mapping[str, str], reading: Reading) -> None:
-    """Sets each entry's `controllers`. `homes` gives the group that a stem of names belongs to."""
-    names = [fold(entry["controller"]) for entry in entries]
-    stems = list(map(stem, names))
-    usual, count = Counter(stems).most_common(1)[0]
-    serials = [column for column, sort in entries[0].table.sorts.items() if sort == "serial"]
-    serials += [
-        one for one in _own_addresses(entries) if 2 * len({e.row.cell(one) for e in entries}) > len(entries)
-    ]
-    usual = usual if 2 * count > len(names) > 2 else ""
-    seen: dict[str, Entry] = {}
-    for entry, name, its in zip(entries, names, stems, strict=True):
-        is_simple = its == usual and _is_simple(unnumbered(entry["controller"]))
-        listed = [] if is_simple else _listed(entry, len(entries) == 1)
-        is_plain = is_simple or bool(listed)
-        if not is_plain and "\n" not in entry["controller"]:
-            is_plain = _is_plain(entry, name, names[:_COMPARED]) and (not usual or _fits(name, usual, entry))
-        if name == str(len(names) - 1) and str(len(names) - 2) not in names and name == names[-1]:
-            is_plain = False  # It may be a total.
-        entry.controllers = len(listed) or 1
-        if not is_plain or homes.get(its, entry.group) != entry.group:
-            why = "is named like those of another group" if is_plain else "may not be one controller"
-            text, place = f"{quoted(entry['controller'])} {why}.", entry.place(entry.table.naming)
-            shared = re.match(r"[\w-]+#(?=\W.)", its) or re.match(
-                re.escape(re.sub(r"[\w#]*$", "", usual)) or "$^", its
-            )
-            key = (
-                "controller",
-                "..." * bool(shared) + stem(entry["controller"])[shared.end() if shared else 0 :],
-            )
-            if not (reading.interview.known(*key) or "0").isdecimal():
-                reading.interview.reopen(*key)
-            answer = reading.ask(key, place, text, _HOW_MANY, [entry.group, homes.get(its, entry.group)])
-            entry.controllers, entry.is_in_question = int(answer or 1), answer is None
-            entry.fate = entry.fate if entry.controllers else OUT
-            if not is_plain and (not answer or NO_NAME.fullmatch(name)):
-                continue
-        marks = [" ".join(_PARTS.findall(one)) or one for one in listed or [name]]
-        marks += _identifiers(entry, serials if entry.table is entries[0].table else [])
-        earlier = next((seen[mark] for mark in marks if mark in seen), None)
-        seen |= {mark: entry for mark in marks if mark not in seen}
-        if earlier and entry.controllers and _is_repeat(entry, earlier, names[:_COMPARED], reading):
-            entry.controllers, entry.fate = 0, "repeat"
+def count_members(tables: list[Table], reading: Reading) -> None:
+    """Sets each entry's `controllers`."""
+    entries = [entry for table in tables for entry in table.entries if entry.fate == "controller"]
+    rows = Counter(entry.group for entry in entries)
+    names = {entry: _listed(entry["controller"], rows[entry.group] == 1) for entry in entries}
+    for entry, its in names.items():
+        entry.controllers = len(its)
+    _ask_odd_names(names, reading)
+    _check_repeats({entry: _marks(entry, its) for entry, its in names.items() if entry.controllers}, reading)
 
 
-@lru_cache(maxsize=4096)
-def _is_simple(name: str) -> bool:
-    """Most names are one word with one number."""
-    return bool(re.fullmatch(r"[A-Za-z_ -]*\d+", name)) and not _NOT_ONE.search(fold(name)) and is_name(name)
-
-
-def _listed(entry: Entry, is_only_row: bool) -> list[str]:
-    """The names in a cell such as "C1/C2", or "C1-C4, C7" on a group's only row. Otherwise none."""
-    parts = [fold(part) for part in _JOINT.split(entry["controller"])]
-    if not is_only_row:
-        is_list = len(parts) > 1 and len(set(map(stem, parts))) == 1 and len(set(parts)) == len(parts)
-        return parts if is_list and re.search(r"[^\W\d].*\d", parts[0]) and not _RANGE.match(parts[0]) else []
+def _listed(cell: str, is_only_row: bool) -> list[str]:
+    """The names in a list such as "C1/C2", or "C1-C4, C7" on a group's only row. Otherwise the cell."""
+    parts = _JOINT.split(cell)
+    if len(parts) == 1 and not is_only_row:
+        return parts
     names = []
     for part in parts:
-        ends = _RANGE.fullmatch(part)
+        ends = _RANGE.fullmatch(part) if is_only_row else None
         numbers = range(int(ends[2]), int(ends[3]) + 1)[: MAX_NODES + 1] if ends else range(0)
         names += [f"{ends[1]}{number:0{len(ends[2])}}" for number in numbers] if ends and numbers else [part]
-    shapes = {re.sub(r"\d+", "9", re.sub(r"[^\W\d_]+", "a", one)) for one in names}
-    is_one_series = len({one.rpartition("-")[0] for one in names}) == 1  # Otherwise "C1-4" may be a range.
-    may_be_ranges = not is_one_series and any(re.search(r"\d[a-z]?-[a-z]?\d+[a-z]?$", one) for one in names)
-    are_plain = not may_be_ranges and all(_is_plain(entry, one, []) for one in names)
-    return names if are_plain and len(shapes) == 1 and len(set(names)) == len(names) > 1 else []
+    is_series = len({re.sub(r"\d+$", "", one) for one in names}) == 1 and re.match(r"[^\W\d].*\d$", names[0])
+    return names if is_series and len(set(names)) == len(names) else [cell]
 
 
-def _is_plain(entry: Entry, name: str, names: list[str]) -> bool:
-    if NO_NAME.fullmatch(name) or _NOT_ONE.search(name) or _RANGE.fullmatch(name):
-        return False
-    if len(re.findall(rf"(?<![a-z]){UNIT}\W?\d", name)) > 1 or re.match(rf"\d+ {UNIT}s", name):
-        return False
-    if not (is_name(entry["controller"]) or is_name(entry["controller"], words(entry.name))):
-        return False
-    inner = re.fullmatch(r"(.*) \((.*)\)", name)  # "Bay 1 (North)"
-    if _PLAIN.fullmatch(inner[1] if inner and inner[2] == entry.group else name):
-        return True
-    # A path such as "SS1/BAY2/RTU" is one name if all of the group's names start alike.
-    return bool(_PATH.fullmatch(name)) and len(
-        {_JOINT.split(one.lstrip("=+"))[0] for one in names}
-    ) == 1 < len(names)
+@lru_cache(maxsize=8192)
+def _shape(name: str, group: str) -> tuple[Words, int] | None:
+    """A name's words and how many numbers it has, if it has the form of one name."""
+    domain = _DOMAIN.findall(name)
+    name = _DOMAIN.sub("", name)
+    name = name.removeprefix(group).lstrip("-_ ") if "0" in group and name != group else name
+    name = re.sub(r"(?<=0)[ _-]?[A-Ca-c]$" if "0" in name else r"(^|[ _-])\w$", "", name)  # "RTU-3A"
+    tail = name.partition("0")[2].lstrip("0_.:-").replace("/", " ")
+    after = shapes.words(tail) - shapes.DEVICES - shapes.SETTING
+    is_several = len(re.findall(rf"(?<![a-z]){UNIT}\W?0", name.lower())) > 1 or re.search(r"\.\.|\n", name)
+    is_tail_known = all(len(word) == 1 and word.isalpha() for word in after)
+    if is_several or not is_tail_known or _RANGE.fullmatch(name):
+        return None
+    return (shapes.words(name) - shapes.DEVICES).union(domain), len(re.findall("0+", name))
 
 
-def _fits(name: str, usual: str, entry: Entry) -> bool:
-    """Whether a name may stand among names that are numbered like `usual`."""
-    if stem(name) == usual:
-        return True
-    is_known = is_equipment(" ".join(words(name)), [*words(usual), *words(entry.name), "gw"])
-    if not re.search(r"\d", name):
-        return is_known
-    parts, usual_parts = (len(re.findall(r"[^\W_]+|#", one)) for one in (stem(name), usual))
-    return (is_known and not name.isdigit() and parts <= max(usual_parts, 2)) or stem(name)[:-1] == usual
+def _odd_names(names: dict[Entry, list[str]]) -> Iterator[Entry]:
+    """A plain name has only words for a controller, words of its group or place, and words that all have."""
+    found = {entry: _shape(unnumbered(its[0]), unnumbered(entry.name)) for entry, its in names.items()}
+    formed = {entry: shape for entry, shape in found.items() if shape}
+    left = shapes.unexplained([its for its, _ in formed.values()], [entry.owner for entry in formed])
+    counts = Counter(numbers for _, numbers in formed.values())
+    usual = max(counts, key=counts.__getitem__, default=0)
+    plain = {
+        entry
+        for (entry, (_, numbers)), its in zip(formed.items(), left, strict=True)
+        if numbers == usual and (not its or (its <= shapes.SETTING and _ENDS_AS_ONE.search(names[entry][0])))
+    }
+    is_worded = any(not its[0].isdigit() for its in names.values())
+    given = {(entry.group, its[0]) for entry, its in names.items()}
+    rows, last = Counter(entry.group for entry in names), {entry.group: entry for entry in names}
+    for entry, (name, *_) in names.items():
+        others = rows[entry.group] - 1
+        may_be_total = entry is last[entry.group] and name == str(others)
+        may_be_total &= (entry.group, str(others - 1)) not in given and others > 1
+        is_plain = entry in plain or name == entry["address"]
+        if not is_plain or NO_NAME.fullmatch(fold(name)) or may_be_total or (is_worded and name.isdigit()):
+            yield entry
 
 
-def _own_addresses(entries: list[Entry]) -> list[int]:
-    table = entries[0].table
-    return (
-        []
-        if "port" in table.roles
-        else [i for i in table.roles.get("address", ()) if sort_of(table.title(i)) == "ip"]
-    )
-
-
-def _identifiers(entry: Entry, columns: list[int]) -> list[str]:
-    return [f"{column}:{cell}" for column in columns if unnumbered(cell := entry.row.cell(column)) != cell]
-
-
-def _is_repeat(entry: Entry, earlier: Entry, names: list[str], reading: Reading) -> bool:
-    """A row is a sure repeat if it adds nothing to the earlier one, and has a name that only one can have."""
-    name, table = entry["controller"], entry.table
-    theirs = dict(zip(earlier.table.header.cells, earlier.row.cells, strict=False))
-    differing = [
-        table.title(i)
-        for i, cell in enumerate(entry.row.cells)
-        if fold(cell)
-        not in ("", fold(earlier.row.cell(i) if earlier.table is table else theirs.get(table.title(i), "")))
-        and table.sorts.get(i) != "numbering"
-        and i not in table.roles["group"]
+def _ask_odd_names(names: dict[Entry, list[str]], reading: Reading) -> None:
+    """The number in a name stands for any number, unless it could be a count."""
+    odd = [
+        (stem(cell) if re.fullmatch(r"[A-Za-z][A-Za-z_-]*\d+[A-Za-z_-]*", cell) else cell, entry)
+        for entry in _odd_names(names)
+        for cell in [entry["controller"]]
     ]
-    is_same = name == earlier["controller"] and not differing
-    number = re.fullmatch(r"(.*?)(\d{1,9})(\D*)", fold(name)) if not re.search(r"\d{10}", name) else None
-    is_in_series = number and any(
-        f"{number[1]}{int(number[2]) + step:0{len(number[2])}}{number[3]}" in names for step in (-1, 1)
+    text, meaning = "Some names may not be one controller each", "whatever a name says, it is one controller"
+    if not reading.one_by_one(("names", "controllers"), odd, text, meaning):
+        return
+    for pattern, entry in odd:
+        text = f"The name {quoted(entry['controller'])} may not be one controller."
+        choices = _HOW_MANY if pattern == entry["controller"] else _ONE_OR_NONE
+        if not (reading.interview.known("controller", pattern) or "0").isdecimal():
+            reading.interview.reopen("controller", pattern)
+        answer = reading.ask(("controller", pattern), entry.place(entry.table.naming), text, choices)
+        entry.controllers, entry.is_in_question = int(answer or entry.controllers), answer is None
+        entry.fate = entry.fate if entry.controllers else OUT
+
+
+def _marks(entry: Entry, names: list[str]) -> list[Mark]:
+    """What tells a controller from the others. "RTU-012" and "rtu 12" are the same name."""
+    if entry.is_in_question or NO_NAME.fullmatch(fold(names[0])):
+        return []
+    marks = [(_NAMES, " ".join(_PARTS.findall(fold(one))) or one) for one in names]
+    for column, title in entry.table.identifiers.items():
+        if not NO_NAME.fullmatch(cell := entry.row.cell(column).lower()):
+            port = entry["port"] if column in entry.table.roles.get("address", ()) else ""
+            marks.append((title, _SPACING.sub("", cell) + port))
+    return marks
+
+
+def _check_repeats(marks: dict[Entry, list[Mark]], reading: Reading) -> None:
+    holders: dict[Mark, dict[str, Entry]] = defaultdict(dict)  # its first row in each group
+    names = {(entry.group, entry["controller"]) for entry in marks}
+    for entry, its in marks.items():
+        earlier = [(holders[mark].setdefault(entry.group, entry), mark[0]) for mark in its]
+        first, title = next((pair for pair in earlier if pair[0] is not entry), (None, ""))
+        if first and _is_repeat(entry, first, title, len(its) > entry.controllers, names, reading):
+            entry.controllers, entry.fate = 0, "repeat"
+    # If all groups have much the same names or addresses, each numbers its own from the start.
+    sizes = Counter(entry.group for entry in marks)
+    in_all = Counter(title for (title, _), rows in holders.items() if len(rows) == len(sizes))
+    restarting = {title for title, count in in_all.items() if 2 * count > min(sizes.values())}
+    odd = [
+        (entry["controller"], entry, first, title)
+        for (title, _), rows in holders.items()
+        if len(rows) > 1 and title not in restarting
+        for first, *others in [rows.values()]
+        for entry in others
+    ]
+    text, meaning = (
+        "Some controllers may be in two groups",
+        "any controller counts in each group that lists it",
     )
-    unique = [column for column, sort in table.sorts.items() if sort in ("serial", "ip", "id", "host")]
-    if is_same and (is_in_series or _identifiers(entry, unique + table.roles.get("address", []))):
+    if reading.one_by_one(("names", "shared"), [one[:2] for one in odd], text, meaning):
+        for name, entry, first, title in odd:
+            text = f"{quoted(name)} has the same {quoted(title) if title else 'name'} as a controller of {quoted(first.name)}."
+            choices = {"each": "it counts in each group that lists it"}
+            reading.ask(("shared", name), entry.place(), text, choices, (entry.group, first.group))
+
+
+def _is_repeat(
+    entry: Entry, first: Entry, title: str, has_id: bool, names: set[tuple[str, str]], reading: Reading
+) -> bool:
+    """A sure repeat adds nothing to the first row, and has an identifier or a name from a numbered series."""
+    name, table = entry["controller"], entry.table
+    theirs = {first.table.title(column): cell for column, cell in enumerate(first.row.cells)}
+    differing = [
+        table.title(column)
+        for column, cell in enumerate(entry.row.cells)
+        if fold(cell) not in ("", fold(theirs.get(table.title(column), "")))
+        and table.sorts.get(column) != "numbering"
+        and column not in table.roles["group"]
+    ]
+    number = re.fullmatch(r"(\D*|.*\D)(\d{1,9})(\D*)", name)
+    is_in_series = number and any(
+        (entry.group, f"{number[1]}{int(number[2]) + step:0{len(number[2])}}{number[3]}") in names
+        for step in (-1, 1)
+    )
+    if name == first["controller"] and not differing and (is_in_series or has_id):
         return True
-    text = f"{quoted(name)} has the name, serial or address of the controller in {earlier.place()}."
-    key = ("repeat", differing[0]) if differing else ("repeat", table.title(table.naming), stem(name))
-    text += f" Such rows differ under {quoted(differing[0])}." if differing else ""
+    title = title or table.title(table.naming)
+    how = f"differs from it under {', '.join(map(quoted, differing))}" if differing else "is otherwise alike"
+    text = f"{quoted(name)} has the same {quoted(title)} as {first.place()}, and {how}."
+    key = "repeat", title, ", ".join(differing) or stem(name)
     return reading.ask(key, entry.place(table.naming), text, _REPEAT, [entry.group]) == "once"
 
 
@@ -195,7 +215,8 @@ def missing(entries: list[Entry], role: str) -> cells.Unsettled:
     label = "failure kind" if role == "kind" else role
     if any(role in entry.table.roles for entry in entries):
         return cells.Unsettled(f"{entries[0].place()}: the {label} is empty")
+    what = {"budget": "most messages that one broadcast of the whole group may take"}.get(role, label)
     other = ", or to the controllers' names with --column controller=NAME" * (role == "size")
     return cells.Unsettled(
-        f"{entries[0].place()}: no column gives the {label}; point to one with --column {role}=NAME{other}"
+        f"{entries[0].place()}: no column gives the {what}; if one does, use --column {role}=NAME{other}"
     )

@@ -8,22 +8,21 @@ from functools import cache
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import UNCALCULATED, Note, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES
-from rbfoundry.fleet.labels import (
+from rbfoundry.fleet.reading import Entry, Reading, Table
+from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose
+from rbfoundry.fleet.shapes import (
     IN_SERVICE,
     NOT_IN_SERVICE,
     PLACEHOLDER,
     is_footer,
     is_label,
-    is_name,
     named_in,
-    stem,
 )
-from rbfoundry.fleet.reading import Entry, Reading, Table
-from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose
 from rbfoundry.fleet.titles import REQUIREMENTS, sort_of
 
 _IGNORE = {"ignore": "it changes no group"}
 _PICK_LISTS = re.compile(r"(pick ?|drop ?down |validation )?lists?|look ?ups?|validation|drop ?downs?")
+_BANDING = re.compile(r"MOD\(ROW\(\),[23]\)(=[01]|<>0)?|IS(EVEN|ODD)\(ROW\(\)\)|(\$[A-Z]+)\d+<>\3\d+")
 _NUMBER = re.compile(r"(?<![\w./:-])\d+(?:,\d{3})*(?![\w./:-])")
 _TALLY_WORDS = re.compile(
     r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?"
@@ -38,28 +37,31 @@ class Outside:
         self._groups: dict[str, list[Entry]] = defaultdict(list)
         for entry in self._entries:
             self._groups[entry.group].append(entry)
-        self._stems = {stem(name) for name in {fold(entry["controller"]) for entry in self._entries}}
+        self._controllers = {entry["controller"] for entry in self._entries} - {""}
         self._scopes = {None: self._entries} | {table: table.entries for table in tables}
         self._cells = cache(lambda table, column: {entry.row.cell(column) for entry in table.entries} - {""})
         self._figures = cache(lambda scope, column: _figures(self._scopes[scope], column))
 
     def is_label(self, text: str) -> bool:
-        return not re.search(r"\w", text) or is_label(text, self._groups.keys(), self._stems)
+        return bool(re.fullmatch(r"[-=+_*| ]*", text)) or is_label(text, self._groups)
 
     def rows(self, rows: list[Loose]) -> None:
-        texts, last_total = (
-            "\n".join(one.row.text.lower() for one in rows),
-            (rows[0].table if rows else None, 0),
-        )
+        last_total = (rows[0].table if rows else None, 0)
+        pages = [int(n) for one in rows for n in re.findall(r"(?i)\bpage (\d{1,6})", one.row.text)]
+        last_pages = [
+            int(n) for one in rows for n in re.findall(r"(?i)\bpage \d+ of (\d{1,6})", one.row.text)
+        ]
+        has_all_pages = len(set(pages)) == max(pages + last_pages, default=0)
         titles = {one.row.text for one in rows if not one.table}
         paragraphs: list[list[Loose]] = []
         for one in rows:
             sheet, row, table, position = one
-            pages = re.search(r"page \d+ of (\d+)", row.text.lower())
-            is_whole = not pages or f"page {pages[1]} of {pages[1]}" in texts
+            is_whole = has_all_pages or "page" not in row.text.lower()
             if self._adds_up(one, last_total[1] if last_total[0] is table else 0):
                 fate, last_total = "total", (table, position)
-            elif is_whole and self.is_label(row.text) and (row.text in titles or _may_stand_in_a_table(one)):
+            elif _is_heading(one) or (
+                is_whole and self.is_label(row.text) and (row.text in titles or _is_footer(one))
+            ):
                 fate = "title or footer"
             else:
                 last = paragraphs[-1][-1] if paragraphs else None
@@ -71,7 +73,7 @@ class Outside:
             self._reading.claims.row(sheet, row, fate)
         for paragraph in paragraphs:
             (sheet, row, table, _), said = paragraph[0], " / ".join(one.row.text for one in paragraph)
-            what = "is a total that does not add up" if TALLY.search(said) else "is not understood"
+            what = "is a total that does not add up" if TALLY.search(said) else "is not known to be harmless"
             text = f"The {'text' if paragraph[1:] else 'row'} {quoted(said)} {what}."
             choices = ROW_CHOICES if table and not paragraph[1:] else _IGNORE
             answer = self._reading.ask(("row", said), sheet.place(row.number), text, choices)
@@ -90,7 +92,7 @@ class Outside:
             text = (
                 why or sheet.damage or f"The sheet has no table, and says {quoted(row.text if row else '')}."
             )
-            choices = {"ignore": "the sheet changes no group"} | (
+            choices = {"ignore": "whatever the sheet holds, now or in a later file, changes no group"} | (
                 {"read": "its table is read too"} if why else {}
             )
             if not self._reading.ask(
@@ -106,9 +108,12 @@ class Outside:
         is_status = IN_SERVICE.fullmatch(fold(cell)) or NOT_IN_SERVICE.fullmatch(fold(cell))
         is_value = cells.reads(cells.failure_kind, cell) or cells.reads(cells.yes_or_no, cell) or is_status
         is_word = (
-            is_value or cell.isdigit() or sort_of(cell.removesuffix("s")) != "unknown" or self.is_label(cell)
+            is_value
+            or (cell.isdigit() and len(cell) < 4)
+            or sort_of(cell.removesuffix("s")) != "unknown"
+            or self.is_label(cell)
         )
-        return bool(is_word) and fold(cell) not in self._groups
+        return bool(is_word) and fold(cell) not in self._groups and cell not in self._controllers
 
     def notes(self, sheet: Sheet, is_settled: bool = False) -> None:
         tables = [table for table in self._tables if table.sheet is sheet]
@@ -121,7 +126,7 @@ class Outside:
                 continue
             key, text = (
                 (note.what.split()[0], note.text),
-                f"The {note.what} {quoted(note.text)} is not understood.",
+                f"The {note.what} {quoted(note.text)} is not known to be harmless.",
             )
             if note.what == "comment" and note.row in entries:
                 self._reading.count_or_skip(key, [entries[note.row]], None, text, note.text, touched=None)
@@ -132,11 +137,9 @@ class Outside:
         if note.what == "picture or shape":  # a logo
             return bool(tables) and note.row <= tables[0].header.number
         if note.what == "range name":
-            return is_name(re.sub("_|(?<=[a-z])(?=[A-Z])", " ", note.text).title(), ("budget", "budgets"))
+            return self.is_label(re.sub("_|(?<=[a-z])(?=[A-Z])", " ", note.text))
         if note.what.startswith("rule"):
-            return note.what != "rule that strikes out" and all(
-                _repeats_cells(note, table) for table in tables
-            )
+            return "strikes" not in note.what and all(_repeats_cells(note, table) for table in tables)
         return note.what not in ("part", "form control", "comment") and self.is_label(note.text)
 
     def _adds_up(self, one: Loose, since: int) -> bool:
@@ -170,7 +173,7 @@ class Outside:
         for cell in table.entries[one.position - 1].row.cells if table and one.position else ():
             said = said.replace(cell, " ") if len(cell) > 2 else said  # the region that a subtotal is for
         # Any other name may be that of a group, such as "Total Refinery".
-        if not (is_bare or TALLY.search(one.row.text)) or not is_label(said, (), self._stems, most_names=0):
+        if not (is_bare or TALLY.search(one.row.text)) or not is_label(said):
             return False
 
         def scopes() -> Iterator[dict[int | None, set[int]]]:
@@ -184,24 +187,24 @@ class Outside:
         return any(all(number in figures[column] for column, number in numbers) for figures in scopes())
 
 
-def _may_stand_in_a_table(one: Loose) -> bool:
-    """Below a header, a label must be a footer, a line, or a heading that names the next group or a place."""
-    entries, text = one.table.entries if one.table else [], one.row.text
-    if not re.search(r"\w", text):
-        return True
-    if one.position < len(entries) and (
-        not one.position or entries[one.position - 1].group != entries[one.position].group
-    ):
-        below = entries[one.position]
-        if re.search(r"(?i)\b(region|area|district|division)\b", text) or named_in(
-            text, set(map(fold, below.row.cells))
-        ):
-            return True
-    if one.position < len(entries) and not entries[one.position]["group"] and "page" not in text.lower():
-        return False  # It may be meant as the heading of the rows below.
-    return is_footer(text) and not named_in(
-        text, [entry.group for entry in entries[max(one.position - 1, 0) : one.position + 1]]
+def _is_heading(one: Loose) -> bool:
+    """Whether a row between two groups only repeats a name that the next row gives, or names a region."""
+    entries, at = one.table.entries if one.table else [], one.position
+    if at == len(entries) or (at and entries[at - 1].group == entries[at].group):
+        return False
+    rest = re.sub(r"^(group|substation|site|region):? | (group|substation|region)$", "", fold(one.row.text))
+    is_region = is_label(rest) and fold(one.row.text).endswith(" region")
+    return is_region or rest in (
+        entries[at].group,
+        *(fold(entries[at].row.cell(i)) for i in entries[at].table.places),
     )
+
+
+def _is_footer(one: Loose) -> bool:
+    """Below a header, a label must be a line or a footer, and not stand where a group's heading would."""
+    below, text = one.table.entries[one.position : one.position + 1] if one.table else [], one.row.text
+    is_heading = below and not below[0]["group"] and "page" not in text.lower()
+    return not re.search(r"\w", text) or (is_footer(text) and not is_heading)
 
 
 def _is_text(one: Loose) -> bool:
@@ -211,12 +214,9 @@ def _is_text(one: Loose) -> bool:
 
 def _repeats_cells(rule: Note, table: Table) -> bool:
     """Whether conditional formatting only colours what is read anyway, and so cannot single out a row."""
-    if rule.what == "rule for cells":
-        return table.naming not in rule.columns
     read = {column for role in (*VALUES, "status") for column in table.roles.get(role, ())}
-    is_by_group = rule.columns == {table.roles["group"][0]} and '"' not in rule.text
-    is_banding = not rule.columns and bool(re.search(r"MOD\(|ISEVEN|ISODD", rule.text))
-    return is_by_group or is_banding or bool(rule.columns and rule.columns <= read)
+    read |= {column for column, sort in table.sorts.items() if sort == "grade"}
+    return bool(_BANDING.fullmatch(rule.text.replace(" ", "")) or (rule.columns and rule.columns <= read))
 
 
 def _figures(entries: Sequence[Entry], column: int | None) -> set[int]:

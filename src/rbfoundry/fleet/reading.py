@@ -1,7 +1,7 @@
 """What the steps of reading an inventory share: the options, a table, its rows, and the open questions."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import zip_longest
@@ -9,11 +9,13 @@ from typing import Literal
 
 from rbfoundry.fleet.cells import Both
 from rbfoundry.fleet.claims import Claims
-from rbfoundry.fleet.grid import Row, Sheet, fold, letter, tidy
-from rbfoundry.fleet.labels import IN_SERVICE, NOT_IN_SERVICE
+from rbfoundry.fleet.grid import Row, Sheet, fold, letter, quoted, tidy
 from rbfoundry.fleet.questions import Interview, Key
+from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, unnumbered
+from rbfoundry.fleet.titles import IDENTIFIERS, PLACES
 
 OUT = "row not in service"
+_SHOWN = 3
 _COUNT_OR_SKIP = {"count": "such rows are read like the others", "skip": "such rows are left out"}
 
 
@@ -40,6 +42,7 @@ class Table:
     sorts: dict[int, str]
     chosen: set[str]  # the roles that the engineer gave a column, or none
     entries: list["Entry"] = field(default_factory=list)
+    titles_elsewhere: set[str] = field(default_factory=set)  # those of the file's other tables
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
@@ -59,6 +62,16 @@ class Table:
             self._filled[column] = [one for one in self.entries if one.row.cell(column)]
         index = bisect_left(self._filled[column], entry.row.number, key=lambda one: one.row.number)
         return self._filled[column][index - 1] if index else None
+
+    @cached_property
+    def places(self) -> list[int]:
+        return [column for column, sort in self.sorts.items() if sort in PLACES]
+
+    @cached_property
+    def identifiers(self) -> dict[int, str]:
+        """The titles of the columns in which no two controllers have the same value."""
+        columns = [column for column, sort in self.sorts.items() if sort in (*IDENTIFIERS, "name")]
+        return {column: self.title(column) for column in columns + self.roles.get("address", [])}
 
     @cached_property
     def naming(self) -> int:
@@ -82,8 +95,18 @@ class Entry:
         columns, cells = self.table.roles.get(role), self.row.cells
         return cells[columns[0]] if columns and columns[0] < len(cells) else ""
 
+    @property
+    def owner(self) -> str:
+        """The names that a cell of this row may repeat: its group's and its place's."""
+        return unnumbered(" ".join([self.name, *map(self.row.cell, self.table.places)]))
+
     def place(self, column: int | None = None) -> str:
         return self.table.sheet.place(self.row.number, column)
+
+
+def examples(texts: Sequence[str]) -> str:
+    more = f" and {len(texts) - _SHOWN:,} more" if len(texts) > _SHOWN else ""
+    return ", ".join(map(quoted, texts[:_SHOWN])) + more
 
 
 class Reading:
@@ -91,6 +114,14 @@ class Reading:
         self.options, self.interview, self.claims = options, interview, claims
         self.meanings = {fold(tidy(words)): meaning for words, meaning in options.meanings.items()}
         self.ask = interview.ask
+
+    def one_by_one(self, key: Key, odd: Sequence[tuple[str, Entry]], text: str, meaning: str) -> bool:
+        """Whether to ask about each odd name. If there are several, one question for the column goes first."""
+        texts = list(dict(odd))
+        if not texts or (len(texts) == 1 and not self.interview.known(*key)):
+            return True
+        choices = {"values": "ask about each, now and in later files", "any": meaning}
+        return self.ask(key, odd[0][1].place(), f"{text}: {examples(texts)}.", choices) == "values"
 
     def count_or_skip(
         self,

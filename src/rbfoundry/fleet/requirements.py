@@ -8,9 +8,9 @@ from typing import TypeVar
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.cells import Kind, Unreadable, Unsettled
 from rbfoundry.fleet.grid import UNCALCULATED, fold, quoted
-from rbfoundry.fleet.labels import PLACEHOLDER
 from rbfoundry.fleet.members import missing
 from rbfoundry.fleet.reading import OUT, Entry, Reading
+from rbfoundry.fleet.shapes import PLACEHOLDER
 
 T = TypeVar("T")
 
@@ -76,7 +76,11 @@ class Values:
         if (answer := self._reading.interview.known(*key)) and not cells.reads(read, answer):
             self._reading.interview.reopen(*key)
             text += f" The answer {quoted(answer)} cannot be read either."
-        choices = _MODEL if role == "kind" else {"VALUE": "what to read in its place"}
+        choices = (
+            _MODEL
+            if role == "kind"
+            else {"VALUE": "what to read in every such cell of this column, now and in later files"}
+        )
         if answer := self._reading.ask(key, entry.place(column), text, choices, [self._entries[0].group]):
             return read(answer)
         raise Asked

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from rbfoundry.fleet.cells import UNIT, failure_kind, reads
 from rbfoundry.fleet.grid import Row, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES, Headers
-from rbfoundry.fleet.labels import NO_NAME, is_footer, is_name, unnumbered
 from rbfoundry.fleet.reading import Entry, Reading, Table
+from rbfoundry.fleet.shapes import NO_NAME, is_footer, unnumbered
 
 TALLY = re.compile(
     rf"\b((grand |sub-? ?)?totals?|count|sum|number of)\b|\b\d+ ({UNIT}s|rows|records"
@@ -162,11 +162,7 @@ class _Shape:
         )
         is_bare = not re.search(r"\d", "".join(row.cell(i) for i in self._table.roles.get("address", ())))
         asks = given or self._given(below) or not self._values
-        return (
-            "group row"
-            if self._is_headed and leads and is_bare and asks and is_name(name) and not is_footer(name)
-            else None
-        )
+        return "group row" if self._is_headed and leads and is_bare and asks and not is_footer(name) else None
 
     def _given(self, row: Row) -> int:
         return sum(map(bool, map(row.cell, self._values)))

@@ -2,6 +2,7 @@
 
 import csv
 import io
+from codecs import BOM_UTF16_BE, BOM_UTF16_LE, BOM_UTF32_LE
 from collections.abc import Callable
 from itertools import islice
 from pathlib import Path
@@ -32,10 +33,12 @@ def read_sheets(path: Path, score: Callable[[Sheet], int]) -> list[Sheet]:
     if data.startswith(_OLD_EXCEL_MAGIC):
         raise InputError(f"{path} is an old .xls or a password-protected workbook; save it as a plain .xlsx")
     try:
-        text = data.decode("utf-8-sig")
+        text = data.decode("utf-16" if data.startswith((BOM_UTF16_LE, BOM_UTF16_BE)) else "utf-8-sig")
     except UnicodeDecodeError as error:
         line = data.count(b"\n", 0, error.start) + 1
         raise InputError(f'{path}, line {line}: not UTF-8 text; save it as "CSV UTF-8" or .xlsx') from error
+    if data.startswith(BOM_UTF32_LE):
+        raise InputError(f'{path} is UTF-32 text; save it as "CSV UTF-8" or .xlsx')
     if not text.strip():
         raise InputError(f"{path} is empty")
     top = "".join(islice(io.StringIO(text, newline=""), _LINES_TRIED))

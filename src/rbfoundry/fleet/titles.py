@@ -4,41 +4,15 @@ import re
 from functools import lru_cache
 
 from rbfoundry.fleet.cells import BROADCAST, UNIT
-from rbfoundry.fleet.grid import fold, word_set
+from rbfoundry.fleet.grid import fold
 
 REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps")
 ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
 
-DESCRIBING = word_set("""
-    make maker manufacturer mfr mfg vendor supplier brand oem model product series family platform part sku
-    firmware fw software sw hardware hw os system version ver revision rev build patch patched cpu ram
-    memory serial sn tag barcode uuid guid sys inventory mac vlan subnet netmask mask gateway dns domain
-    fqdn switch protocol protocols comms communication communications medium media interface location loc
-    room rack panel cabinet cubicle slot shelf bay building floor position feeder circuit street city town
-    county country postcode postal zip latitude lat longitude lon lng long gps coordinates easting northing
-    elevation timezone voltage kv frequency hz rating mva mw owner owned custodian contact email phone
-    telephone engineer technician responsible team department dept company organisation organization org
-    tenant operator business assigned assignee assignment managed support supported contractor installer
-    author planner cost price purchase purchased acquisition acquired po invoice depreciation currency
-    centre center warranty contract licence license eol eos manufactured manufacture construction built age
-    created updated modified changed edited timestamp seen discovered discovery scanned polled uptime
-    inspection inspected maintenance maint serviced tested calibration calibrated audit audited review
-    reviewed checked verified criticality priority condition drawing document url path project dnp dnp3
-    modbus asdu iec baud poll polling scan retry retries point points load customers capacity kva mvar
-    facility oid objectid global shape x y cage face enclosure abc sort snapshot export exported extract
-    sync synced update inspector contacted manager supervisor fitter crew purdue gis lifetime manuf health
-    risk wbs ntp supply
-""")
-"""Each makes a title one that can only describe."""
-_BESIDE_DESCRIBING = word_set("""
-    controller device asset equipment node unit ci group site substation name id number no nr num code ref
-    key type date dt time year at on by of to in and or per last next due expiry expiration expires end
-    until start address addr ip default functional main primary technical work operating level nominal rated
-    person mod count item value book net eur usd gbp $ € £ m u years days interval plant grid mgmt
-    management port rate s element order server power link score index plan config security service
-    description peak served indicator field source planning life useful expected reference region area
-    network zone replacement current total first info information details line station mobile capital ot it
-""")
+IDENTIFIERS = ("serial", "id", "host", "ip", "address")
+"""The sorts of column in which each controller has one value of its own."""
+PLACES = ("site", "place")
+
 _LABEL = "id|name|no|number|nr|num|code|tag|ref|identifier|label|key"
 _SURVIVE = r"must|toler\w+|surviv\w+|withstand"
 _LIMIT = f"max|maximum|most|limits?|cap|bound|allowed|allowance|permitted|required|{_SURVIVE}"
@@ -49,6 +23,27 @@ _THING = f"{UNIT}|ctrl|equipment|ci|configuration item"
 _DATE = "date|dt|of|on|at|year|since|is|flag|\\?"
 _IP = "ip|ipv4|ipv6"
 
+_MAKE = (
+    "make|maker|manufacturer|mfr|vendor|supplier|brand|(manufacturer )?part|version"
+    "|(firmware|fw|software|hardware|os)( version| rev| revision)?"
+    "|(rated |nominal )?voltage( level)?( kv)?|frequency hz|peak load mw"
+)
+_POSITION = (
+    "(functional )?location|room|rack|panel|cabinet|cubicle|slot|bay|building|floor|feeder|circuit"
+    "|(rack )?position( in group)?|post ?code|(postal|zip) code|address|lat(itude)?|long?|longitude|lng"
+    "|(point )?[xy]|easting|northing|grid ref(erence)?"
+)
+_NETWORK = (
+    "vlan|subnet|(subnet |net ?)mask|(default )?gateway( ip)?|(scan|poll) rate s|retries|(retry|point) count"
+)
+_RECORDS = (
+    "(purchase |replacement )?(cost|price)( eur| gbp| usd)?|po|(work|purchase) order|path|mod count|timestamp"
+    "|end of support|last (contact|backup|test|firmware update)( date)?"
+    "|(date |year )?(of )?(last |next )?(created|updated|modified|changed|edited|seen|polled|discovered"
+    "|inspect(ed|ion)|maintenance|serviced|review(ed)?|audit|purchased?|manufactured?|warranty)"
+    "( expir(y|es|ation)| end| due)?( date| on| at| year)?"
+)
+
 
 def _made_of(*needed: str, may: str) -> re.Pattern[str]:
     """A title that has one word of each of `needed`, and otherwise only words of `may`."""
@@ -56,7 +51,12 @@ def _made_of(*needed: str, may: str) -> re.Pattern[str]:
     return re.compile(rf"{has}(({'|'.join((*needed, may))})( |$))+")
 
 
-# The first that fits is a title's sort. `tables` decides which column gets a role that several could have.
+def _titled(titles: str) -> re.Pattern[str]:
+    """One of `titles`, as in "Model", "Device model" or "Model number"."""
+    return re.compile(rf"(({_THING}|sys|site|substation|group|item) )?({titles})( ({_LABEL}))?")
+
+
+# The first that fits is a title's sort. `headers` decides which column gets a role that several could have.
 _SORTS = {
     "group": _made_of(
         "group|grp", may=f"{_LABEL}|broadcast|bcast|rb|rbc|controller|protection|control|alarm|comms?"
@@ -67,7 +67,10 @@ _SORTS = {
     "device": _made_of(_THING, may=_LABEL),
     "host": re.compile(rf"(({_THING}) )?(host( ?name)?|fqdn|dns name)"),
     "serial": _made_of("serial|sn", may=f"{_THING}|{_LABEL}|manufacturer"),
-    "id": re.compile("(record |row )?id|tag( name| no| number)?|sys id|uuid|guid"),
+    "id": re.compile(
+        "(record |row |sys |global |object |facility )?id|tag( name| no| number)?|uuid|guid|oid|objectid"
+        "|mac( addr(ess)?)?|barcode|inventory (no|number)|imei|iccid|(dnp3?|modbus|asdu) address"
+    ),
     "size": re.compile(
         rf"n|(group )?size( n| {UNIT}s)?|((number|no|num|n|count|total"
         rf"|sum) (of )?)?{UNIT}s( (in|per) group| n)?"
@@ -111,9 +114,11 @@ _SORTS = {
         "|disposal|archived|inactive|disabled|spare|out of service|valid to|valid until|effective to",
         may=_DATE,
     ),
-    "site": _made_of("substation|station|site|cluster|ring|zone|scheme", may=f"{_LABEL}|protection"),
+    "ring": _made_of("cluster|ring|scheme", may=f"{_LABEL}|protection"),
+    "site": _made_of("substation|station|site|zone", may=f"{_LABEL}|protection"),
     "place": _made_of(
-        "region|area|district|division|territory|plant|depot", may=f"{_LABEL}|grid|operating|service"
+        "region|area|district|division|territory|plant|depot|city|town|county|country",
+        may=f"{_LABEL}|grid|operating|service|planning|maintenance",
     ),
     "ip": re.compile(
         _made_of(_IP, may=f"address|addr|v4|v6|primary|{_THING}|host").pattern + "|endpoint|host port"
@@ -122,16 +127,20 @@ _SORTS = {
     "port": re.compile(
         r"((tcp|(tcp )?ip|listen(ing|er)?|broadcast|rbfoundry|controller) )?port( number| no| nr)?"
     ),
-    "type": _made_of(
-        "type|class|(sub)?category|role|function|classification|environment",
-        may=f"{_THING}|sys|name|object|item",
+    # The rest give no value. `columns` says which cells are harmless under each.
+    "product": _titled(
+        "type|class|(sub)?category|role|function|model|product|(short )?desc(ription)?|(comms? )?protocol"
     ),
-    "description": _made_of("description|desc", may=f"{_THING}|short|group|of|technical|object"),
-    "describing": re.compile(
-        r"(warranty|support|contract|patch|licen[cs]e) status|end of (life|support)( date)?|date"
-        "|(installed|commissioned|approved|entered) by|grid ref(erence)?|book value|(site|substation) address"
-        "|last backup|date added|(network|security) zone|link type|asset group|work order|order code"
+    "grade": _titled("condition|criticality|priority|warranty status"),
+    "person": re.compile(
+        "(sys |last )?(created|updated|modified|changed|edited) (by|user)|email( address)?"
+        "|(responsible )?(engineer|technician)|responsible( person)?|contact( person| name)?|assigned to"
     ),
+    "owner": _titled(
+        "owner|(owned|managed|installed) by|tenant|(operating )?company|department|team|org"
+        "|(support|assignment) group|(cost|work) cent(re|er)"
+    ),
+    "describing": _titled("|".join((_MAKE, _POSITION, _NETWORK, _RECORDS))),
 }
 _GLUED = re.compile(
     "(asset|serial|site|org|group|install|status|change|purchase|replace|warranty|host|device|ip|mac|item"
@@ -149,7 +158,7 @@ _AS_ONE = {
     r"\btime zone": "timezone",
 }
 _QUESTION = (
-    r"\b(what|which|is|are|there|does|do|should|can|it|have|has|the|this|your)\b|\b(in )?the group\b|\?"
+    r"\b(in )?the group\b|\b(what|which|is|are|there|does|do|should|can|it|have|has|the|this|your)\b|\?"
 )
 
 
@@ -160,9 +169,7 @@ def title_words(title: str) -> str:
     for pattern, word in _AS_ONE.items():
         text = re.sub(pattern, word, text)
     if re.match("(what|which|how many) ", text):  # a form's question
-        text = re.sub(
-            _QUESTION, "", re.sub(r"\b(in )?the group\b", "", text).replace("how many", "number of")
-        )
+        text = re.sub(_QUESTION, "", text.replace("how many", "number of"))
     words = re.findall(r"[^\W_]+|[^\w\s()\[\].,:&'-]", text)
     text = " ".join(" ".join(parts.groups()) if (parts := _GLUED.fullmatch(one)) else one for one in words)
     return re.sub(r"^(change|status|replace) (?=date|by|cost)", "changed ", text).replace("expdate", "expiry")
@@ -172,10 +179,4 @@ def title_words(title: str) -> str:
 def sort_of(title: str) -> str:
     """One of `_SORTS`, or "unknown"."""
     text = title_words(title)
-    words = set(text.split())
-    describes = words & DESCRIBING and words <= DESCRIBING | _BESIDE_DESCRIBING
-    describes = describes and not re.search(
-        r"\b(replacement (?!cost|value)|network (path|url|document))", text
-    )
-    fits = (sort for sort, pattern in _SORTS.items() if pattern.fullmatch(text))
-    return next(fits, "describing" if describes else "unknown")
+    return next((sort for sort, pattern in _SORTS.items() if pattern.fullmatch(text)), "unknown")

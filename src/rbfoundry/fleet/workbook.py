@@ -3,7 +3,7 @@
 import io
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from functools import lru_cache
 from pathlib import Path
@@ -65,11 +65,10 @@ class _Workbook:
         self._root, self._main = self._xml(main), main
         self._style_part = next(self._related(main, "styles"), "")
         self._styles = Styles(self._xml(self._style_part), self._xml(next(self._related(main, "theme"), "")))
-        self._rich: dict[str, Element] = {}  # texts whose words have styles of their own
+        self._rich: dict[str, tuple[str, Look]] = {}  # texts whose words have styles of their own
         for part in self._related(main, "sharedStrings"):
             if b"rPr" in self._read(part).replace(b"\0", b""):
-                texts = (one for one in self._xml(part) if one.find("{*}r") is not None)
-                self._rich = {_text(one): one for one in texts if self._is_marked(one)}
+                self._note_rich(self._xml(part))
         settings = {key: value for one in self._root.iterfind("*") for key, value in one.items()}
         self._day_zero = datetime(1904, 1, 1) if settings.get("date1904") in _TRUE else datetime(1899, 12, 30)
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
@@ -139,11 +138,12 @@ class _Workbook:
                         cells[column] = shown.show(float(value), self._day_zero)
                     elif shown and shown.is_for_text:
                         cells[column] = f"{shown.before}{value}{shown.after}"
-                    if self._rich and (rich := self._rich.get(str(value))) is not None:
-                        look = Look(*map(max, look or Look(), self._rich_look(rich)))
-                        cells[column] = _text(rich, raised="^")
+                    if self._rich and (rich := self._rich.get(str(value))):
+                        cells[column], look = rich[0], Look(*map(max, look or Look(), rich[1]))
                     if look:
                         looks[column] = look
+                elif style and style[0] and style[0].fill and column < MAX_COLUMNS:
+                    sheet.blank_fills.append((number, column, style[0].fill))
             elif tag == "row":
                 number, column = int(attributes.get("r", number + 1)), -1
                 cells, looks = grid.setdefault(number, []), sheet.looks.setdefault(number, {})
@@ -158,8 +158,7 @@ class _Workbook:
 
         body = _CELLS.search(xml)
         if body and b"rPr" in xml:  # rich text that is written in the cells themselves
-            texts = fromstring(xml).iterfind(".//{*}is")
-            self._rich |= {_text(one): one for one in texts if self._is_marked(one)}
+            self._note_rich(fromstring(xml).iterfind(".//{*}is"))
         parser = expat.ParserCreate()
         parser.StartElementHandler = start
         first, last = body.span() if body else (0, len(xml))
@@ -170,15 +169,19 @@ class _Workbook:
         for at in range(first, last, _CHUNK):
             parser.Parse(spared.sub(b"", xml[at : min(at + _CHUNK, last)]), at + _CHUNK >= last)
 
-    def _is_marked(self, text: Element) -> bool:
-        """Whether some words are struck out or raised. Other styles within a text mean nothing."""
-        return any(self._rich_look(text)) or _text(text, "^") != _text(text)
-
-    def _rich_look(self, text: Element) -> Look:
-        if any(self._styles.look(font).line for font in text.iterfind("{*}r/{*}rPr")):
-            is_whole = all(self._styles.look(run.find("{*}rPr")).line for run in text.iterfind("{*}r"))
-            return Look("struck out" if is_whole else "partly struck out")
-        return Look()
+    def _note_rich(self, texts: Iterable[Element]) -> None:
+        """In a text of mixed formats, each marked part says so: "{struck out: 120} 100" is no number."""
+        for text in texts:
+            runs = [(_text(run), self._styles.look(run.find("{*}rPr"))) for run in text.iterfind("{*}r")]
+            looks = {look for part, look in runs if part.strip()}
+            if len(looks) > 1:
+                parts = (
+                    f"{{{' '.join(filter(None, look))}: {part}}}" if any(look) else part
+                    for part, look in runs
+                )
+                self._rich[_text(text)] = "".join(parts), Look()
+            elif looks and any(look := looks.pop()):
+                self._rich[_text(text)] = _text(text), look
 
     def _around_cells(self, sheet: Sheet, path: str) -> Iterator[Note]:
         root = fromstring(_CELLS.sub(b"", self._read(path)))
@@ -202,12 +205,13 @@ class _Workbook:
                 style = self._styles.of_rules.get(rule.get("dxfId", ""), rule)
                 formula = rule.findtext("{*}formula") or rule.findtext("{*}f") or ""
                 is_struck = any(self._styles.look(font).line for font in style.iterfind(".//{*}font"))
+                is_struck |= style.find("{*}numFmt") is not None
                 is_own = rule.get("type") != "expression"
                 names = re.findall(r"\b([A-Z]{1,3})\$?\d", area if is_own else re.sub('"[^"]*"', "", formula))
                 tested = [_column(name) for name in names]
                 if formula or is_struck:  # The others are scales, bars and icons, or mark repeats and blanks.
                     what = (
-                        "rule that strikes out"
+                        "rule that strikes out or rewrites"
                         if is_struck
                         else "rule for cells"
                         if is_own
@@ -274,14 +278,8 @@ def _part_name(name: str, folder: str = "") -> str:
     return normpath(join("/", folder, name.replace("\\", "/"))).lstrip("/").lower()
 
 
-def _text(element: Element, raised: str = "") -> str:
-    """`raised` goes before a footnote's mark, which must not become a digit of the number before it."""
-    marks = {
-        id(run.find("{*}t"))
-        for run in element.iterfind("{*}r")
-        if run.find("{*}rPr/{*}vertAlign[@val='superscript']") is not None
-    }
-    return "".join(raised * (id(one) in marks) + (one.text or "") for one in element.iterfind(".//{*}t"))
+def _text(element: Element) -> str:
+    return "".join(one.text or "" for one in element.iterfind(".//{*}t"))
 
 
 def _shown(value: object) -> str:

@@ -243,6 +243,7 @@ def _prompt(question: Question) -> str:
         if not answer or question.accepts(answer):
             click.echo()
             return answer
+        paragraph(f'"{answer}" is not one of the answers: {", ".join(question.choices)}.')
 
 
 def _write_table(inventory: Inventory, path: Path, inputs: tuple[Path, ...]) -> None:

@@ -1,0 +1,70 @@
+"""Reads the columns that say whether a row is in service. Only known words and sure dates are read."""
+
+import re
+from datetime import date
+from functools import cache
+
+from rbfoundry.fleet import cells
+from rbfoundry.fleet.columns import check_unread
+from rbfoundry.fleet.grid import fold, quoted
+from rbfoundry.fleet.reading import OUT, Entry, Reading, Table
+from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, PLACEHOLDER, named_in
+from rbfoundry.fleet.titles import sort_of
+
+
+def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
+    columns = [one for one in table.roles.get("status", ()) if any(e.row.cell(one) for e in table.entries)]
+    sorts = {column: sort_of(table.header.cell(column)) for column in columns}
+    for column in list(columns):
+        values = set(table.columns[column]) - {""}
+        is_known = any(_status(value, sorts[column], reading) != "unknown" for value in values)
+        answer = (reading.interview.known("column", table.title(column)) or "").lower()
+        if len(values) > 1 and not is_known and answer != "status" and "status" not in table.chosen:
+            check_unread(table, column, "unknown", reading)
+            columns.remove(column)
+    status_of = cache(lambda cell, sort: _status(cell, sort, reading))
+    known = [[status_of(cell, sorts[column]) for cell in table.columns[column]] for column in columns]
+    for entry, *statuses in zip(table.entries, *known, strict=True):
+        said = dict(zip(columns, statuses, strict=True))
+        for column, status in said.items():
+            if status not in ("in", "silent"):
+                _ask_status(entry, column, status, set(said.values()), groups, reading)
+                if entry.is_in_question or entry.fate == OUT:
+                    break
+
+
+def _ask_status(
+    entry: Entry, column: int, status: str, said: set[str], groups: set[str], reading: Reading
+) -> None:
+    title, cell = entry.table.title(column), entry.row.cell(column)
+    is_heading = entry.fate == "group row" and "controller" in entry.table.roles
+    if status == "out" and "in" not in said:
+        text = f"The column {quoted(title)} marks rows as not in service, as with {quoted(cell)}."
+        reading.count_or_skip(("inactive", title), [entry], column, text, "", is_out=True)
+    elif status == "blank" and not (said & {"in", "out"} or is_heading):
+        text = f"The column {quoted(title)} is blank in some rows, which may not be in service."
+        reading.count_or_skip(("blank", title), [entry], column, text, "blank")
+    elif status == "ahead" and "out" not in said:
+        text = f"The column {quoted(title)} has dates that may be still to come, such as {quoted(cell)}."
+        reading.count_or_skip(("future", title), [entry], column, text, cell)
+    elif status in ("out", "unknown"):
+        why = "another column contradicts" if status == "out" else "is not known as a status"
+        text = f"The column {quoted(title)} holds {quoted(cell)}, which {why}."
+        reading.count_or_skip(
+            ("value", title, cell), [entry], column, text, cell, touched=named_in(cell, groups)
+        )
+
+
+def _status(cell: str, sort: str, reading: Reading) -> str:
+    """One of in, out, silent (nothing against it), blank, ahead and unknown."""
+    text, is_end = fold(reading.meanings.get(fold(cell), cell)), sort == "until"
+    if PLACEHOLDER.fullmatch(text):
+        return "silent" if is_end else "blank"
+    if NOT_IN_SERVICE.fullmatch(text) or IN_SERVICE.fullmatch(text):
+        return "in" if IN_SERVICE.fullmatch(text) else "out"
+    if sort != "status" and text in (*cells.TICKS, *cells.CROSSES):
+        return "out" if (text in cells.TICKS) == is_end else "silent" if is_end else "in"
+    if sort != "status" and re.fullmatch(cells.DATE, text):
+        when = cells.when(text, date.today())
+        return "silent" if when == ("ahead" if is_end else "past") else "out" if is_end and when else "ahead"
+    return "unknown"
