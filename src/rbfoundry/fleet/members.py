@@ -150,7 +150,8 @@ def _check_repeats(marks: dict[Entry, list[Mark]], reading: Reading) -> None:
     )
     if reading.one_by_one(("names", "shared"), [one[:2] for one in odd], text, meaning):
         for name, entry, first, title in odd:
-            text = f"{quoted(name)} has the same {quoted(title) if title else 'name'} as a controller of {quoted(first.name)}."
+            what = quoted(title) if title else "name"
+            text = f"{quoted(name)} has the same {what} as a controller of {quoted(first.name)}."
             choices = {"each": "it counts in each group that lists it"}
             reading.ask(("shared", name), entry.place(), text, choices, (entry.group, first.group))
 

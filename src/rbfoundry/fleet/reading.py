@@ -116,7 +116,7 @@ class Reading:
         self.ask = interview.ask
 
     def one_by_one(self, key: Key, odd: Sequence[tuple[str, Entry]], text: str, meaning: str) -> bool:
-        """Whether to ask about each odd name. If there are several, one question for the column goes first."""
+        """Whether to ask about each odd name. If there are several, one question for all goes first."""
         texts = list(dict(odd))
         if not texts or (len(texts) == 1 and not self.interview.known(*key)):
             return True

@@ -43,8 +43,8 @@ SETTING = word_set("""
     cabinet cubicle kiosk slot building floor house indoor outdoor ring group grp zone cluster scheme region
     area district north south east west northern southern eastern western central upper lower main primary
     secondary first second road rd street st lane avenue hill park bridge cross green valley coast mill kv
-    cab cct hv mv lv protection automation remote terminal intelligent electronic programmable logic distribution
-    transmission scada ot system cmdb ci nord sud süd ost est ouest the of
+    hv mv lv protection automation remote terminal intelligent electronic programmable logic distribution
+    cab cct transmission scada ot system cmdb ci nord sud süd ost est ouest the of
 """)
 """Words for where a controller stands and what it serves."""
 OFFICES = word_set("network operations engineering field services team power support asset management")
@@ -67,7 +67,8 @@ DOCUMENT = (SETTING - {"secondary"}) | OFFICES | _OF_DOCUMENTS
 
 _MONTH = re.compile(MONTH)
 _FIXED_FORM = re.compile(  # with 0 for each digit
-    r"[0a-f]{2}([:-][0a-f]{2}){5}|[0a-f]{4}(\.[0a-f]{4}){2}|\{?[0a-f]{8}(-?[0a-f]{4}){3}-?[0a-f]{12}\}?"  # ids
+    r"[0a-f]{2}([:-][0a-f]{2}){5}|[0a-f]{4}(\.[0a-f]{4}){2}"  # MAC addresses
+    r"|\{?[0a-f]{8}(-?[0a-f]{4}){3}-?[0a-f]{12}\}?"  # UUIDs
     r"|(0+(\.0+){3}|\[?(?=.*0)[0a-f]*:[0a-f:]*:[0a-f]*\]?)([:/]0+)?"  # IP addresses
     r"|[$€£+]? ?0[0,. ]*( ?([$€£%]|eur|gbp|usd|kv|mw|mva|hz))?"  # amounts
     rf"|(0+[-/.]0+[-/.]0+|(0+[ -])?{MONTH}[ -](0+,? )?0+)([ t]0+:[0:.+z-]+( [ap]m)?( gmt| utc)?)?"  # dates
