@@ -43,7 +43,7 @@ totals that add up, bands, merged cells saved as CSV, and the lists of titles.
 - **One question for each repeated name.** A file with a row for each network port asked 28. The question is now about the column in which such rows differ.
 - **Evaluating formulas** would spare one question, and was not built. A saved result cannot be checked without a spreadsheet engine, so a column of formulas is asked about once.
 
-## What remains open
+## What remained open
 
 Names, codes and dates in describing columns are not looked into, and a title may hold six capitalised names. A short list of alarming words, such as "spare", guards those two places.
 It can only add questions, but it is not closed: a meaning that is hidden in a plausible name is not noticed.

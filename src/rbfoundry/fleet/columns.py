@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from rbfoundry.fleet import shapes
 from rbfoundry.fleet.grid import Look, fold, quoted
@@ -77,9 +77,11 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
 def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
     """The different cells that have no shape that is harmless in a column of this sort."""
     values = table.columns[column]
-    given = [value for value in dict.fromkeys(values) if not PLACEHOLDER.fullmatch(fold(value))]
     if sort == "group" and ("group" in table.chosen or _is_alias(table, values)):
         sort = "site"
+    if sort in (*IDENTIFIERS, *PLACES, "describing", "owner", "product", "name"):
+        return _odd_texts(table, column, sort)
+    given = [value for value in dict.fromkeys(values) if not PLACEHOLDER.fullmatch(fold(value))]
     match sort:
         case "settled":
             return []
@@ -98,14 +100,18 @@ def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
                 for one in odd
                 if not (are_alike and _PERSON.fullmatch(one)) or NOT_IN_SERVICE.fullmatch(fold(one))
             ]
-        case _ if sort in (*IDENTIFIERS, *PLACES, "describing", "owner", "product", "name"):
-            given = [value for value in given if not NO_NAME.fullmatch(fold(value))]
-            forms = _misshapen(set(map(unnumbered, given)), sort, len(given) == 1)
-            unexplained = _unexplained(table, column, sort)
-            return [
-                value for value in given if value in unexplained or (forms and unnumbered(value) in forms)
-            ]
     return given
+
+
+def _odd_texts(table: Table, column: int, sort: str) -> list[str]:
+    form_of = {value: unnumbered(value) for value in table.columns[column]}
+    blank = {form for form in set(form_of.values()) if NO_NAME.fullmatch(fold(form))}
+    given = [value for value, form in form_of.items() if form not in blank]
+    misshapen = _misshapen(set(form_of.values()) - blank, sort, len(given) == 1)
+    unexplained = _unexplained(
+        table, column, sort, {form: _own_words(form, sort) for form in set(form_of.values())}
+    )
+    return [value for value in given if value in unexplained or form_of[value] in misshapen]
 
 
 def _misshapen(forms: set[str], sort: str, is_constant: bool) -> set[str]:
@@ -123,21 +129,19 @@ def _is_address(form: str) -> bool:
     return bool(_HOST.fullmatch(form) or (shapes.has_fixed_form(form) and not re.search(r"[ ,]", form)))
 
 
-def _unexplained(table: Table, column: int, sort: str) -> set[str]:
+def _unexplained(table: Table, column: int, sort: str, found: Mapping[str, shapes.Words]) -> set[str]:
     """The cells with a word that is on no list, is not from the row's own names, and is not in all rows."""
+    if not any(found.values()):
+        return set()
     is_listing = bool(table.entries[-1]["controller"])  # A group's heading need not fill the column.
     pairs = zip(table.entries, table.columns[column], strict=True)
     rows = [(entry, value) for entry, value in pairs if value or entry["controller"] or not is_listing]
-    forms = [unnumbered(value) for _, value in rows]
-    found = {form: _own_words(form, sort) for form in set(forms)}
-    if not any(found.values()):
-        return set()
     owners = [
         entry.name if sort in PLACES else f"{entry.owner} {unnumbered(entry['controller'])}"
         for entry, _ in rows
     ]
     may_share = sort != "product" and table.title(column) not in table.titles_elsewhere
-    left = shapes.unexplained([found[form] for form in forms], owners, may_share)
+    left = shapes.unexplained([found[unnumbered(value)] for _, value in rows], owners, may_share)
     # Where each group has one place, and each place a name of one word, that is as plain as a group's name.
     if sort in PLACES and all(len(its) == 1 and shapes.is_name(its) for its in left):
         places, groups = {(entry.group, value) for entry, value in rows}, {entry.group for entry, _ in rows}

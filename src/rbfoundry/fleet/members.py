@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Container, Iterator
 from functools import lru_cache
 
 from rbfoundry.core.model import MAX_NODES
@@ -21,7 +21,6 @@ _RANGE = re.compile(r"(.*\D)(\d{1,6})(?: ?(?:[-\u2013]|\.\.+) ?| (?:to|through|t
 _DOMAIN = re.compile(r"(?:\.[a-z][\w-]*){2,}$")
 _ENDS_AS_ONE = re.compile(rf"(?i)(?<![a-z]){UNIT}[\W\d]*$")
 _PARTS = re.compile(r"[1-9]\d*|[^\W\d_]+")
-_SPACING = re.compile(r"^0+|[ :-]|/\d+$")
 _NAMES = ""  # the title in a controller's own mark
 _ONE_OR_NONE = {"1": "each such name is one controller", "0": "such rows are left out"}
 _HOW_MANY = {"NUMBER": "how many controllers this cell names, which may be 0"}
@@ -36,7 +35,8 @@ def count_members(tables: list[Table], reading: Reading) -> None:
     for entry, its in names.items():
         entry.controllers = len(its)
     _ask_odd_names(names, reading)
-    _check_repeats({entry: _marks(entry, its) for entry, its in names.items() if entry.controllers}, reading)
+    sure = {entry: its for entry, its in names.items() if entry.controllers and not entry.is_in_question}
+    _check_repeats(sure, _repeated_marks(tables, sure), reading)
 
 
 def _listed(cell: str, is_only_row: bool) -> list[str]:
@@ -44,7 +44,7 @@ def _listed(cell: str, is_only_row: bool) -> list[str]:
     parts = _JOINT.split(cell)
     if len(parts) == 1 and not is_only_row:
         return parts
-    names = []
+    names: list[str] = []
     for part in parts:
         ends = _RANGE.fullmatch(part) if is_only_row else None
         numbers = range(int(ends[2]), int(ends[3]) + 1)[: MAX_NODES + 1] if ends else range(0)
@@ -82,7 +82,7 @@ def _odd_names(names: dict[Entry, list[str]]) -> Iterator[Entry]:
         if numbers == usual and (not its or (its <= shapes.SETTING and _ENDS_AS_ONE.search(names[entry][0])))
     }
     is_worded = any(not its[0].isdigit() for its in names.values())
-    given = {(entry.group, its[0]) for entry, its in names.items()}
+    given = set() if is_worded else {(entry.group, its[0]) for entry, its in names.items()}
     rows, last = Counter(entry.group for entry in names), {entry.group: entry for entry in names}
     for entry, (name, *_) in names.items():
         others = rows[entry.group] - 1
@@ -113,28 +113,43 @@ def _ask_odd_names(names: dict[Entry, list[str]], reading: Reading) -> None:
         entry.fate = entry.fate if entry.controllers else OUT
 
 
-def _marks(entry: Entry, names: list[str]) -> list[Mark]:
-    """What tells a controller from the others. "RTU-012" and "rtu 12" are the same name."""
-    if entry.is_in_question or NO_NAME.fullmatch(fold(names[0])):
-        return []
-    marks = [(_NAMES, " ".join(_PARTS.findall(fold(one))) or one) for one in names]
-    for column, title in entry.table.identifiers.items():
-        if not NO_NAME.fullmatch(cell := entry.row.cell(column).lower()):
-            port = entry["port"] if column in entry.table.roles.get("address", ()) else ""
-            marks.append((title, _SPACING.sub("", cell) + port))
-    return marks
+def _repeated_marks(tables: list[Table], names: dict[Entry, list[str]]) -> dict[Entry, list[Mark]]:
+    """The names and identifiers that stand more than once. "RTU-012" and "rtu 12" are the same name."""
+    marks: dict[Entry, list[Mark]] = defaultdict(list)
+    for title in dict.fromkeys([_NAMES, *(one for table in tables for one in table.identifiers.values())]):
+        held = list(_identifiers(tables, title, names) if title else _names(names))
+        counts = Counter(value for _, value in held)
+        for entry, value in held:
+            if counts[value] > 1:
+                marks[entry].append((title, value))
+    return {entry: marks[entry] for entry in names if entry in marks}
 
 
-def _check_repeats(marks: dict[Entry, list[Mark]], reading: Reading) -> None:
+def _names(names: dict[Entry, list[str]]) -> Iterator[tuple[Entry, str]]:
+    for entry, its in names.items():
+        for name in () if NO_NAME.fullmatch(its[0].lower()) else its:
+            yield entry, " ".join(_PARTS.findall(fold(name))) or name
+
+
+def _identifiers(tables: list[Table], title: str, counted: Container[Entry]) -> Iterator[tuple[Entry, str]]:
+    for table, column in ((one, i) for one in tables for i, its in one.identifiers.items() if its == title):
+        has_port = column in table.roles.get("address", ()) and "port" in table.roles
+        for entry in table.entries:
+            if entry in counted and not NO_NAME.fullmatch(cell := entry.row.cell(column).lower()):
+                cell = cell.partition("/")[0].replace(" ", "").replace(":", "").replace("-", "").lstrip("0")
+                yield entry, f"{cell}:{entry['port']}" if has_port else cell
+
+
+def _check_repeats(counted: Collection[Entry], marks: dict[Entry, list[Mark]], reading: Reading) -> None:
     holders: dict[Mark, dict[str, Entry]] = defaultdict(dict)  # its first row in each group
-    names = {(entry.group, entry["controller"]) for entry in marks}
+    names = {(entry.group, entry["controller"]) for entry in counted} if marks else set()
     for entry, its in marks.items():
         earlier = [(holders[mark].setdefault(entry.group, entry), mark[0]) for mark in its]
         first, title = next((pair for pair in earlier if pair[0] is not entry), (None, ""))
-        if first and _is_repeat(entry, first, title, len(its) > entry.controllers, names, reading):
+        if first and _is_repeat(entry, first, title, any(mark[0] for mark in its), names, reading):
             entry.controllers, entry.fate = 0, "repeat"
     # If all groups have much the same names or addresses, each numbers its own from the start.
-    sizes = Counter(entry.group for entry in marks)
+    sizes = Counter(entry.group for entry in counted)
     in_all = Counter(title for (title, _), rows in holders.items() if len(rows) == len(sizes))
     restarting = {title for title, count in in_all.items() if 2 * count > min(sizes.values())}
     odd = [

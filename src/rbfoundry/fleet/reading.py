@@ -16,7 +16,7 @@ from rbfoundry.fleet.titles import IDENTIFIERS, PLACES
 
 OUT = "row not in service"
 _SHOWN = 3
-_COUNT_OR_SKIP = {"count": "such rows are read like the others", "skip": "such rows are left out"}
+_COUNT_OR_SKIP = {"count": "all such rows are counted, now and later", "skip": "all such rows are left out"}
 
 
 @dataclass(frozen=True)

@@ -102,6 +102,7 @@ def stem(name: str) -> str:
     return re.sub(r"\d+", "#", name)
 
 
+@lru_cache(maxsize=4096)
 def unnumbered(text: str) -> str:
     """With 0 for each digit, so that a long column of codes has few different cells to judge."""
     return text.translate(_ZEROS)

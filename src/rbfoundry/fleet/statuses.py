@@ -40,6 +40,7 @@ def _ask_status(
     is_heading = entry.fate == "group row" and "controller" in entry.table.roles
     if status == "out" and "in" not in said:
         text = f"The column {quoted(title)} marks rows as not in service, as with {quoted(cell)}."
+        text += " The answer holds for every status that is known to mean that."
         reading.count_or_skip(("inactive", title), [entry], column, text, "", is_out=True)
     elif status == "blank" and not (said & {"in", "out"} or is_heading):
         text = f"The column {quoted(title)} is blank in some rows, which may not be in service."
