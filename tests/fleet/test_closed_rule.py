@@ -115,3 +115,20 @@ def test_a_colour_in_an_empty_cell(tmp_path):
     rows[0].append("Retired")
     rows[10].append((None, {"bg_color": "#FF0000"}))
     assert keys(read(tmp_path, workbook(tmp_path, rows))) == [("format", "red FF0000 fill under Retired")]
+
+
+@pytest.mark.parametrize("text", ["Store B", "ZZ Scrapped", "RET-2026", "Maintenance", "# gone!"])
+def test_a_shape_that_is_harmless_elsewhere_is_no_location(tmp_path, text):
+    assert keys(read(tmp_path, as_csv(register("Location", lambda _: text)))) == [("column", "Location")]
+
+
+@pytest.mark.parametrize(
+    ("key", "answer", "after"),
+    [
+        (("value", "group", "Carlton"), "skip", {"Ashby": 7, "Denholm": 7}),
+        (("value", "Firmware", "V4.0"), "skip", {"Ashby": 4, "Carlton": 5, "Denholm": 5}),
+        (("controller", "RTU-010"), "2", SEVENS | {"Carlton": 8}),
+    ],
+)
+def test_an_answer_holds_in_a_file_that_would_not_have_asked(tmp_path, key, answer, after):
+    assert sizes(read(tmp_path, as_csv(register()), answers={key: answer})) == after

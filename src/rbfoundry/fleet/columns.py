@@ -68,6 +68,12 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])
         odd.append(entry.row.cell(column))
     asked = meant.union(odd if answer == "values" else ())
+    if reading.options.answers:  # An answer holds even where its text would no longer be asked about.
+        asked |= {
+            one
+            for one in set(values)
+            if (reading.interview.known("value", title, one) or "").lower() == "skip"
+        }
     for entry, value in zip(table.entries, values, strict=True) if asked else ():
         if value in asked:
             text = f"The column {quoted(title)} holds {quoted(value)}."
@@ -105,12 +111,11 @@ def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
 
 def _odd_texts(table: Table, column: int, sort: str) -> list[str]:
     form_of = {value: unnumbered(value) for value in table.columns[column]}
-    blank = {form for form in set(form_of.values()) if NO_NAME.fullmatch(fold(form))}
+    forms = set(form_of.values())
+    blank = {form for form in forms if NO_NAME.fullmatch(fold(form))}
     given = [value for value, form in form_of.items() if form not in blank]
-    misshapen = _misshapen(set(form_of.values()) - blank, sort, len(given) == 1)
-    unexplained = _unexplained(
-        table, column, sort, {form: _own_words(form, sort) for form in set(form_of.values())}
-    )
+    misshapen = _misshapen(forms - blank, sort, len(given) == 1)
+    unexplained = _unexplained(table, column, sort, {form: _own_words(form, sort) for form in forms})
     return [value for value in given if value in unexplained or form_of[value] in misshapen]
 
 
@@ -152,13 +157,13 @@ def _unexplained(table: Table, column: int, sort: str, found: Mapping[str, shape
 
 def _own_words(form: str, sort: str) -> shapes.Words:
     is_code = re.fullmatch("[A-Wa-w]{1,2}" if sort in PLACES else "[A-MO-W]", form)  # "NW", rack "B"
-    if is_code or (sort in IDENTIFIERS and _SERIAL.fullmatch(form)) or shapes.PERSON.fullmatch(form):
+    if is_code or (sort in IDENTIFIERS and _SERIAL.fullmatch(form)):
         return shapes.Words()
+    if sort == "owner":
+        return shapes.Words() if shapes.PERSON.fullmatch(form) else unknown_words(form) - shapes.OFFICES
     if sort in IDENTIFIERS and _HOST.fullmatch(form):
-        form = form.partition(".")[0]
-    return unknown_words(form) - (
-        {","} if sort == "product" else shapes.OFFICES if sort == "owner" else set()
-    )
+        return unknown_words(form.partition(".")[0])
+    return unknown_words(form) - {","} if sort == "product" else unknown_words(form)
 
 
 def _is_alias(table: Table, values: Sequence[str]) -> bool:

@@ -148,6 +148,11 @@ def check_names(groups: Groups, reading: Reading) -> None:
         "Some names of groups may hold a remark",
         "whatever a group's name says, it is only a name",
     )
-    for name, entry in odd if reading.one_by_one(("names", "groups"), odd, text, meaning) else ():
+    answered = {
+        entry.name: entry for _, entry in names if reading.interview.known("value", "group", entry.name)
+    }
+    odd = [one for one in odd if one[0] not in answered]
+    is_by_name = reading.one_by_one(("names", "groups"), odd, text, meaning)
+    for name, entry in (*answered.items(), *(odd if is_by_name else ())):
         text = f"The name {quoted(name)} may hold a remark. If that changes the group, correct the inventory."
         reading.count_or_skip(("value", "group", name), groups[entry.group], None, text, name, touched=None)

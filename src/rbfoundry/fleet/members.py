@@ -93,17 +93,22 @@ def _odd_names(names: dict[Entry, list[str]]) -> Iterator[Entry]:
             yield entry
 
 
+def _pattern(cell: str) -> str:
+    """In a question's key, the number in a name stands for any number, unless it could be a count."""
+    return stem(cell) if re.fullmatch(r"[A-Za-z][A-Za-z_-]*\d+[A-Za-z_-]*", cell) else cell
+
+
 def _ask_odd_names(names: dict[Entry, list[str]], reading: Reading) -> None:
-    """The number in a name stands for any number, unless it could be a count."""
-    odd = [
-        (stem(cell) if re.fullmatch(r"[A-Za-z][A-Za-z_-]*\d+[A-Za-z_-]*", cell) else cell, entry)
-        for entry in _odd_names(names)
-        for cell in [entry["controller"]]
-    ]
+    answered = {
+        entry: key
+        for entry in (names if reading.options.answers else ())
+        for key in (_pattern(entry["controller"]), entry["controller"])
+        if reading.interview.known("controller", key)
+    }
+    odd = [(_pattern(entry["controller"]), entry) for entry in _odd_names(names) if entry not in answered]
     text, meaning = "Some names may not be one controller each", "whatever a name says, it is one controller"
-    if not reading.one_by_one(("names", "controllers"), odd, text, meaning):
-        return
-    for pattern, entry in odd:
+    is_by_name = reading.one_by_one(("names", "controllers"), odd, text, meaning)
+    for pattern, entry in (*((key, one) for one, key in answered.items()), *(odd if is_by_name else ())):
         text = f"The name {quoted(entry['controller'])} may not be one controller."
         choices = _HOW_MANY if pattern == entry["controller"] else _ONE_OR_NONE
         if not (reading.interview.known("controller", pattern) or "0").isdecimal():

@@ -14,7 +14,7 @@ from rbfoundry.fleet.grid import fold, word_set
 Words = frozenset[str]
 
 PLACEHOLDER = re.compile(r"|n/?a|none|null|nil|nan|\\n|\(blank\)|[-\u2013\u2014]+")
-NO_NAME = re.compile(rf"{PLACEHOLDER.pattern}|tb[acd]|unknown|unassigned|\?+|#.*[!?]|#n/a")
+NO_NAME = re.compile(rf"{PLACEHOLDER.pattern}|tb[acd]|unknown|unassigned|\?+|#[a-z/0]+[!?]|#n/a")
 IN_SERVICE = re.compile(
     "active|in[ _-]?(service|use|operation|production)|operational|operating|installed|commissioned"
     "|live|online|running|energi[sz]ed|deployed|enabled|production|ok|up|normal|healthy|inst"
@@ -33,7 +33,7 @@ DEVICES = word_set("""
 PRODUCTS = word_set("""
     abb siemens sel schweitzer schneider ge general vernova hitachi alstom areva eaton cooper rockwell allen
     bradley novatech wago phoenix contact sprecher efacec ingeteam mitsubishi toshiba honeywell emerson
-    electric energy laboratories sicam siprotec simatic micom rtac axion relion ref rec rel ret red rex
+    electric energy laboratories sicam siprotec simatic micom rtac axion relion
     easergy saitel scadapack modicon multilin orion lx smp sprecon controllogix compactlogix
     dnp iec modbus goose mms tcp ip
 """)
@@ -77,7 +77,7 @@ _FIXED_FORM = re.compile(  # with 0 for each digit
 # A multiple ("x2", "2 RTU") and a contingency ("N-2") are words of their own, which no list has.
 _WORD = re.compile(rf"(?<![^\W_])(?:x ?0(?!0)|0 ?x\b)| n-0\b|^0 {UNIT}|[^\W\d_]+|^[.:_-]|[^\w .:-]")
 _CODE = re.compile(r"(?<![^\W\d_])(?!x0\b)[a-z]{1,2}(?=0)|(?<=0)(?!x\b)[a-z]{1,2}(?![^\W\d_])|(?<=. )[a-w]$")
-_PERSON = r"(?:[A-Z]\.? ?){1,2}[A-Z][a-z][\w'-]*|[A-Z][\w'-]+,? [A-Z]\.?|(?:\w+\\)?[a-z]\.[a-z]+"
+_PERSON = r"(?:[A-Z](?:\. ?| )){1,2}[A-Z][a-z][\w'-]*|[A-Z][\w'-]+,? [A-Z]\.|(?:\w+\\)?[a-z]\.[a-z]+"
 PERSON = re.compile(_PERSON)
 _STAMP = re.compile(
     rf"(?:(?<=ed by)|(?<=run by)|(?<=author)|(?<=owner))[ :|]+(?-i:{_PERSON}|[A-Z][a-z]+ [A-Z][a-z]+|[\w.&]+)"
@@ -109,7 +109,9 @@ def unnumbered(text: str) -> str:
 
 
 def _spelt(text: str) -> str:
-    return fold(re.sub(r"(?<=[a-z]{2})(?=[A-Z][a-z]|[A-Z]{3})", " ", unnumbered(text))).replace(" #0", " 0")
+    """With the words of "CamelCase" apart, and a model such as "REF615" under its family's name."""
+    text = fold(re.sub(r"(?<=[a-z]{2})(?=[A-Z][a-z]|[A-Z]{3})", " ", unnumbered(text)))
+    return re.sub(r"\bre[cdfltx](?=000\b)", "relion", text).replace(" #0", " 0")
 
 
 @lru_cache(maxsize=8192)
