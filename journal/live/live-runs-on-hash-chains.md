@@ -35,3 +35,7 @@ The first working run took 2.4 CPU seconds at n=16, where 0.5.0 took 1.7 on the 
 | The first epoch begins without `Ready` | Two rounds of 240 frames, by count. Not measured alone |
 
 We expected the signed handshakes to be the largest new cost. They are about 0.13 CPU s.
+
+Side by side on a quiet 32-core machine, three times each, `benchmarks/live_cost.py --runs 6` took 22.6 to 22.9 s with
+0.5.0 and 22.3 to 23.9 s now. It took 86 to 89 CPU seconds, and now takes 90 to 93. So the wall time is about equal, and the CPU
+time is 4% higher. With liars at n=16 it is 12 to 18% higher, because each side of a fork is handed over by every member to every other.
