@@ -27,7 +27,7 @@ Their labels stand, and the corpus test lists them as known misses.
 
 ## Size
 
-The reader was to shrink from 3,500 lines to 1,500, and it did not shrink. The guesses were about 300 lines, and the shapes that replace them take as many.
+The reader was to shrink from 3,500 lines to 1,500, and it grew to 3,700. The shapes take more lines than the guesses that they replace.
 Each remaining part was switched off to see what it buys.
 
 | Part | Lines, about | Without it |
@@ -48,6 +48,7 @@ Each remaining part was switched off to see what it buys.
 - **A group's name may have one word of its own.** So may "Test Ring" and "Brookfield_2019". A number or a word such as "Ring" must now be in all names.
 - **One list of words serves all columns.** "Location: Maintenance" and "Type: Power unit" passed on words that were meant for departments.
 - **An answer may cover a pattern.** With `#` for any number, the answer 2 for "RTU-7 x2" would have held for "RTU-9 x3". A count now belongs to one exact text.
+- **Zeros in a name say nothing.** Dropping them made "C0-1" and "C1-0" one controller in two groups. No file of the corpus showed it, but a script for rollouts did.
 - **A table of every identifier's holders** took a workbook of 42,000 rows from 229 to 275 MiB. Counting first, and keeping only what repeats, brought it to 234 MiB.
 
 ## The corpus test

@@ -132,3 +132,13 @@ def test_a_shape_that_is_harmless_elsewhere_is_no_location(tmp_path, text):
 )
 def test_an_answer_holds_in_a_file_that_would_not_have_asked(tmp_path, key, answer, after):
     assert sizes(read(tmp_path, as_csv(register()), answers={key: answer})) == after
+
+
+def test_a_zero_in_a_name_is_a_number_like_any_other(tmp_path):
+    lines = [f"G{group},C{group}-{k},2 crashes,60\n" for group in range(3) for k in range(7)]
+    assert set(sizes(read(tmp_path, "".join(["Group,Controller,Kind,Budget\n", *lines]))).values()) == {7}
+
+
+def test_one_question_for_an_identifier_that_many_rows_share(tmp_path):
+    text = as_csv(register("IP address", lambda _: "10.0.0.1", range(7)))
+    assert keys(read(tmp_path, text)) == [("repeat", "IP address", "Controller")]

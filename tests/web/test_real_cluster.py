@@ -194,6 +194,7 @@ def test_a_fleet_with_bad_groups_and_hostile_names(cluster, tmp_path, page):
     ]
     with (tmp_path / "f.csv").open("w", newline="") as file:
         csv.writer(file).writerows(rows)
+    (tmp_path / "f.mapping.toml").write_text('names.groups = "any"')
     cluster.json("search", "--n", 4, "--fault", "crash:1", "--budget", 12, "--first")
     groups = cluster.json("fleet", tmp_path / "f.csv", "--out", tmp_path, "--time", 0.5, code=20)["groups"]
     assert [group["outcome"] for group in groups] == ["found", "found", "impossible", "unreadable"]

@@ -20,7 +20,7 @@ _JOINT = re.compile(r" ?(?:[,;/&+|\n]| and ) ?")
 _RANGE = re.compile(r"(.*\D)(\d{1,6})(?: ?(?:[-\u2013]|\.\.+) ?| (?:to|through|thru) )\1(\d{1,6})")
 _DOMAIN = re.compile(r"(?:\.[a-z][\w-]*){2,}$")
 _ENDS_AS_ONE = re.compile(rf"(?i)(?<![a-z]){UNIT}[\W\d]*$")
-_PARTS = re.compile(r"[1-9]\d*|[^\W\d_]+")
+_PARTS = re.compile(r"[1-9]\d*|0(?!\d)|[^\W\d_]+")
 _NAMES = ""  # the title in a controller's own mark
 _ONE_OR_NONE = {"1": "each such name is one controller", "0": "such rows are left out"}
 _HOW_MANY = {"NUMBER": "how many controllers this cell names, which may be 0"}
@@ -141,7 +141,10 @@ def _identifiers(tables: list[Table], title: str, counted: Container[Entry]) -> 
         has_port = column in table.roles.get("address", ()) and "port" in table.roles
         for entry in table.entries:
             if entry in counted and not NO_NAME.fullmatch(cell := entry.row.cell(column).lower()):
-                cell = cell.partition("/")[0].replace(" ", "").replace(":", "").replace("-", "").lstrip("0")
+                cell = (
+                    cell.partition("/")[0] if "." in cell else cell
+                )  # an IP address with its network's length
+                cell = cell.replace(" ", "").replace(":", "").replace("-", "").lstrip("0")
                 yield entry, f"{cell}:{entry['port']}" if has_port else cell
 
 
@@ -196,6 +199,8 @@ def _is_repeat(
     )
     if name == first["controller"] and not differing and (is_in_series or has_id):
         return True
+    if title:  # The names differ, and so may anything else.
+        differing = [table.title(table.naming)]
     title = title or table.title(table.naming)
     how = f"differs from it under {', '.join(map(quoted, differing))}" if differing else "is otherwise alike"
     text = f"{quoted(name)} has the same {quoted(title)} as {first.place()}, and {how}."
