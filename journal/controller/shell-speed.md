@@ -52,3 +52,8 @@ share this disk, and a RAM disk only just does. Each real controller has a disk 
 ## Memory
 
 A member used 43 to 77 MiB in every scenario, and while it took 300 payloads of 1 MB. The exception was `node --urgent` with 250,000 one-word lines waiting, at 165 MiB: each counted for 128 bytes, and took about 500. It now counts for 512, and the same run takes 87 MiB.
+
+## On starved processors
+
+With the group on four cores that other work shared, the four sites had a p99 of 1,088, 1,760 and 792 ms, while members used a quarter of a core. Four alarms make a batch too large to ride on a vote, so they pass the link's window for bodies.
+Each stall of 60 ms halved that, down to 2 KiB, which is less than the busiest origin sends in a round trip. With a floor of 64 KiB, alternating runs gave 354, 246 and 420 ms. That floor would harm slow links, so it only shows the cause.
