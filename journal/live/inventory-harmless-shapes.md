@@ -27,7 +27,7 @@ Their labels stand, and the corpus test lists them as known misses.
 
 ## Size
 
-The reader was to shrink from 3,500 lines to 1,500, and it grew to 3,700. The shapes take more lines than the guesses that they replace.
+The reader was to shrink from 3,500 lines to 1,500, and it grew to 3,650. The shapes take more lines than the guesses that they replace.
 Each remaining part was switched off to see what it buys.
 
 | Part | Lines, about | Without it |
