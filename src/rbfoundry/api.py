@@ -17,11 +17,14 @@ from msgspec.structs import astuple, replace
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.tariff import Limits
 
 MAX_MODELS = 4
 MAX_BUDGET = 1_000_000
+MAX_PRICE = 1_000_000_000
 MAX_SECONDS = 7 * 24 * 3600
 MAX_OPEN_REQUESTS = 10_000
 MAX_OPEN_REQUESTS_EACH = 2_000
@@ -41,7 +44,15 @@ Standing = Literal["verified", "failed", "inconclusive", "unconfirmed", "dispute
 """What a key is worth now. "unconfirmed" is a pass that no re-check backs yet: never call it verified."""
 TaskKind = Literal["request", "check", "audit", "atlas", "live-run", "repeated-proof"]
 Activity = Literal[
-    "searching", "proving", "resizing", "shortening", "running live", "checking", "auditing", "holding shards"
+    "searching",
+    "proving",
+    "resizing",
+    "pricing",
+    "shortening",
+    "running live",
+    "checking",
+    "auditing",
+    "holding shards",
 ]
 
 
@@ -76,40 +87,94 @@ class Engineer(Struct, frozen=True):
     operator: bool = False
 
 
-class Question(Struct, frozen=True, forbid_unknown_fields=True):
-    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone."""
+class InstalledPlan(Struct, frozen=True):
+    """A plan that a group runs today. `ranks` are the nodes' names, the origin first."""
 
-    n: int
-    faults: tuple[str, ...]
-    budget: int
+    source: str
+    ranks: tuple[str, ...]
+
+
+class Question(Struct, frozen=True, forbid_unknown_fields=True):
+    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone.
+
+    With the text of a `network` file, it asks for a plan from each of `origins`, by default all the nodes.
+    Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
+    """
+
+    n: int = 0
+    faults: tuple[str, ...] = ()
+    budget: int | None = None
     max_steps: int | None = None
     first: bool = False
     seconds: float | None = None
     seed: int | None = None
     label: str = ""
+    network: str | UnsetType = UNSET
+    origins: tuple[str, ...] | UnsetType = UNSET
+    max_delay: int | UnsetType | None = UNSET
+    max_sends: int | UnsetType | None = UNSET
+    installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
+
+    @property
+    def is_on_network(self) -> bool:
+        return self.network is not UNSET
+
+    @property
+    def most_messages(self) -> int:
+        """The budget of a question that has no network, and so must have one."""
+        if self.budget is None:
+            raise InputError("`budget` is missing: expected the most messages in one broadcast")
+        return self.budget
+
+    @property
+    def limits(self) -> Limits:
+        """Those of a question on a network."""
+        return Limits(
+            self.budget, *(None if one is UNSET else one for one in (self.max_delay, self.max_sends))
+        )
 
     def models(self) -> tuple[Model, ...]:
-        """The distinct fault models, in the order given. Raises InputError if any field is bad."""
+        """The distinct threshold models, in the order given. Raises InputError if any field is bad."""
+        if self.is_on_network:
+            raise TypeError("a question on a network has no threshold models")
         require_within("the number of fault models", len(self.faults), 1, MAX_MODELS)
-        require_within("budget", self.budget, 0, MAX_BUDGET)
+        require_within("budget", self.most_messages, 0, MAX_BUDGET)
         require_within("max_steps", self.max_steps, 0, MAX_BUDGET)
+        self._require_search_options()
+        return _models(self.n, tuple(self.faults))
+
+    def _require_search_options(self) -> None:
         require_within("seconds", self.seconds, 0, MAX_SECONDS)
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
-        return _models(self.n, tuple(self.faults))
 
     def problem(self) -> Problem:
-        """All questions with one problem share one search and one front, whatever their limits."""
-        return Problem.of_models(self.models())
+        """All questions with one problem share one search and one front, whatever their limits.
+
+        On a network it has the nodes in the file's order, and is too slow for an event loop.
+        """
+        if self.network is UNSET:
+            return Problem.of_models(self.models())
+        return _on_network(self.network, self.n or None, tuple(self.faults), None)
 
     def admits(self, messages: int, steps: int) -> bool:
-        return messages <= self.budget and self.in_time(steps)
+        return messages <= self.most_messages and self.in_time(steps)
 
     def in_time(self, steps: int) -> bool:
         return self.max_steps is None or steps <= self.max_steps
 
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""
+        if self.is_on_network:
+            if self.max_steps is not None:
+                raise InputError("a request on a network has no limit on steps: limit its delay instead")
+            require_within("budget", self.budget, 0, MAX_PRICE)
+            require_within("max_delay", self.limits.max_delay, 0, MAX_PRICE)
+            require_within("max_sends", self.limits.max_sends, 0, MAX_BUDGET)
+            require_within("the number of installed plans", len(self.installed or ()), 0, MAX_NETWORK_NODES)
+            return self._require_search_options()
+        if self.origins or self.installed or self.limits[1:] != (None, None):
+            raise InputError("origins, installed plans and limits on delay or sends need a network")
         for fault in self.faults:
             require_within("the fault model's length", len(fault), 0, MAX_FAULT)
         uniform = [model for model in self.models() if model.uniform]
@@ -190,6 +255,26 @@ class Found(Struct, frozen=True):
     optimal: bool = False
 
 
+class Plan(Struct, frozen=True):
+    """One origin's proven plan, with its costs on the request's network. `ranks` start with the origin.
+
+    It is `optimal` if its price is the origin's lower bound, and `kept` if it is the installed one.
+    """
+
+    origin: str
+    ranks: tuple[str, ...]
+    source: str
+    key: str
+    price: int
+    delay: int
+    most_sends: int
+    messages: int
+    steps: int
+    optimal: bool
+    kept: bool
+    proof: Proof
+
+
 class Answer(Struct, frozen=True):
     """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
 
@@ -198,6 +283,7 @@ class Answer(Struct, frozen=True):
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
     `simplest` is the protocol within the request's limits that has the fewest lines.
     `searched` is all that had been spent on its group size and models, for anyone.
+    On a network the plans are in the `Request`, and `origin` is the one that a theorem rules out.
     """
 
     outcome: Outcome
@@ -208,6 +294,7 @@ class Answer(Struct, frozen=True):
     lower_bound: int | None = None
     simplest: Found | None = None
     searched: Effort = Effort()
+    origin: str | None = None
 
 
 class Unproven(Struct, frozen=True):
@@ -228,6 +315,7 @@ class Request(Struct, frozen=True):
     within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
     `unproven` is a find within that limit that would be cheaper still, if its proof passed.
     `delay` says what holds up an open request, if that is a fault or a long proof.
+    On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
     """
 
     id: str
@@ -245,6 +333,10 @@ class Request(Struct, frozen=True):
     cheaper: Found | None = None
     delay: str | None = None
     unproven: Unproven | None = None
+    plans: tuple[Plan, ...] = ()
+    unserved: tuple[str, ...] = ()
+    lower_bounds: dict[str, int | None] = {}
+    warnings: tuple[str, ...] = ()
 
     @property
     def closed(self) -> bool:

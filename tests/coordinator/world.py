@@ -56,11 +56,12 @@ class World(Bench):
     def round(self, cpu_seconds):
         """Returns whether anything has happened."""
         before = self.cursor, len(self.done), dict(self.orders)
+        searches = self.scheduler.searches
         while True:
-            changes = self.ask(c.GetChanges(self.cursor, self.scheduler.searches.wanted()))
+            changes = self.ask(c.GetChanges(self.cursor, searches.wanted(), True, searches.networks.wanted()))
             self.scheduler.update(changes, self.now)
             self.identity = changes.ledger
-            if (changes.cursor, self.scheduler.searches.wanted()) == (self.cursor, ()):
+            if (changes.cursor, searches.wanted(), searches.networks.wanted()) == (self.cursor, (), ()):
                 break
             self.cursor = changes.cursor
         for name in sorted(self.stamps.keys() - self.silent, reverse=True):
@@ -77,8 +78,8 @@ class World(Bench):
     def poll(self, name, cpu_seconds=0):
         orders, work = self.orders.get(name, Orders()), {}
         if search := orders.search:
-            work[search.problem.id] = Work(
-                api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.problem.id, ())
+            work[search.problem_id] = Work(
+                api.Effort(0, cpu_seconds, 1), finds=self.finds.pop(search.problem_id, ())
             )
         for order in orders.jobs:
             stands = name in self.stalled | self.frozen

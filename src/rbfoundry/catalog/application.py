@@ -16,6 +16,7 @@ from rbfoundry.catalog import (
     fronts,
     jobs,
     leases,
+    plans,
     problems,
     requests,
     runs,
@@ -27,7 +28,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.conversion import go_on, tables_for_command, tables_for_query, with_answer
 from rbfoundry.catalog.earlier import Earlier, Supervise
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import RequestRecord, decode, encode, text_digest
+from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, text_digest
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
 from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
@@ -39,7 +40,7 @@ from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = Vetted | c.Offer | c.SaveLive | c.SaveCheck | c.SaveAudit
+_Write = Vetted | c.Offer | c.OfferPlan | c.SaveLive | c.SaveCheck | c.SaveAudit
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand | Supervise
 _ANY_FORMAT = _COMMANDS | Supervise
@@ -55,6 +56,8 @@ class Catalog:
             message = decode(command, _COMMANDS)
             if isinstance(message, c.Offer):
                 admission.require_fit_to_offer(message.evidence)
+            elif isinstance(message, c.OfferPlan):
+                admission.require_fit_to_index(message)
             elif isinstance(message, c.SaveCheck) and message.evidence is not None:
                 admission.require_sound(message.evidence)
             elif isinstance(message, c.SaveVerdicts):
@@ -84,7 +87,7 @@ class Catalog:
                 return Wait([tables.checks.prefix + name.encode()], answer)
             case api.Audit(done=False, id=name):
                 return Wait([tables.audits.prefix + name.encode()], answer)
-        if isinstance(message, c.GetChanges) and not message.families:
+        if isinstance(message, c.GetChanges) and not (message.families or message.on_networks):
             return Wait([VERSION_KEY], answer) if message.cursor == c.Cursor(tables.meta.version) else answer
         position = tables.counts.verdicts, tables.meta.lineage
         if isinstance(message, c.ReadVerdicts) and (message.start, message.lineage) == position:
@@ -176,6 +179,10 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
             return batches.save(tables, command.stamp.worker, command.parcels)
         case c.Offer():
             return c.Receipt(proven=_offer(tables, command), version=tables.next_version)
+        case c.OfferPlan():
+            proven = plans.offer(tables, command)
+            _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
+            return c.Receipt(proven=proven, version=tables.next_version)
         case c.SaveLive():
             runs.save_live(tables, command)
             return c.Receipt(version=tables.next_version)
@@ -194,20 +201,20 @@ def _verdicts_in(command: _Write) -> int:
             return sum(len(parcel.keys) for parcel in command.parcels)
         case c.Offer():
             return len(command.evidence)
-        case c.SaveCheck():
+        case c.SaveCheck() | c.OfferPlan():
             return command.evidence is not None
     return 0
 
 
+def _end_reproof(tables: Tables, job: str | None, evidence: tuple[Evidence, ...]) -> None:
+    builds = {made.build for piece in evidence for made in (piece.verdict, piece.recheck) if made}
+    if job is not None and job.startswith("reprove/") and builds.isdisjoint(tables.meta.withdrawn):
+        jobs.dequeue(tables, job)
+
+
 def _offer(tables: Tables, command: c.Offer) -> bool:
     fronts.offer(tables, command)
-    builds = {made.build for piece in command.evidence for made in (piece.verdict, piece.recheck) if made}
-    if (
-        command.job is not None
-        and command.job.startswith("reprove/")
-        and builds.isdisjoint(tables.meta.withdrawn)
-    ):
-        jobs.dequeue(tables, command.job)
+    _end_reproof(tables, command.job, command.evidence)
     for problem_id in tables.touched("cell") if tables.meta.upgraded else ():
         Requests(tables, Fronts(tables)).answer_first(Problem.named(problem_id))
     digest = text_digest(command.evidence[0].verdict.source)
@@ -254,6 +261,10 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             if (text := tables.texts.get(query.digest)) is None:
                 raise api.NotFound(f"there is no text {query.digest[:64]!r}")
             return text.source
+        case c.IsProven():
+            return plans.proof_of(tables, query.digest) is not None
+        case c.GetStarts():
+            return plans.starts(tables, query)
         case c.GetAtlas():
             return problems.atlas(tables, query.after)
         case c.GetCheck():

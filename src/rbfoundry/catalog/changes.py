@@ -10,7 +10,7 @@ from typing import Any
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from rbfoundry.catalog import audits, problems, runs
+from rbfoundry.catalog import audits, plans, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts, problems_after
 from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, Staff, encode
@@ -51,6 +51,9 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     for family in query.families:
         if page.size < PAGE_BYTES // 2:
             page.add_family(family)
+    for problem_id in query.on_networks:
+        if page.size < PAGE_BYTES // 2:
+            page.add("plans", problem_id)
     for position, subject, name in _listing(tables, cursor) if cursor.listing else _log(tables, cursor):
         if page.size >= PAGE_BYTES:
             changes.cursor = position
@@ -118,7 +121,7 @@ class _Page:
         match subject:
             case "request":
                 record = changes.requests[name] = tables.requests[name]
-                if not record.closed:
+                if not (record.closed or record.origins):
                     self._add_if_new(record.question.problem().family)
                 return record
             case "audit":
@@ -139,6 +142,8 @@ class _Page:
                 changes.cancelled[name] = tables.cancelled.get(name) is not None
             case "live":
                 changes.attempts[name] = runs.next_attempt(tables, name)
+            case "plans":
+                return changes.plans.setdefault(ProblemId(name), plans.state(tables, ProblemId(name)))
             case "cell":
                 return changes.problems.setdefault(ProblemId(name), self._state(Problem.named(name)))
         return None
@@ -153,4 +158,4 @@ class _Page:
         shown = {proven.entry.digest for proven in front}
         others = (entry for entry in self._fronts.indexed(problem) if entry.digest not in shown)
         reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, problem))
-        return ProblemState(problems.load(self._tables, problem), tuple(front), reserve)
+        return ProblemState(problems.load(self._tables, problem.id), tuple(front), reserve)

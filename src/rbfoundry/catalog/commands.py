@@ -14,7 +14,10 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Evidence,
     Indexed,
+    IndexedPlan,
     Leader,
+    Order,
+    Origins,
     RecheckRecord,
     Record,
     RequestRecord,
@@ -24,7 +27,9 @@ from rbfoundry.catalog.records import (
     VerdictRecord,
 )
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.problem import FamilyId, ProblemId
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.language.tariff import Charges
 
 R = TypeVar("R")
 
@@ -100,6 +105,24 @@ class Offer(Write, frozen=True):
     savings: tuple[int, ...] | None = None
 
 
+class OfferPlan(Write, frozen=True):
+    """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
+
+    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff. `family_order`
+    is its order by the family's canonical one, and only a hint for where else to try it.
+    """
+
+    problem_id: ProblemId
+    problem: Problem
+    source: str
+    order: Order
+    family_order: Order
+    key: str
+    charges: Charges
+    evidence: Evidence | None
+    job: str | None = None
+
+
 class SaveLive(Write, frozen=True):
     key: str
     attempt: int
@@ -165,6 +188,7 @@ class Submit(Command[api.Request], frozen=True):
     engineer: str
     question: api.Question
     impossible: str | None
+    origins: Origins | None = None
 
 
 class Submitted(Record, frozen=True):
@@ -231,7 +255,7 @@ class Restored(Command[None], frozen=True):
     origin: str
 
 
-AnyWrite = SaveVerdicts | Offer | SaveLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
 CoordinatorCommand = (
     TakeLead
@@ -275,6 +299,28 @@ class ListRequests(Query[Listing], frozen=True):
 
 class GetText(Query[str], frozen=True):
     digest: str
+
+
+class IsProven(Query[bool], frozen=True):
+    """Whether a proof stands of the plan with this `plan_digest`."""
+
+    digest: str
+
+
+class Starts(Record, frozen=True):
+    """Proven texts: plans, each with its order by its family's, and protocols, each with its model."""
+
+    plans: list[tuple[str, Order]]
+    protocols: list[tuple[str, Model]]
+    next: str | None
+
+
+class GetStarts(Query[Starts], frozen=True):
+    """A page of what may serve a problem on a network of `n` nodes. `after` is the last page's `next`."""
+
+    family: FamilyId
+    n: int
+    after: str = ""
 
 
 class GetAtlas(Query[api.Atlas], frozen=True):
@@ -381,6 +427,13 @@ class ProblemState(Record, frozen=True):
     reserve: tuple[Indexed, ...] = ()
 
 
+class PlanState(Record, frozen=True):
+    """A problem on a network, with the plans that stand and that no other beats, each with its text."""
+
+    record: SearchRecord
+    front: tuple[tuple[IndexedPlan, str], ...]
+
+
 class Cursor(Record, frozen=True):
     """How far a coordinator has read: the changes up to `version`, and `done` items of the next.
 
@@ -422,23 +475,28 @@ class Changes(Struct):
     staff: Staff = Staff()
     expired: list[Stamp] = []
     cancelled: dict[str, bool] = {}
+    plans: dict[ProblemId, PlanState] = {}
 
 
 class GetChanges(Query[Changes], frozen=True):
-    """Waits while nothing has changed. Without a cursor, it starts afresh. It also asks for whole `families`.
+    """Waits while nothing has changed. Without a cursor, it starts afresh.
 
-    A standby is not `leading`. It gets no items, and only what concerns the whole cluster.
+    It also asks for whole `families`, and for some problems `on_networks`. A standby is not `leading`. It
+    gets no items, and only what concerns the whole cluster.
     """
 
     cursor: Cursor | None
     families: tuple[FamilyId, ...] = ()
     leading: bool = True
+    on_networks: tuple[ProblemId, ...] = ()
 
 
 AnyQuery = (
     GetRequest
     | ListRequests
     | GetText
+    | IsProven
+    | GetStarts
     | GetAtlas
     | GetCheck
     | ListChecks

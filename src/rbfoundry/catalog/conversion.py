@@ -67,7 +67,7 @@ def _close_the_impossible(tables: Tables) -> None:
     """Theorems are applied when a request is submitted, and an earlier release knew fewer."""
     for record in _open(tables):
         question = record.question
-        if reason := impossible_together(question.models(), question.budget, question.max_steps):
+        if reason := impossible_together(question.models(), question.most_messages, question.max_steps):
             ended = replace(record, state="done", finished=tables.now, outcome="impossible", reason=reason)
             requests.save_ended(tables, ended)
 
@@ -84,6 +84,8 @@ def go_on(tables: Tables) -> None:
     everyone, fronts, asked = f"{EVERYONE}/", Fronts(tables), Counter[str]()
     page = list(islice(tables.numbered.values(everyone, everyone + place(first)), PAGE))
     for record in (tables.requests[request_id] for request_id in page):
+        if record.origins:
+            continue
         problem, models = record.question.problem(), record.question.models()
         asked[problem.id] += record.outcome != "impossible"
         if not record.closed and problem.family not in (tables.recent.get("") or ()):

@@ -142,4 +142,4 @@ def _is_default(question: api.Question) -> bool:
 
 
 def _shape(question: api.Question) -> str:
-    return f"{question.problem().id}/{question.budget}/{question.max_steps}"
+    return f"{question.problem().id}/{question.most_messages}/{question.max_steps}"

@@ -41,7 +41,8 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
         return None
     verdict = record.result()
     costs = verdict.messages, verdict.steps or 0, verdict.states
-    return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era)
+    problem = record.plan.problem if record.plan else None
+    return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era, problem)
 
 
 def offer(tables: Tables, command: Offer) -> None:
@@ -94,7 +95,7 @@ def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found 
         messages=max(proof.messages for proof in proofs),
         steps=max(proof.steps for proof in proofs),
         source=text.source,
-        proofs=tuple(_shown(tables, proof) for proof in proofs),
+        proofs=tuple(shown(tables, proof) for proof in proofs),
     )
 
 
@@ -108,7 +109,7 @@ def _is_undrilled(run: api.LiveRun) -> bool:
     return run.report.get("outcome") == "confirmed" and not run.report.get("drills")
 
 
-def _shown(tables: Tables, proof: ProofRecord) -> api.Proof:
+def shown(tables: Tables, proof: ProofRecord) -> api.Proof:
     runs = live_runs(tables, proof.key)
     builds = proof.checker_build, proof.rechecker_build
     return api.Proof(

@@ -17,9 +17,9 @@ ATLAS_PAGE = 64
 RECENT_FAMILIES = 64
 
 
-def load(tables: Tables, problem: Problem) -> SearchRecord:
+def load(tables: Tables, problem_id: ProblemId) -> SearchRecord:
     """Up to format 4, delays could end a search or a resizing, so what was then given up is tried again."""
-    record = tables.searches.get(problem.id) or SearchRecord(format=tables.format)
+    record = tables.searches.get(problem_id) or SearchRecord(format=tables.format)
     generation = tables.meta.generation
     if tables.format < 5:
         return record if record.generation == generation else replace(_anew(record, generation), aims={})
@@ -79,7 +79,7 @@ def _in_atlas(tables: Tables, fronts: Fronts, problem: Problem) -> api.Cell:
         lower_bound=least,
         front=front,
         gap=front[0].messages - least if front and least is not None else None,
-        effort=load(tables, problem).effort,
+        effort=load(tables, problem.id).effort,
         requests=tables.asked.get(problem.id) or 0,
         state="optimal" if optimal else "open",
     )

@@ -9,13 +9,13 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from rbfoundry.api import CheckQuestion, Counts, Effort, Outcome, Question, RequestState, TaskKind
+from rbfoundry.api import MAX_BUDGET, CheckQuestion, Counts, Effort, Outcome, Question, RequestState, TaskKind
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.problem import FamilyId, Problem
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.language.tariff import Charges
+from rbfoundry.language.tariff import Charges, Limits
 
 FORMAT = 1
 BACKGROUND_AUDIT = "background"
@@ -128,6 +128,8 @@ class ProofRecord(Record, frozen=True):
     rechecker_build: str
     body: bytes
     era: float = 0.0
+    problem: Problem | None = None
+    """For a plan, the network and the ranks in which it was proved."""
 
 
 class Text(Record, frozen=True):
@@ -151,6 +153,54 @@ class Indexed(Record, frozen=True):
     grown: bool = False
     number: int = 0
     savings: tuple[int, ...] | None = None
+
+
+Order = tuple[int, ...]
+"""A plan's ranks, as places in the canonical order of its problem's nodes. No name is in it."""
+
+
+class IndexedPlan(Record, frozen=True):
+    """A proven plan in a problem's index, with what it costs there. `digest` is its `plan_digest`."""
+
+    digest: str
+    order: Order
+    charges: Charges
+    number: int = 0
+
+
+class Origin(Record, frozen=True):
+    """One origin of a request on a network. Alike origins have one `problem_id`, and so one search.
+
+    `nodes` are the request's own names, in that problem's canonical order. `installed` is the digest and the
+    order of the plan to keep, and `began` the problem's effort when the request was submitted.
+    """
+
+    problem_id: ProblemId
+    nodes: tuple[str, ...]
+    lower_bound: int | None
+    installed: tuple[str, Order] | None = None
+    began: Effort = Effort()
+    plan: IndexedPlan | None = None
+
+    @property
+    def name(self) -> str:
+        return self.nodes[0]
+
+
+class Origins(Record, frozen=True):
+    """What was worked out for a request on a network before it was saved. No replica could afford to."""
+
+    each: tuple[Origin, ...]
+    nodes: tuple[str, ...]
+    """In the order of the file."""
+    warnings: tuple[str, ...] = ()
+    ruled_out: str | None = None
+
+    def by_problem(self) -> dict[ProblemId, list[Origin]]:
+        alike: dict[ProblemId, list[Origin]] = {}
+        for origin in self.each:
+            alike.setdefault(origin.problem_id, []).append(origin)
+        return alike
 
 
 class Aim(Record, frozen=True):
@@ -214,6 +264,7 @@ class RequestRecord(Record, frozen=True):
     simplest: str | None = None
     searched: Effort = Effort()
     failures: tuple[str, ...] = ()
+    origins: Origins | None = None
 
     @property
     def closed(self) -> bool:
@@ -253,6 +304,8 @@ class ReproveJob(Job, frozen=True):
 
     source: str
     models: tuple[Model, ...]
+    plan: Problem | None = None
+    """A plan has its network and ranks, and no models."""
 
 
 class AuditJob(Job, frozen=True):
@@ -292,7 +345,32 @@ class PolishJob(Job, frozen=True):
     seconds: float
 
 
-ProblemJob = ProveJob | ResizeJob | PolishJob
+class PriceJob(Job, frozen=True):
+    """Find the cheapest plan within the limits, of those that the atlas has for other tariffs or thresholds.
+
+    `problem` has its nodes in canonical order. A threshold protocol is tried in each of the `rotations`.
+    """
+
+    problem_id: ProblemId
+    problem: Problem
+    limits: Limits
+    rotations: tuple[Order, ...]
+
+
+class PlanJob(Job, frozen=True):
+    """Put a plan in a problem's index, with a new proof unless one stands, and without shards if `local`."""
+
+    problem_id: ProblemId
+    problem: Problem
+    source: str
+    order: Order
+    local: bool = False
+    discovered: bool = True
+
+
+ThresholdJob = ProveJob | ResizeJob | PolishJob
+NetworkJob = PriceJob | PlanJob
+ProblemJob = ThresholdJob | NetworkJob
 AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
 
 
@@ -442,5 +520,14 @@ def text_digest(source: str) -> str:
     return hashlib.sha256(source.encode()).hexdigest()
 
 
+def plan_digest(key: str, source: str) -> str:
+    """A plan's text means another plan under other placements, so it is kept once for each key."""
+    return text_digest(f"{key}\n{source}")
+
+
 def aim_of(question: Question) -> int:
+    """Names the limits, other than the budget, under which a problem's search has made its progress."""
+    if question.is_on_network:
+        _, delay, sends = question.limits
+        return (delay or 0) * (MAX_BUDGET + 1) + (sends or 0)
     return MOST_STEPS if question.max_steps is None else min(question.max_steps, MOST_STEPS)

@@ -10,7 +10,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, problems, runs
+from rbfoundry.catalog import jobs, plan_requests, problems, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
@@ -24,6 +24,7 @@ from rbfoundry.catalog.records import (
     task_id,
 )
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 
 MOST_CLOSED_BY_A_PROOF = 8
@@ -42,10 +43,14 @@ def places(record: RequestRecord) -> list[str]:
     return [f"{owner}/{place(record.number)}" for owner in (EVERYONE, record.engineer)]
 
 
+def _open_name(record: RequestRecord) -> str:
+    return f"{'network' if record.origins else record.question.problem().id}/{record.id}"
+
+
 def save_ended(tables: Tables, record: RequestRecord) -> None:
     """Store the end of a request that was open."""
     tables.requests.put(record.id, record)
-    tables.open.delete(f"{record.question.problem().id}/{record.id}")
+    tables.open.delete(_open_name(record))
     for name in places(record):
         tables.waiting.delete(name)
     jobs.free_slot(tables, record.engineer)
@@ -77,12 +82,18 @@ class Requests:
             if (earlier.engineer, earlier.question) != (command.engineer, question):
                 raise api.Conflict(f"the id {command.id} already names a different request")
             return earlier
-        problem, number = question.problem(), tables.counts.requests + 1
+        if question.is_on_network != bool(command.origins and command.origins.each):
+            raise InputError("expected origins for a question on a network, and for no other")
+        problem, number = None if command.origins else question.problem(), tables.counts.requests + 1
         record = RequestRecord(command.id, number, command.engineer, question, "searching", tables.now)
+        if command.origins:
+            record = replace(record, origins=plan_requests.begun(tables, command.origins))
         if command.impossible is not None:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
+        elif problem is None:
+            self._open(record)
         else:
             record = self._admit(replace(record, searched=self._search(problem).effort), problem)
             tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
@@ -98,9 +109,7 @@ class Requests:
         question = record.question
         if self._needs_no_search(question, self._search(problem)) and self._may_close(question):
             return self._answered(record, "done")
-        jobs.take_slot(self._tables, record.engineer)
-        self._tables.open.put(f"{problem.id}/{record.id}", record.id)
-        self._tables.touch("request", record.id)
+        self._open(record)
         problems.note_wanted(self._tables, problem.family)
         for name in map(task_id, (problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)):
             if self._tables.cancelled.get(name) is not None:
@@ -108,11 +117,22 @@ class Requests:
                 self._tables.touch("cancelled", name)
         return record
 
+    def _open(self, record: RequestRecord) -> None:
+        jobs.take_slot(self._tables, record.engineer)
+        self._tables.open.put(_open_name(record), record.id)
+        self._tables.touch("request", record.id)
+
     def decide(self, request_id: str) -> None:
         """The scheduler sees no reason for this request to wait."""
         record = load(self._tables, request_id)
         unchecked = self._tables.format < 5 and record.question.seconds == 0
-        if not record.closed and (unchecked or self._may_close(record.question)):
+        if record.closed:
+            return
+        if (
+            plan_requests.may_close(self._tables, record.origins)
+            if record.origins
+            else unchecked or self._may_close(record.question)
+        ):
             self._close(record, "done")
 
     def answer_first(self, problem: Problem) -> None:
@@ -140,7 +160,9 @@ class Requests:
         if _awaits_proof(question, search):
             return False
         aim = search.aims.get(aim_of(question))
-        return question.seconds is None and aim is not None and aim.is_over(question.budget, has_protocol)
+        return (
+            question.seconds is None and aim is not None and aim.is_over(question.most_messages, has_protocol)
+        )
 
     def _may_close(self, question: api.Question) -> bool:
         problem, models = question.problem(), question.models()
@@ -155,7 +177,12 @@ class Requests:
         return not (needs_live_run(question) and any(unrun))
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
-        tables, problem = self._tables, record.question.problem()
+        tables = self._tables
+        if record.origins:
+            record = plan_requests.answered(tables, record, record.origins)
+            save_ended(tables, record := replace(record, state=state, finished=tables.now))
+            return record
+        problem = record.question.problem()
         search = self._search(problem)
         failures = tuple(key for key in search.failures if tables.keys.get(key))
         effort = record.effort + (search.effort - record.searched)
@@ -191,5 +218,5 @@ class Requests:
 
     def _search(self, problem: Problem) -> SearchRecord:
         if problem not in self._searches:
-            self._searches[problem] = problems.load(self._tables, problem)
+            self._searches[problem] = problems.load(self._tables, problem.id)
         return self._searches[problem]

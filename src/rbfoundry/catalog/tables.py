@@ -13,9 +13,11 @@ from rbfoundry.catalog.records import (
     CheckRecord,
     Conversion,
     Indexed,
+    IndexedPlan,
     KeyEntry,
     Lease,
     Meta,
+    Order,
     RecheckRecord,
     RequestRecord,
     SearchRecord,
@@ -35,7 +37,7 @@ EVERYONE = "*"
 """In an index by engineer, the name under which all are listed."""
 
 T = TypeVar("T")
-Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled"]
+Subject = Literal["request", "job", "audit", "cell", "live", "cluster", "cancelled", "plans"]
 """These words are stored. "cell" is the one for a problem."""
 
 
@@ -111,6 +113,10 @@ class Tables:
     alarms = _Declared[api.Alarm]("alarm")  # by number
     texts = _Declared[Text]("text")  # by digest
     fronts = _Declared[Indexed | str]("front")  # problem/messages/steps/digest; up to format 3, the digest
+    plans = _Declared[IndexedPlan]("plan")  # problem/digest/order
+    latest_plans = _Declared[list[tuple[str, Order]]](
+        "latest-plan"
+    )  # family: digests and orders, newest first
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort
@@ -121,7 +127,7 @@ class Tables:
         "recent"
     )  # "": the families that requests have waited for, latest first
     requests = _Declared[RequestRecord]("request")
-    open = _Declared[str]("open")  # problem/id: an open request
+    open = _Declared[str]("open")  # problem/id, or network/id: an open request
     waiting = _Declared[str]("waiting")  # as `numbered`, for the open ones
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")

@@ -7,7 +7,7 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import conversion, problems, requests
+from rbfoundry.catalog import conversion, plan_requests, problems, requests
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import RequestRecord, encode
@@ -20,6 +20,8 @@ _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a n
 
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
+    if record.origins:
+        return plan_requests.view(tables, record, record.origins)
     record = conversion.with_answer(tables, fronts, record)
     question, models = record.question, record.question.models()
     least, problem = lower_bound(models, question.max_steps), question.problem()
@@ -31,11 +33,13 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         return found
 
     def best_so_far() -> tuple[api.Found, ...]:
-        return tuple(filter(None, (shown(one.digest) for one in in_time if one.messages <= question.budget)))
+        return tuple(
+            filter(None, (shown(one.digest) for one in in_time if one.messages <= question.most_messages))
+        )
 
     in_time = [entry for entry in fronts.front(problem) if question.in_time(entry.steps)]
     request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
-    search = problems.load(tables, problem)
+    search = problems.load(tables, problem.id)
     if not record.closed:
         effort = record.effort + (search.effort - record.searched)
         failures = tuple(key for key in search.failures if tables.keys.get(key))
@@ -121,7 +125,7 @@ def submitted(tables: Tables, fronts: Fronts, results: Sequence[RequestRecord | 
         question = record.question
         asked = question.n, question.faults, question.max_steps, question.seconds == 0
         answer = record.outcome, record.reason, record.texts, record.nearest, record.simplest, record.searched
-        alike = (asked, record.state, answer) if record.closed else record.id
+        alike = (asked, record.state, answer) if record.closed and not record.origins else record.id
         if alike not in numbers:
             numbers[alike] = len(batch.views)
             batch.views.append(view(tables, fronts, record))

@@ -7,7 +7,7 @@ need a scan of the whole ledger, which is done a page at a time.
 from collections.abc import Iterator
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs
+from rbfoundry.catalog import jobs, plans
 from rbfoundry.catalog.commands import Reliance, Withdraw
 from rbfoundry.catalog.fronts import proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
@@ -59,6 +59,10 @@ def review(tables: Tables) -> None:
                 if tables.format >= 5:
                     tables.relied.put(name, _keys_by_build(tables, record))
                 jobs.reopen_check(tables, record)
+            continue
+        if plan := record.proofs[0].problem:
+            if not (plans.proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):
+                jobs.enqueue(tables, ReproveJob(f"reprove/{name}", record.source, (), plan))
             continue
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
         doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}

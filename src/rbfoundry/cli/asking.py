@@ -6,10 +6,13 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import click
+import msgspec
 
-from rbfoundry.api import Found, Question, Request
+from rbfoundry.api import Found, InstalledPlan, Question, Request
 from rbfoundry.cli.connect import Command
-from rbfoundry.cli.options import faults_option, n_option
+from rbfoundry.cli.files import read_plans
+from rbfoundry.cli.options import file_option, group_faults_option, network_option, problem_of, size_option
+from rbfoundry.cli.plan_answers import print_plans
 from rbfoundry.cli.terminal import bullets, heading, listing, paragraph, print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
@@ -29,7 +32,8 @@ seconds_option = click.option(
     type=float,
     help=(
         "Search this long, unless the answer is optimal sooner; 0 answers from the atlas alone.  "
-        "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models]"
+        "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models. "
+        "On a network, 1 to 7 s]"
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")
@@ -37,13 +41,36 @@ out_option = click.option(
     "--out",
     metavar="FILE",
     type=click.Path(path_type=Path),
-    help="Also save the answer's cheapest protocol to a new file.",
+    help="Also save the answer's cheapest protocol to a new file. With --network, save its JSON.",
 )
 _QUESTION_OPTIONS = (
-    n_option,
-    faults_option,
-    click.option("--budget", metavar="M", type=int, required=True, help="Most messages in one broadcast."),
+    size_option,
+    network_option,
+    group_faults_option,
+    click.option(
+        "--budget",
+        metavar="M",
+        type=int,
+        help="Most messages in one broadcast. With --network, the highest price, and optional.",
+    ),
     click.option("--max-steps", metavar="S", type=int, help="Most message delays before all have delivered."),
+    click.option("--max-delay", metavar="MS", type=int, help="With --network: the highest delay of a plan."),
+    click.option(
+        "--max-sends", metavar="K", type=int, help="With --network: most messages that one node sends."
+    ),
+    click.option(
+        "--origin",
+        "origins",
+        metavar="NODE",
+        multiple=True,
+        help="With --network: plan only for this origin. May be repeated.",
+    ),
+    file_option(
+        "--from",
+        "installed",
+        metavar="ANSWER.json",
+        help="With --network: keep these saved plans, unless another is at least 5% cheaper.",
+    ),
     click.option("--first", is_flag=True, help="Return at the first proven, saved protocol."),
     seconds_option,
     seed_option,
@@ -60,9 +87,31 @@ def question_options(command: Command) -> Command:
 
 def read_question(fields: dict[str, Any]) -> Question:
     fields["label"] = printable(fields["label"])
-    question = Question(**fields)
+    n, network, installed = fields.pop("n"), fields.pop("network"), fields.pop("installed")
+    on_network = {name: fields.pop(name) for name in ("max_delay", "max_sends", "origins")}
+    if network is None and (installed or any(value not in (None, ()) for value in on_network.values())):
+        raise InputError("--max-delay, --max-sends, --origin and --from need --network in place of --n")
+    if network is None and n is not None:
+        if fields["budget"] is None:
+            raise click.UsageError("Missing option '--budget'.")
+        question = Question(n, **fields)
+    else:
+        problem = problem_of(n, network, fields.pop("faults"))
+        saved = _installed(installed) if installed else ()
+        question = Question(
+            problem.n, problem.faults, **fields, **on_network, network=problem.network_text, installed=saved
+        )
     question.require_askable()
     return question
+
+
+def _installed(path: Path) -> tuple[InstalledPlan, ...]:
+    plans = read_plans(path)
+    if any(plan.ranks is None for plan in plans):
+        raise InputError(
+            f"{printable(str(path))}: expected the output of `search --network --json` for --from"
+        )
+    return tuple(InstalledPlan(plan.source, plan.ranks or ()) for plan in plans)
 
 
 def wait_for(client: Client, first_call: Callable[[], Request]) -> Request:
@@ -81,14 +130,20 @@ def wait_for(client: Client, first_call: Callable[[], Request]) -> Request:
 def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn:
     """Print the answer, save its cheapest protocol in `out`, and exit with its code."""
     answer = request.answer
-    if out and answer and answer.protocols:
+    if out and answer and (answer.protocols or request.plans):
         try:
             with out.open("x", encoding="utf-8") as file:
-                file.write(answer.protocols[0].source)
+                file.write(
+                    answer.protocols[0].source
+                    if answer.protocols
+                    else msgspec.json.encode(answers.answer_json(request)).decode() + "\n"
+                )
         except OSError as error:
             raise InputError(f"cannot create {out}: {error.strerror}") from error
     if as_json:
         print_json(answers.answer_json(request))
+    elif request.question.is_on_network:
+        print_plans(request)
     else:
         _print_answer(request)
     sys.exit(EXIT_CODES[answer.outcome if answer else None])

@@ -165,7 +165,7 @@ class Family:
         targets: dict[int, tuple[bool, int, int | None]] = {}
         for question in (waiter.record.question for waiter in search.needs.searching):
             steps = None if aim_of(question) == MOST_STEPS else question.max_steps
-            target = not any(question.admits(*point) for point in best), question.budget, steps
+            target = not any(question.admits(*point) for point in best), question.most_messages, steps
             if target[:2] > targets.get(aim_of(question), (False, -1))[:2]:
                 targets[aim_of(question)] = target
         advice = Advice(

@@ -118,7 +118,8 @@ class Coordinator:
                 cursor, self._won = None, None
             asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
-            query = GetChanges(cursor, families, leading=self.scheduler is not None)
+            on_networks = self.scheduler.searches.networks.wanted() if self.scheduler else ()
+            query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
             changes = await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0)
             now, cursor = time.monotonic(), changes.cursor
             self._succession.saw(changes.leader, asked, now)
@@ -152,7 +153,7 @@ class Coordinator:
             self.scheduler.update(changes, now)
             self._leading.set()
             work = changes.requests, changes.jobs, changes.problems, changes.attempts, changes.families
-            if changes.fresh or changes.cancelled or any(work):
+            if changes.fresh or changes.cancelled or changes.plans or any(work):
                 self._plan_soon()
 
     def _hear_of(self, lead: m.Lead) -> None:

@@ -7,8 +7,8 @@ and prove nothing unasked.
 
 Each `plan` starts from what is true now, and not from what was ordered before:
 
-1. Every problem is reviewed (search.py), which says what each request still needs: more search, a proof, a
-   protocol carried from another size (family.py), or a live run.
+1. Every problem is reviewed (search.py, or plan_search.py on a network), which says what each request
+   still needs: more search, a proof, a protocol carried from another size (family.py), or a live run.
 2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
 3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
    and audits follow, and what nobody waits for comes last, once there has been a moment of calm. A job that
@@ -36,20 +36,23 @@ from rbfoundry.catalog.records import (
     AnyJob,
     AuditJob,
     CheckJob,
+    NetworkJob,
     ProblemJob,
     ProveJob,
     Staff,
     Stamp,
+    ThresholdJob,
     is_background,
 )
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
-from rbfoundry.coordinator.searches import SUSPECT_LOSSES, Searches
+from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.coordinator.shares import divide
+from rbfoundry.coordinator.staffing import SUSPECT_LOSSES, Staffed
 from rbfoundry.coordinator.tasks import Tasks
-from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.core.problem import ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Overview, Poll, SearchOrder
 
@@ -59,6 +62,7 @@ MOST_SHOWN, MOST_WARNINGS = 1000, 5
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
 _SERIAL_BITS = 32
+_NO_WORKER = "no worker can take it: see `rbfoundry status`"
 _BARRED = (
     "1 worker runs a withdrawn build and gets no work: upgrade it",
     "{} workers run a withdrawn build and get no work: upgrade them",
@@ -147,12 +151,9 @@ class Scheduler:
         for problem_id, work in poll.work.items():
             seat.checked += work.effort.checked
             news |= self.searches.heard(stamp.worker, problem_id, work)
-            if (
-                problem_id == seat.search
-                and now - seat.since >= timing.STALL
-                and problem_id in self.searches.active
-            ):
-                self.searches.active[problem_id].losses = 0
+            has_lasted = problem_id == seat.search and now - seat.since >= timing.STALL
+            if has_lasted and (search := self.searches.get(problem_id)):
+                search.losses = 0
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(seat, job_id, report)
         return seat, news
@@ -188,7 +189,7 @@ class Scheduler:
     def lose(self, worker: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
         if seat := self.seats.get(worker):
-            if seat.search and (search := self.searches.active.get(seat.search)):
+            if search := self.searches.get(seat.search):
                 search.losses += 1
             if seat.poll:
                 hosted, is_large = self._loans.job_on(seat), seat.poll.shard[1] >= LARGE_SHARD_BYTES
@@ -214,7 +215,7 @@ class Scheduler:
         return 0 if self._ledger is None else self._loans.most_workers
 
     def _review_loans(self, now: float) -> None:
-        searching = any(search.needs.searching for search in self.searches.active.values())
+        searching = any(search.is_wanted for search in self.searches.everything())
         self._loans.review(searching, len(self._usable()), now)
 
     def saved(self, news: Report) -> None:
@@ -250,7 +251,7 @@ class Scheduler:
         improving = self.searches.improve(now) if calm and not has_runs else []
         wanted, self._charged = divide(claims or improving, size, self._recent)
         self._place_searches(ready, size, wanted)
-        orders: dict[ProblemId, SearchOrder] = {}
+        orders: dict[ProblemId, SearchOrder | None] = {}
         reordered = [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
         self._planned = True
         return reordered
@@ -282,21 +283,29 @@ class Scheduler:
         warnings += self._worker_warnings(now)
         warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
         warnings += [
-            f"{search.losses} workers in a row died searching {search.id}, so it gets only one"
-            for search in searches
+            f"{search.losses} workers in a row died searching {_subject(search)}, so it gets only one"
+            for search in self.searches.everything()
             if search.losses >= SUSPECT_LOSSES and search.workers
         ]
-        listed = [*((s, _doing(s)) for s in present), *((s, "wrong ledger") for s in self._strays.values())]
+        listed = [
+            *((s, _doing(s, self.searches.get(s.search))) for s in present),
+            *((s, "wrong ledger") for s in self._strays.values()),
+        ]
         listed += [(seat, "old release") for seat in self._outdated.values()]
-        closing = (waiter.record.id for search in searches for waiter in search.needs.closing)
-        tasks = Tasks(present, self.searches.active, self.backlog, self._loans)
+        networks = self.searches.networks
+        closing = [waiter.record.id for search in searches for waiter in search.needs.closing]
+        closing += [name for name in networks.requests if networks.is_closing(name)]
+        staff: dict[str, int] = {search.id: search.workers for search in searches if search.workers}
+        for name, own in networks.requests.items():
+            staff |= {f"request/{name}": count} if (count := sum(one.workers for one in own)) else {}
+        tasks = Tasks(present, self.searches, self.backlog, self._loans)
         audits = (
             job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job)
         )
         asked = {*self.backlog.jobs, *self.backlog.owners, *audits}
-        searched = [search for search in searches if search.needs.searching or search.workers]
+        searched = [search for search in self.searches.everything() if search.is_wanted or search.workers]
         return Overview(
-            searching={search.id: search.workers for search in searches if search.workers},
+            searching=staff,
             confirming=frozenset(islice(closing, MOST_SHOWN)),
             running={job_id: seat.report(job_id).shown() for seat in present for job_id in seat.jobs},
             workers=tuple(
@@ -309,8 +318,7 @@ class Scheduler:
             warnings=tuple(warnings),
             delays=dict(islice(self._by_problem(delays).items(), MOST_SHOWN)),
             fit=self._fit(),
-            background=len(tasks.jobs.keys() - asked)
-            + sum(not search.needs.searching for search in searched),
+            background=len(tasks.jobs.keys() - asked) + sum(not search.is_wanted for search in searched),
             tasks=tasks.listed(),
             on_shards=tasks.on_shards(),
             subjects=tasks.subjects,
@@ -338,13 +346,20 @@ class Scheduler:
             if search.needs.closing and (entry := search.long_proof())
         }
         for job_id, why in delays.items():
-            if isinstance(job := self.backlog.get(job_id), ProblemJob) and job_id in self.backlog.owners:
+            if isinstance(job := self.backlog.get(job_id), ThresholdJob) and job_id in self.backlog.owners:
                 by_problem[job.problem.id] = f"{_named(job_id)} is held up: {why}"
         for search in self.searches.active.values():
             for job_id in search.needs.live.keys() & delays.keys():
                 by_problem[search.id] = f"{_named(job_id)} is held up: {delays[job_id]}"
             if not staffed:
-                by_problem[search.id] = "no worker can take it: see `rbfoundry status`"
+                by_problem[search.id] = _NO_WORKER
+        for job_id, why in delays.items():
+            if isinstance(job := self.backlog.get(job_id), NetworkJob):
+                held = self.searches.networks.active.get(job.problem_id)
+                for name in held.waiters if held else ():
+                    by_problem[f"request/{name}"] = f"{_named(job_id)} is held up: {why}"
+        for name in () if staffed else self.searches.networks.requests:
+            by_problem[f"request/{name}"] = _NO_WORKER
         return by_problem | delays
 
     # Time and absence
@@ -424,7 +439,8 @@ class Scheduler:
 
         A search that moves starts again from its best protocol, so its eldest goes on even beside a job.
         """
-        searches, eldest = self.searches.active, {seat.search: seat for seat in reversed(ready)}
+        searches = {search.id: search for search in self.searches.everything()}
+        eldest = {seat.search: seat for seat in reversed(ready)}
 
         def rank(seat: Seat) -> tuple[bool, bool, bool]:
             stays = seat.search is not None and wanted[seat.search] > 0
@@ -455,14 +471,15 @@ class Scheduler:
         ):
             assign(seat, problem_id)
 
-    def _reorder(self, seat: Seat, shared: dict[ProblemId, SearchOrder]) -> bool:
+    def _reorder(self, seat: Seat, shared: dict[ProblemId, SearchOrder | None]) -> bool:
         order = None
-        if seat.search not in self.searches.active:
+        if self.searches.get(seat.search) is None:
             seat.search = None
         if seat.search is not None:
             if seat.search not in shared:
                 shared[seat.search] = self.searches.order(seat.search, self._now)
-            order = replace(shared[seat.search], stream=seat.stream)
+            if common := shared[seat.search]:
+                order = replace(common, stream=seat.stream)
         orders = Orders(order, tuple(seat.jobs.values()), seat.shard * (seat.shard in self._loans.unwanted))
         if orders == seat.orders and seat.number:
             return False
@@ -483,9 +500,12 @@ def _named(job_id: str) -> str:
     return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
 
 
-def _doing(seat: Seat) -> str:
-    problem = Problem.named(seat.search) if seat.search else None
-    tasks = [f"search {problem.family} at n={problem.n}"] if problem else []
+def _subject(search: Staffed) -> str:
+    return search.title if is_on_network(search.id) else search.id
+
+
+def _doing(seat: Seat, search: Staffed | None) -> str:
+    tasks = [f"search {search.title}"] if search else []
     tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
     tasks += ["shard"] if seat.lent_to else []
     return ", ".join(tasks) or "idle"

@@ -40,6 +40,7 @@ from rbfoundry.catalog.requests import needs_live_run
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator import stretches
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
+from rbfoundry.coordinator.staffing import Staffed
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find
@@ -108,9 +109,10 @@ class Needs:
     live: dict[str, LiveJob] = field(default_factory=dict)
 
 
-class Search:
+class Search(Staffed):
     def __init__(self, problem: Problem) -> None:
-        self.problem, self.id, self.family = problem, problem.id, problem.family
+        super().__init__(problem.id)
+        self.problem, self.family = problem, problem.family
         self.record, self.unsaved = SearchRecord(), False
         self.front: tuple[Proven, ...] = ()
         self.entries: list[Indexed] = []
@@ -128,16 +130,18 @@ class Search:
         self.polished: Counter[tuple[int, int]] = Counter()
         """By cost, the tries that have been made at shortening its text."""
         self.advice, self.advised_at = Advice(), -math.inf
-        self.workers = self.streams = self.losses = 0
-        self.running = False
-        """Whether its clock runs, which it does from its first worker until nobody needs the search.
-
-        A default search that is taken up again has had a worker, so its wait for the next one counts.
-        """
         self.flushed_at, self.reviewed_at = 0.0, -math.inf
         self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
         self.roomy = False
         self._best: list[tuple[int, int]] = []
+
+    @property
+    def title(self) -> str:
+        return f"{self.family} at n={self.problem.n}"
+
+    @property
+    def is_wanted(self) -> bool:
+        return bool(self.needs.searching)
 
     def learn(self, front: tuple[Proven, ...], record: SearchRecord | None, generation: int) -> None:
         """`record` is the ledger's, for a problem that this coordinator has not yet worked on."""
@@ -325,12 +329,12 @@ class Search:
             tried = own.cpu_seconds >= min(question.seconds, 1.0) * timing.TIMED_CPU
             return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
         aim = self.record.aims.get(steps := aim_of(question), Aim())
-        if aim.is_over(question.budget, met):
+        if aim.is_over(question.most_messages, met):
             return 0.0
         if met and (cheapest := _cheapest(self._best, steps)):
             # A first protocol may only just meet a loose budget, and starved workers stand at it for long.
             deep = replace(aim, seconds=min(aim.seconds, max(self.depths.values(), default=0.0)))
-            tight = stretches.left(deep, stretches.for_budget(cheapest[0], question.budget))
+            tight = stretches.left(deep, stretches.for_budget(cheapest[0], question.most_messages))
             return min(stretches.left(aim, self._stretch(steps, aim)), tight)
         return math.inf
 

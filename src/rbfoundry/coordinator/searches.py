@@ -8,13 +8,14 @@ import hashlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import filterfalse, islice
+from itertools import chain, filterfalse, islice
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.problems import RECENT_FAMILIES
 from rbfoundry.catalog.records import (
     AnyJob,
+    NetworkJob,
     PolishJob,
     ProblemJob,
     ProveJob,
@@ -27,14 +28,18 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.coordinator.family import Family
+from rbfoundry.coordinator.networks import Networks
 from rbfoundry.coordinator.search import Needs, Search, Waiter
 from rbfoundry.coordinator.shares import Claim
-from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.coordinator.staffing import Staffed
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
 """Problems, and requests to close, in one command."""
+MOST_ON_NETWORKS = 4
+"""Requests on networks to close in one command. Each may have 16 problems."""
 MOST_WANTED = 64
 MOST_IMPROVED = 16
 """Problems that idle workers search at a time."""
@@ -42,8 +47,6 @@ MOST_REVIEWED = 128
 """Problems in one plan, besides those that have workers."""
 ROOMY_WORKERS = 8
 """With fewer for each problem, longer searches and early live runs would hold up the runs that count."""
-SUSPECT_LOSSES = 8
-"""A search that has lost this many workers in a row may be what kills them."""
 _IDLE = frozenset([""])
 
 
@@ -53,7 +56,8 @@ class Searches:
         self.version = self._generation = 0
         self.attempts: dict[str, int] = {}
         self.active: dict[ProblemId, Search] = {}
-        """Those that have requests, workers or candidates."""
+        """The threshold searches that have requests, workers or candidates."""
+        self.networks = Networks()
         self.effort_is_due = self._listing = False
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._families: dict[FamilyId, Family] = {}
@@ -85,8 +89,12 @@ class Searches:
             (self._cancelled.add if is_cancelled else self._cancelled.discard)(name)
             self._improved_at = -math.inf
         inherited, self._listing = changes.fresh or self._listing, changes.cursor.listing is not None
+        self.networks.update(changes, inherited)
         for record in changes.requests.values():
-            self._leave(record.id) if record.closed else self._join(record, inherited)
+            if record.closed:
+                self._leave(record.id)
+            elif not record.origins:
+                self._join(record, inherited)
         for problem_id, state in changes.problems.items():
             family = self._families.get((problem := Problem.named(problem_id)).family)
             if family and (family.loaded or family.name in changes.families):
@@ -155,6 +163,8 @@ class Searches:
 
         It says nothing twice, so its finds are kept even before the ledger has told of their problem.
         """
+        if is_on_network(problem_id):
+            return self.networks.heard(problem_id, work, self.clock)
         family = self._family_of(problem := Problem.named(problem_id))
         search = self.active[problem_id] = family.search(problem)
         search.depths[worker] = search.depths.get(worker, 0.0) + work.effort.cpu_seconds
@@ -176,7 +186,9 @@ class Searches:
             search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
 
     def finished(self, job: ProblemJob, report: JobReport) -> None:
-        if search := self.active.get(job.problem.id):
+        if isinstance(job, NetworkJob):
+            self.networks.finished(job, report)
+        elif search := self.active.get(job.problem.id):
             search.reviewed_at = -math.inf
             if isinstance(job, ResizeJob):
                 self._families[search.family].resized(search, job, report.finds)
@@ -190,11 +202,22 @@ class Searches:
 
     def spend(self, seconds: float) -> None:
         self.clock += seconds
+        self.networks.spend(seconds)
         for search in self.active.values():
             if search.running:
                 search.spend(Effort(seconds))
 
     # What comes out
+
+    def get(self, problem_id: ProblemId | None) -> Staffed | None:
+        return (
+            None
+            if problem_id is None
+            else self.active.get(problem_id) or self.networks.active.get(problem_id)
+        )
+
+    def everything(self) -> list[Staffed]:
+        return [*self.active.values(), *self.networks.active.values()]
 
     def wanted(self) -> tuple[FamilyId, ...]:
         """The families to ask the ledger about, latest first."""
@@ -206,7 +229,9 @@ class Searches:
 
         With thousands open, those with news go first, the newest of them before the rest.
         """
-        roomy = ROOMY_WORKERS * (sum(bool(c.waiters) for c in self.active.values()) - 1) < workers
+        self.networks.review(self.clock, self.version)
+        waited_for = len(self.networks.active) + sum(bool(c.waiters) for c in self.active.values())
+        roomy = ROOMY_WORKERS * (waited_for - 1) < workers
         resting = sorted(
             (c for c in reversed(self.active.values()) if not c.workers), key=lambda c: c.reviewed_at
         )
@@ -216,6 +241,7 @@ class Searches:
                 continue
             search.learn(search.front, None, self._generation)
             family.review(search, self.clock, self.version, self.attempts, roomy)
+            # A default search that is taken up again has had a worker, so its wait for the next one counts.
             resumed = search.record.effort.cpu_seconds > 0 and all(
                 waiter.record.question.seconds is None for waiter in search.needs.searching
             )
@@ -244,6 +270,7 @@ class Searches:
             if (family := self._families[search.family]).loaded and not self._is_cancelled(search):
                 jobs = family.jobs(search, self.clock)
                 yield from ((job, None if search.is_passed_over(job) else owner) for job in jobs)
+        yield from self.networks.jobs()
         yield from ((job, None) for search in self.active.values() for job in self._spare_jobs(search))
 
     def _spare_jobs(self, search: Search) -> list[AnyJob]:
@@ -272,9 +299,8 @@ class Searches:
         for search in self.active.values():
             for waiter, lead in search.needs.following:
                 followers[lead].append(waiter)
-        return [
-            _claim(
-                search,
+        return self.networks.claims() + [
+            search.claim(
                 frozenset(w.record.engineer for w in (*waiters, *followers[search.id])),
                 min(_used(search, w) for w in waiters),
             )
@@ -296,16 +322,18 @@ class Searches:
             self._improving = searches[:MOST_IMPROVED]
         self._improving = [search for search in self._improving if self._families.get(search.family)]
         self.active |= {search.id: search for search in self._improving}
-        return [
-            _claim(search, _IDLE, search.record.effort.cpu_seconds, idle=True) for search in self._improving
+        return self.networks.claims() + [
+            search.claim(_IDLE, search.record.effort.cpu_seconds, idle=True) for search in self._improving
         ]
 
-    def order(self, problem_id: ProblemId, now: float) -> SearchOrder:
+    def order(self, problem_id: ProblemId, now: float) -> SearchOrder | None:
         """For any worker of a problem, but for its stream.
 
         The id outlasts a coordinator, so workers keep their progress. It changes with the generation, so
         that they forget what they built on a protocol that is now in doubt.
         """
+        if is_on_network(problem_id):
+            return self.networks.order(problem_id, now)
         search = self.active[problem_id]
         seeds = (waiter.record.question.seed for waiter in search.needs.searching)
         seed = next((seed for seed in seeds if seed is not None), None)
@@ -324,8 +352,10 @@ class Searches:
             if named := list(islice(due, MOST_REPORTED - len(decided))):
                 decided += named
                 records[search.id] = search
+        due = (name for name in self.networks.ready() if self._named.get(name, -math.inf) <= now)
+        decided += (on_networks := list(islice(due, MOST_ON_NETWORKS)))
         self._named |= dict.fromkeys(decided, now + timing.PULSE)
-        return self._take_unsaved(records), decided
+        return self._take_unsaved(records) | self.networks.take_unsaved(on_networks), decided
 
     def _take_unsaved(self, searches: dict[ProblemId, Search]) -> dict[ProblemId, SearchRecord]:
         searches |= islice(self._unsaved.items(), MOST_REPORTED - len(searches))
@@ -336,7 +366,8 @@ class Searches:
 
     def has_ready(self, now: float) -> bool:
         ready = (w.record.id for search in self.active.values() for w in search.needs.ready)
-        return any(name in self._search_of and self._named.get(name, -math.inf) <= now for name in ready)
+        names = chain((name for name in ready if name in self._search_of), self.networks.ready())
+        return any(self._named.get(name, -math.inf) <= now for name in names)
 
 
 def _used(search: Search, waiter: Waiter) -> float:
@@ -345,14 +376,6 @@ def _used(search: Search, waiter: Waiter) -> float:
     if question.seconds is None and (aim := search.record.aims.get(aim_of(question))):
         return aim.cpu_seconds
     return max(0.0, search.record.effort.cpu_seconds - waiter.began.cpu_seconds)
-
-
-def _claim(search: Search, engineers: frozenset[str], used: float, idle: bool = False) -> Claim:
-    """A suspect search pays for its lost workers, or it would stay young and go first for ever."""
-    suspect = search.losses >= SUSPECT_LOSSES
-    return Claim(
-        search.id, engineers, 1e3 if idle else used + search.losses * suspect, search.workers, suspect
-    )
 
 
 def _is_awake(search: Search, now: float) -> bool:

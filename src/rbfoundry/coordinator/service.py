@@ -9,16 +9,19 @@ import logging
 import math
 import time
 from collections.abc import Iterator
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import CheckJob
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator import status
 from rbfoundry.coordinator.cancels import Cancels
+from rbfoundry.coordinator.computing import Computing
 from rbfoundry.coordinator.intake import Intake
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.core.accounts import Reduction
@@ -46,6 +49,7 @@ class Service:
         self._waiting = CatalogClient(coordinator.layout, coordinator.credentials)
         """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
+        self._computing = Computing()
         self._cancels = Cancels(self._catalog.submit)
         self._tokens = Tokens(coordinator.layout.credentials)
         self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
@@ -109,8 +113,11 @@ class Service:
     ) -> api.Request:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         question.require_askable()
-        reason = impossible_together(question.models(), question.budget, question.max_steps)
-        command = c.Submit(request_id, engineer.name, question, reason)
+        if question.is_on_network:
+            command = await self._computing.run(partial(submission, request_id, engineer.name, question))
+        else:
+            reason = impossible_together(question.models(), question.most_messages, question.max_steps)
+            command = c.Submit(request_id, engineer.name, question, reason)
         with self._cancels.submitting((c.Submit, engineer.name, request_id), command):
             saved = await self._intake.submit(command)
         if saved.closed:  # These come by the thousand, and the ledger is their record.
@@ -278,12 +285,14 @@ class Service:
         if request.closed and request.unproven is None:
             return request
         overview = self._coordinator.overview()
-        problem_id = request.question.problem().id
+        question = request.question
         if request.unproven is not None:
-            return replace(request, unproven=replace(request.unproven, task=overview.proving.get(problem_id)))
+            task = overview.proving.get(question.problem().id)
+            return replace(request, unproven=replace(request.unproven, task=task))
+        name = f"request/{request.id}" if question.is_on_network else question.problem().id
         request, workers = (
-            replace(request, delay=overview.delays.get(problem_id)),
-            overview.searching.get(problem_id, 0),
+            replace(request, delay=overview.delays.get(name)),
+            overview.searching.get(name, 0),
         )
         if request.id in overview.confirming:
             return replace(request, state="confirming")

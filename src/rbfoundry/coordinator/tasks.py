@@ -4,7 +4,7 @@ The list is made from the workers' orders and not from the queue, so no work can
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any, get_args
 
@@ -13,12 +13,15 @@ from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.seat import Seat
-from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.core.problem import Problem, ProblemId, is_on_network
 
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
+    r.PlanJob: "proving",
+    r.PriceJob: "pricing",
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
     r.LiveJob: "running live",
@@ -41,12 +44,10 @@ class _Entry:
 
 
 class Tasks:
-    def __init__(
-        self, seats: Iterable[Seat], searches: Mapping[ProblemId, Search], backlog: Backlog, loans: Loans
-    ) -> None:
-        self._searches, self._backlog = searches, backlog
+    def __init__(self, seats: Iterable[Seat], searches: Searches, backlog: Backlog, loans: Loans) -> None:
+        self._searches, self._networks, self._backlog = searches.active, searches.networks, backlog
         self._run_for = {
-            job_id: search.problem for search in searches.values() for job_id in search.needs.live
+            job_id: search.problem for search in searches.active.values() for job_id in search.needs.live
         }
         self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
         self._by_problem: dict[ProblemId, _Entry] = {}
@@ -57,7 +58,9 @@ class Tasks:
         self._progress: dict[str, dict[str, Any]] = {}
         for seat in seats:
             worker = seat.stamp.worker
-            if seat.search:
+            if seat.search and is_on_network(seat.search):
+                self._of_network(seat.search).workers["searching"].add(worker)
+            elif seat.search:
                 self._of_problem(Problem.named(seat.search)).workers["searching"].add(worker)
             for job_id, order in seat.jobs.items():
                 self.jobs[job_id], entry = order.job, self._of_job(order.job)
@@ -95,7 +98,11 @@ class Tasks:
             case r.LiveJob():
                 entry = self._background(job.id, f"{_in_words((job.model,))}, key {job.key[:12]}")
             case r.ReproveJob():
-                entry = self._background(job.id, _in_words(job.models))
+                entry = self._background(
+                    job.id, _plan_in_words(job.plan) if job.plan else _in_words(job.models)
+                )
+            case r.PriceJob() | r.PlanJob():
+                return self._of_network(job.problem_id)
             case _:
                 return self._of_problem(job.problem)
         return self._entries.setdefault((entry.kind, entry.id), entry)
@@ -114,9 +121,24 @@ class Tasks:
             self._by_problem[problem_id] = self._entries.setdefault((entry.kind, entry.id), entry)
         return self._by_problem[problem_id]
 
+    def _of_network(self, problem_id: ProblemId) -> _Entry:
+        """Work whose request has just closed is stopped by the next plan, and is listed under no task."""
+        search = self._networks.active.get(problem_id)
+        if search is None or not search.waiters:
+            return _Entry("", "request", "")
+        eldest = next(iter(search.waiters.values())).record
+        about = f"n={eldest.question.n}, {' or '.join(eldest.question.faults)}, on a network"
+        return self._entries.setdefault(
+            ("request", eldest.id), _Entry(eldest.id, "request", about, eldest.engineer)
+        )
+
     def _background(self, subject: str, about: str) -> _Entry:
         self.subjects[name := r.task_id(subject)] = subject
         return _Entry(name, r.background_kind(subject), about)
+
+
+def _plan_in_words(problem: Problem) -> str:
+    return f"n={problem.n}, {' or '.join(problem.faults)}, from {problem.ranks[0]}"
 
 
 def _in_words(models: r.Models) -> str:

@@ -17,6 +17,11 @@ FamilyId = NewType("FamilyId", str)
 """Names problems whose protocols may serve each other: all the sizes of some models, or all the tariffs."""
 ProblemId = NewType("ProblemId", str)
 """Its family's id, a slash, and its name in that family. The ledger's keys hold it, so it never changes."""
+_ON_NETWORK = "network-"
+
+
+def is_on_network(problem_id: ProblemId) -> bool:
+    return problem_id.startswith(_ON_NETWORK)
 
 
 class Identity(NamedTuple):
@@ -95,7 +100,9 @@ class Problem:
 
     @property
     def family(self) -> FamilyId:
-        return FamilyId("+".join(self.faults) if self.is_threshold else self.proof_identity.digest)
+        return FamilyId(
+            "+".join(self.faults) if self.is_threshold else _ON_NETWORK + self.proof_identity.digest
+        )
 
     @property
     def id(self) -> ProblemId:

@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from rbfoundry.api import Answer, Found, Proof, Question, Request, Task
 from rbfoundry.core.model import Model
+from rbfoundry.explain import plans
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.explain.words import counted, protocol_in_words
@@ -34,6 +35,8 @@ def explain(source: str, models: Sequence[Model]) -> Explained:
 
 def answer_json(request: Request) -> dict[str, object]:
     """What `search --json` prints."""
+    if request.question.is_on_network:
+        return plans.plans_json(request)
     answer, models = request.answer, request.question.models()
     outcome, reason = (answer.outcome, answer.reason) if answer else (None, None)
 
@@ -67,6 +70,8 @@ def moment(timestamp: float) -> str:
 def state_in_words(request: Request) -> str:
     if request.answer is None or request.state == "cancelled":
         return request.state
+    if request.plans:
+        return f"{request.answer.outcome}: {plans.plans_in_words(request)}"
     cheapest = f": {cost_in_words(request.answer.protocols[0])}" if request.answer.protocols else ""
     return request.answer.outcome + cheapest
 
@@ -74,6 +79,7 @@ def state_in_words(request: Request) -> str:
 def progress_in_words(request: Request) -> str:
     effort = request.effort
     best = f", best {cost_in_words(request.front[0])}" if request.front else ""
+    best += f", {plans.plans_in_words(request)}" if request.plans else ""
     delay = f"; {request.delay}" if request.delay else ""
     return (
         f"{request.state} {effort.seconds:.1f} s{best}; {counted(request.workers, 'worker')}, "
@@ -95,8 +101,12 @@ def proof_in_words(proof: Proof) -> str:
 
 
 def question_in_words(question: Question) -> str:
+    if question.is_on_network:
+        return ", ".join(
+            [f"n={question.n} on a network", " or ".join(question.faults), *plans.limits_in_words(question)]
+        )
     steps = f", at most {counted(question.max_steps, 'step')}" if question.max_steps is not None else ""
-    return f"n={question.n}, {' or '.join(question.faults)}, budget {question.budget:,}{steps}"
+    return f"n={question.n}, {' or '.join(question.faults)}, budget {question.most_messages:,}{steps}"
 
 
 def cost_in_words(found: Found) -> str:
@@ -130,7 +140,7 @@ def cheaper_in_words(request: Request) -> str | None:
     if (found := request.cheaper) is None:
         return None
     known = f"A cheaper protocol is now known: {cost_in_words(found)} (key {found.key[:12]})"
-    if found.messages <= request.question.budget:
+    if found.messages <= request.question.most_messages:
         return f"{known}, within the budget. This answer stays as it was; ask again to get the new one."
     return f"{known}, still over the budget. To get it, ask again with a budget of {found.messages:,}."
 
@@ -139,7 +149,7 @@ def unproven_in_words(request: Request) -> str | None:
     if (find := request.unproven) is None or (answer := request.answer) is None:
         return None
     cheaper = " cheaper" * bool(answer.protocols)
-    over = ", which is over the budget," * (find.messages > request.question.budget)
+    over = ", which is over the budget," * (find.messages > request.question.most_messages)
     cost = f"{counted(find.messages, 'message')} and {counted(find.steps, 'step')}"
     sentences = [
         f"A{cheaper} find of {cost}{over} is left out of this answer, because it is not proved yet and may "

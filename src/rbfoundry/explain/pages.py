@@ -4,7 +4,7 @@ from importlib.resources import files
 
 from jinja2 import ChoiceLoader, Environment, PackageLoader, StrictUndefined
 
-from rbfoundry.explain import answers, claims, words
+from rbfoundry.explain import answers, claims, plans, words
 from rbfoundry.explain.plot import atlas_plot, plot
 
 _HELPERS = (
@@ -20,6 +20,10 @@ _HELPERS = (
     answers.workers_in_words,
     claims.assumed,
     claims.proven,
+    plans.marks_of,
+    plans.mean_price,
+    plans.plans_in_words,
+    plans.worst_delay,
     words.counted,
     words.faults_in_words,
     atlas_plot,
@@ -39,6 +43,7 @@ def environment(package: str) -> Environment:
     )
     templates.globals.update({helper.__name__: helper for helper in _HELPERS})
     templates.globals["ATLAS"] = answers.ATLAS
+    templates.globals["NOT_RUN"] = plans.NOT_RUN
     templates.filters["grouped"] = lambda number: "-" if number is None else f"{number:,}"
     return templates
 

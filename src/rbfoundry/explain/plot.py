@@ -107,7 +107,7 @@ class Plot:
 
 
 def plot(question: Question, found: Sequence[Found], over_budget: Found | None = None) -> Plot:
-    models, budget, limit = question.models(), question.budget, question.max_steps
+    models, budget, limit = question.models(), question.most_messages, question.max_steps
     marks: list[tuple[Series, str, int, int]] = [
         ("found", f"{f.messages}", f.steps, f.messages) for f in found
     ]

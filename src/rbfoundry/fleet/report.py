@@ -126,7 +126,7 @@ def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
             own = Deployment(winner, replace(result.request.question, budget=budget), result.front)
             shared = found.setdefault(protocol_id(winner), own)
             shared.groups.append(result.group.name)
-            if own.question.budget < shared.question.budget:
+            if own.question.most_messages < shared.question.most_messages:
                 shared.question, shared.front = own.question, own.front
     return dict(sorted(found.items(), key=lambda item: (item[1].question.n, item[1].question.faults)))
 

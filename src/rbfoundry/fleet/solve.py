@@ -112,7 +112,7 @@ def solve(
             continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
         question = api.Question(group.n, group.faults, _budget(group), steps, seconds=seconds, seed=seed)
-        if reason := impossible_together(question.models(), question.budget, steps):
+        if reason := impossible_together(question.models(), question.most_messages, steps):
             answer = api.Answer("impossible", reason=reason)
             results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:

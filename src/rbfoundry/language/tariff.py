@@ -25,6 +25,19 @@ class Charges(NamedTuple):
     most_sends: int
 
 
+class Limits(NamedTuple):
+    """What a request on a network asks of a plan."""
+
+    budget: int | None = None
+    max_delay: int | None = None
+    max_sends: int | None = None
+
+    def admit(self, charges: Charges) -> bool:
+        return charges.delay is not None and all(
+            limit is None or cost is None or cost <= limit for cost, limit in zip(charges, self, strict=True)
+        )
+
+
 class MissingLinkError(InputError):
     """A rule sends between nodes that have no link."""
 

@@ -5,8 +5,9 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
-from rbfoundry.catalog.records import AnyJob, Stamp
+from rbfoundry.catalog.records import AnyJob, Order, Stamp
 from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.language.tariff import Charges, Limits
 
 AWAIT_LEAD_SECONDS = 10.0
 
@@ -38,9 +39,12 @@ class Find(Struct, array_like=True, frozen=True):
     steps: int
     checked: bool = False
     grown: bool = False
+    order: Order = ()
+    charges: Charges | None = None
+    """A plan has these two."""
 
 
-class Advice(Struct, array_like=True, frozen=True):
+class Advice(Struct, array_like=True, frozen=True, tag=True):
     """What a problem's workers are told, all of it only a hint.
 
     `bars` are the costs to beat, as (messages, steps), and `seeds` texts to start from, each with its n.
@@ -54,6 +58,16 @@ class Advice(Struct, array_like=True, frozen=True):
     rejected: tuple[str, ...] = ()
 
 
+class PlanAdvice(Struct, array_like=True, frozen=True, tag=True):
+    """The same on a network. `problem_id` is given, since working it out would hold up a worker's loop."""
+
+    problem_id: ProblemId
+    bars: tuple[Charges, ...] = ()
+    seeds: tuple[tuple[str, Order], ...] = ()
+    targets: tuple[Limits, ...] = ()
+    rejected: tuple[str, ...] = ()
+
+
 class SearchOrder(Struct, array_like=True, frozen=True):
     """`stream` differs for each of a problem's workers, so that no two draw alike."""
 
@@ -61,7 +75,11 @@ class SearchOrder(Struct, array_like=True, frozen=True):
     problem: Problem
     seed: int | None
     stream: int
-    advice: Advice
+    advice: Advice | PlanAdvice
+
+    @property
+    def problem_id(self) -> ProblemId:
+        return self.advice.problem_id if isinstance(self.advice, PlanAdvice) else self.problem.id
 
 
 class JobOrder(Struct, array_like=True, frozen=True):
@@ -211,13 +229,14 @@ class Overview(Struct, array_like=True, frozen=True):
     """The active coordinator's view. `running` has the progress of each job that a worker holds.
 
     `searching` has each problem's workers, and `confirming` some of the requests that need no more search.
-    `delays` says why a job, or the requests of a problem, are held up.
+    `delays` says why a job, or the requests of a problem, are held up. A request on a network has
+    several problems, and is in `searching` and `delays` as request/ID.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
     `subjects` has the subject of each id of background work, and `proving` that id for each problem whose
     finds are being proved.
     """
 
-    searching: dict[ProblemId, int] = {}
+    searching: dict[str, int] = {}
     confirming: frozenset[str] = frozenset()
     running: dict[str, dict[str, Any]] = {}
     workers: tuple[WorkerStatus, ...] = ()

@@ -38,7 +38,7 @@ def conflict(verdict: Verdict, second: Opinion) -> str | None:
 
 
 def charges_in(second: Recheck) -> Charges | None:
-    """None unless it decided a plan."""
+    """None unless it worked out a plan's costs."""
     if second.price is None or second.most_sends is None:
         return None
     return Charges(second.price, second.delay, second.most_sends)

@@ -89,10 +89,13 @@ def recheck_plan(
     faults: Sequence[str],
     ranks: Sequence[str],
     seconds: float | None = DEFAULT_SECONDS,
+    *,
+    costs_only: bool = False,
 ) -> Recheck:
     """Decide `text` on a network under all of the fault models, where `ranks` names the nodes in order.
 
     It reads the network file and works out the placements by itself, and is otherwise like `recheck`.
+    With `costs_only` it decides nothing, and is inconclusive with all five costs.
     """
 
     def decide(deadline: float) -> Recheck:
@@ -102,7 +105,12 @@ def recheck_plan(
         wiring = Wiring(n, rules)
         messages = messages_of(wiring)
         steps = last_delivery(n, rules, allowed.placements, lambda *_: 1, deadline)
-        return _decide(wiring, allowed, len(messages), steps, deadline)._replace(
+        result = Recheck(
+            "inconclusive", None, len(messages), steps, "only the costs were asked for", build_id()
+        )
+        if not costs_only:
+            result = _decide(wiring, allowed, len(messages), steps, deadline)
+        return result._replace(
             price=sum(links[pair].price for pair in messages),
             delay=last_delivery(n, rules, allowed.placements, lambda a, b: links[a, b].delay, deadline),
             most_sends=max(Counter(sender for sender, _ in messages).values(), default=0),

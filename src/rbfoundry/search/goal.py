@@ -1,12 +1,11 @@
 """What a search is asked for and what it hands back. Plain data: importing this loads no numpy."""
 
-from typing import NamedTuple
-
 from msgspec import Struct, field
 
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.tariff import Charges
+from rbfoundry.language.tariff import Limits as Limits
 from rbfoundry.language.theorems import lower_bound
 
 UNLIMITED = 1 << 20
@@ -14,19 +13,6 @@ UNLIMITED = 1 << 20
 
 Target = tuple[int, int | None]
 """A budget, and a limit on steps or None."""
-
-
-class Limits(NamedTuple):
-    """What a request on a network asks of a plan."""
-
-    budget: int | None = None
-    max_delay: int | None = None
-    max_sends: int | None = None
-
-    def admit(self, charges: Charges) -> bool:
-        return charges.delay is not None and all(
-            limit is None or cost is None or cost <= limit for cost, limit in zip(charges, self, strict=True)
-        )
 
 
 class Goal(Struct, frozen=True):

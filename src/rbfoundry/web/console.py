@@ -109,6 +109,7 @@ table = [
     _page("requests", _listing, pages.requests),
     _page("requests/{name}", _answer, pages.request),
     _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
+    _page("network", lambda call: asyncio.sleep(0), pages.ask_plans),
     _page("atlas", _atlas, pages.atlas),
     _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
     _page("check", _checks, pages.checks),

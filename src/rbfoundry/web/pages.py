@@ -5,6 +5,8 @@ from functools import cache
 from itertools import groupby
 from typing import TYPE_CHECKING, NamedTuple, get_args
 
+import msgspec
+
 from rbfoundry import api
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
@@ -13,6 +15,7 @@ from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
+from rbfoundry.explain.plans import flows
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
@@ -22,6 +25,7 @@ from rbfoundry.explain.saved import (
     saved_counterexample,
     subject,
 )
+from rbfoundry.explain.sites import site_map
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
@@ -42,6 +46,7 @@ _EXAMPLE = api.CheckQuestion(
 
 _ENDINGS = get_args(api.Ending)
 _FIRST_QUESTION = api.Question(7, ("byzantine:2",), 90)
+_FIRST_ON_NETWORK = api.Question(faults=("byzantine:1",), network="")
 
 
 class Listing(NamedTuple):
@@ -88,7 +93,23 @@ def _form(question: api.Question) -> dict[str, object]:
 
 
 def ask_again(earlier: api.Request) -> str:
+    if earlier.question.is_on_network:
+        return _render("ask_plans", earlier=earlier.id, **_plans_form(earlier.question))
     return _render("ask", earlier=earlier.id, **_form(earlier.question))
+
+
+def ask_plans(_: None) -> str:
+    return _render("ask_plans", earlier=None, **_plans_form(_FIRST_ON_NETWORK))
+
+
+def _plans_form(question: api.Question) -> dict[str, object]:
+    installed = msgspec.json.encode({"plans": question.installed}).decode() if question.installed else ""
+    return {
+        "question": question,
+        "installed": installed,
+        "max_price": api.MAX_PRICE,
+        "max_seconds": api.MAX_SECONDS,
+    }
 
 
 def atlas(shown: AtlasPage) -> str:
@@ -120,10 +141,25 @@ def requests(listing: Listing) -> str:
 def request(shown: api.Request | api.Check) -> str:
     if isinstance(shown, api.Check):
         return check(shown)
+    if shown.question.is_on_network:
+        return _plans(shown)
     winners = shown.answer.protocols[:1] if shown.answer else ()
     awaits_live_run = any(live_result(winner) == "not run" for winner in winners)
     is_proving = bool(shown.unproven and shown.unproven.task)
     return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run or is_proving)
+
+
+def _plans(shown: api.Request) -> str:
+    problem = shown.question.problem()
+    flowing = [flows(plan, problem) for plan in shown.plans]
+    return _render(
+        "plans",
+        request=shown,
+        drawn=[
+            (plan, own, site_map(plan, problem, own)) for plan, own in zip(shown.plans, flowing, strict=True)
+        ],
+        claims=review_plan(problem.adversary),
+    )
 
 
 def key(report: api.KeyReport) -> str:

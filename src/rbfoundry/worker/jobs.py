@@ -25,7 +25,9 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Evidence,
     LiveJob,
+    PlanJob,
     PolishJob,
+    PriceJob,
     ProveJob,
     ReproveJob,
     ResizeJob,
@@ -38,6 +40,7 @@ from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
@@ -46,6 +49,7 @@ from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
+from rbfoundry.worker import plans
 from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
@@ -73,6 +77,11 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case ProveJob():
                 version, decided = await _prove(job, nice, session, prover)
                 return structs.replace(done, version=version, undecided=not decided)
+            case PlanJob():
+                version, decided = await plans.index(job, nice, session, prover)
+                return structs.replace(done, version=version, undecided=not decided)
+            case PriceJob():
+                return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
                 stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
                 write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
@@ -125,10 +134,17 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
 
 async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
     """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
-    evidence = [await prover.evidence(job.source, model, b"", recheck_seconds=None) for model in job.models]
+    under: tuple[Model | Problem, ...] = (job.plan,) if job.plan else job.models
+    evidence = [await prover.evidence(job.source, one, b"", recheck_seconds=None) for one in under]
     if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
         raise Unable(f"it was not decided: {_why_open(open_piece)}")
-    await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
+    if job.plan:
+        listed = await prover.offload.in_child(
+            "pricing", partial(plans.relisting, job.source, job.plan), plans.Listing
+        )
+        await session.write(plans.offer_of(session, job.source, listed, evidence[0], job.id))
+    else:
+        await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
 
 
 def _why_open(evidence: Evidence) -> str | None:

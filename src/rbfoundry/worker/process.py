@@ -34,7 +34,7 @@ from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, setback_of
 from rbfoundry.worker.placement import NodeHost
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import WorkerSearch
+from rbfoundry.worker.searching import Searching, WorkerPlanSearch, WorkerSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
@@ -135,7 +135,7 @@ class _Shift:
         self._replica: int | None = None
         self._lead, self._epoch = lead, 0
         """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
-        self._searches: dict[ProblemId, WorkerSearch] = {}
+        self._searches: dict[ProblemId, Searching[Any]] = {}
         self._jobs: dict[str, _Job] = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
@@ -224,7 +224,7 @@ class _Shift:
 
     def _direct_searches(self) -> None:
         order = self._orders.search
-        current = self._searches.pop(order.problem.id, None) if order else None
+        current = self._searches.pop(order.problem_id, None) if order else None
         for search in self._searches.values():
             search.pause()
         for problem_id in list(self._searches)[:-MAX_PAUSED_SEARCHES]:
@@ -233,12 +233,13 @@ class _Shift:
             if current is None or current.id != order.id:
                 if current is not None:
                     current.end()
-                current = WorkerSearch(order, self._session, self._prover.offload, self._news.set)
-                self._tasks.create_task(self._search(order.problem.id, current))
+                kind: type[Searching[Any]] = WorkerSearch if order.problem.is_threshold else WorkerPlanSearch
+                current = kind(order, self._session, self._prover.offload, self._news.set)
+                self._tasks.create_task(self._search(order.problem_id, current))
             current.resume(order.advice, self.policy)
-            self._searches[order.problem.id] = current
+            self._searches[order.problem_id] = current
 
-    async def _search(self, problem_id: ProblemId, search: WorkerSearch) -> None:
+    async def _search(self, problem_id: ProblemId, search: Searching[Any]) -> None:
         """The search is not trusted: a bug in it costs this attempt, and the next order starts another."""
         try:
             await search.run()

@@ -8,12 +8,15 @@ import asyncio
 import hashlib
 import secrets
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable
+from typing import Any, Generic, TypeVar
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.records import VerdictRecord, text_digest
-from rbfoundry.net.messages import Advice, Find, Policy, SearchOrder, Work
-from rbfoundry.search.goal import Goal
+from rbfoundry.net.messages import Advice, Find, PlanAdvice, Policy, SearchOrder, Work
+from rbfoundry.search.goal import Found, Goal
+from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import record_of
@@ -24,24 +27,30 @@ SLICE_SECONDS = 0.025
 MOST_FINDS = 32
 
 
-class WorkerSearch:
+A = TypeVar("A", Advice, PlanAdvice)
+
+
+class Searching(ABC, Generic[A]):
     """Lives from its first order until the worker needs its memory, and is paused for other work."""
 
     def __init__(
         self, order: SearchOrder, session: Session, offload: Offload, on_news: Callable[[], None]
     ) -> None:
         self.id = order.id
-        self._models, self._seed = order.problem.thresholds, _seed(order)
+        self._problem, self._seed = order.problem, _seed(order)
+        self._proofs_each = len(order.problem.faults) if order.problem.is_threshold else 1
         self._session, self._offload, self._on_news = session, offload, on_news
-        self._searcher: Searcher | None = None
-        self._told, self._heeded = (Advice(), Policy()), (Advice(), Policy())
+        self._searcher: Searcher | PlanSearcher | None = None
+        nothing: Any = Advice() if order.problem.is_threshold else PlanAdvice(order.problem_id)
+        self._told: tuple[A, Policy] = nothing, Policy()
+        self._heeded: tuple[A, Policy] = self._told
         self._effort, self._last_failure = Effort(), ""
         self._finds: list[Find] = []
         self._unheard: list[Find] = []
         self._running = self._holds_back = self._ended = self._begun = False
         self._stirred = asyncio.Event()
 
-    def resume(self, advice: Advice, policy: Policy) -> None:
+    def resume(self, advice: A, policy: Policy) -> None:
         """Go on, with what the cluster has found and learned meanwhile."""
         if advice.rejected != self._told[0].rejected:  # The rejected one may have pushed out one of these.
             self.repeat_finds()
@@ -75,9 +84,10 @@ class WorkerSearch:
     async def run(self) -> None:
         while not self._ended:
             self._stirred.clear()
-            if self._running or self._holds_back:
+            is_busy = self._running or self._holds_back
+            if is_busy:
                 self._gather(*await self._offload.on_thread(self._slice))
-            else:
+            if not is_busy or self._is_settled():
                 await self._stirred.wait()
 
     def _slice(self) -> tuple[Effort, list[Find], list[VerdictRecord]]:
@@ -91,38 +101,33 @@ class WorkerSearch:
             self._holds_back = self._running
             harvest = self._advised().run(0) if self._holds_back else self._advised().flush()
             proposed += harvest.screened
-            finds += [Find(one.source, one.messages, one.steps, checked=True) for one in harvest.found]
-            finds += [Find(one.source, one.messages, one.steps) for one in harvest.oversized]
+            finds += [self._find(one, checked=True) for one in harvest.found]
+            finds += [self._find(one, checked=False) for one in harvest.oversized]
             records += [record_of(one.source, one.verdict, b"") for one in harvest.checked]
+            if self._is_settled():
+                break
         for find in finds:  # The coordinator will not hear of it again, so it must bar no other.
             if self._searcher and text_digest(find.source).startswith(self._heeded[0].rejected):
                 self._searcher.reject(find.source)
-        passes = len(self._models) * sum(find.checked for find in finds)
+        passes = self._proofs_each * sum(find.checked for find in finds)
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 
-    def _advised(self) -> Searcher:
-        (advice, policy), (earlier, old_policy) = self._told, self._heeded
-        self._heeded = advice, policy
-        if self._searcher is None:
-            self._searcher = Searcher(
-                Goal(self._models[0].n, self._models), self._seed, policy.weights or None
-            )
-        elif policy.digest != old_policy.digest and policy.weights:
-            self._searcher.set_weights(policy.weights)
-        self._searcher.sample_failures(self._session.wants_failures)
-        if advice is not earlier:
-            if advice.targets != earlier.targets:
-                self._searcher.aim(advice.targets)
-            for point in set(advice.bars).difference(earlier.bars):
-                self._searcher.raise_bar(*point)
-            for point in set(earlier.bars).difference(advice.bars):
-                self._searcher.lower_bar(*point)
-            for seed in (seed for seed in advice.seeds if seed not in earlier.seeds):
-                self._searcher.add_seed(*seed)
-            for find in self._finds if advice.rejected != earlier.rejected else ():
-                if text_digest(find.source).startswith(advice.rejected):
-                    self._searcher.reject(find.source)
-        return self._searcher
+    @abstractmethod
+    def _advised(self) -> Searcher | PlanSearcher:
+        """The searcher, once it has heard all that this worker was told."""
+
+    def _find(self, found: Found, *, checked: bool) -> Find:
+        order = tuple(map(self._problem.ranks.index, found.ranks))
+        return Find(found.source, found.messages, found.steps, checked, False, order, found.charges)
+
+    def _is_settled(self) -> bool:
+        """Whether nothing is left to find, until it is told something new."""
+        return False
+
+    def _reject_again(self) -> None:
+        for find in self._finds:
+            if self._searcher and text_digest(find.source).startswith(self._heeded[0].rejected):
+                self._searcher.reject(find.source)
 
     def _gather(self, effort: Effort, finds: list[Find], records: list[VerdictRecord]) -> None:
         saved = self._session.add(records)
@@ -136,6 +141,58 @@ class WorkerSearch:
         ):  # Other problems may be waiting to hear that this one is not done at once.
             self._begun = True
             self._on_news()
+
+
+class WorkerSearch(Searching[Advice]):
+    _searcher: Searcher | None
+
+    def _advised(self) -> Searcher:
+        (advice, policy), (earlier, old_policy) = self._told, self._heeded
+        self._heeded = advice, policy
+        if self._searcher is None:
+            self._searcher = Searcher(
+                Goal(self._problem.n, self._problem.thresholds), self._seed, policy.weights or None
+            )
+        elif policy.digest != old_policy.digest and policy.weights:
+            self._searcher.set_weights(policy.weights)
+        self._searcher.sample_failures(self._session.wants_failures)
+        if advice is not earlier:
+            if advice.targets != earlier.targets:
+                self._searcher.aim(advice.targets)
+            for point in set(advice.bars).difference(earlier.bars):
+                self._searcher.raise_bar(*point)
+            for point in set(earlier.bars).difference(advice.bars):
+                self._searcher.lower_bar(*point)
+            for seed in (seed for seed in advice.seeds if seed not in earlier.seeds):
+                self._searcher.add_seed(*seed)
+            if advice.rejected != earlier.rejected:
+                self._reject_again()
+        return self._searcher
+
+
+class WorkerPlanSearch(Searching[PlanAdvice]):
+    _searcher: PlanSearcher | None
+
+    def _advised(self) -> PlanSearcher:
+        told, (earlier, _) = self._told, self._heeded
+        advice, self._heeded = told[0], told
+        if self._searcher is None:
+            self._searcher = PlanSearcher(self._problem, self._seed)
+        if advice is not earlier:
+            if advice.targets != earlier.targets:
+                self._searcher.aim(advice.targets)
+            for charges in set(advice.bars).difference(earlier.bars):
+                self._searcher.raise_bar(charges)
+            for charges in set(earlier.bars).difference(advice.bars):
+                self._searcher.lower_bar(charges)
+            for source, order in (seed for seed in advice.seeds if seed not in earlier.seeds):
+                self._searcher.add_seed(source, [self._problem.ranks[place] for place in order])
+            if advice.rejected != earlier.rejected:
+                self._reject_again()
+        return self._searcher
+
+    def _is_settled(self) -> bool:
+        return self._searcher is not None and self._searcher.settled
 
 
 def _seed(order: SearchOrder) -> int:

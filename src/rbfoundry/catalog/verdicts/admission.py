@@ -9,14 +9,15 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from rbfoundry.api import MAX_MODELS
-from rbfoundry.catalog.records import Evidence, VerdictRecord, is_hex
+from rbfoundry.catalog.commands import OfferPlan
+from rbfoundry.catalog.records import Evidence, Placed, VerdictRecord, is_hex
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import require_links
+from rbfoundry.language.tariff import charges, require_links
 
 MAX_NOTE_BYTES = 4096
 
@@ -79,6 +80,34 @@ def require_sound(evidence: Evidence) -> None:
     """The test of a verdict that may reach an engineer, even if the ledger has its key already."""
     if flaw := flaw_in(evidence.verdict) or flaw_in_depth(evidence.verdict, saved=False):
         raise InputError(f"the verdict for {evidence.verdict.key[:64]} is refused: {flaw}")
+
+
+def require_fit_to_index(offer: OfferPlan) -> None:
+    """The test of a plan for the atlas: its problem, key and costs must be what the offer says."""
+    problem = offer.problem
+    if problem.is_threshold or sorted(offer.order) != list(range(problem.n)) or offer.order[0]:
+        raise InputError("expected a network, and an order of all its nodes that starts with the origin")
+    canonical = problem.ranked(problem.identity.ranks)
+    shape, expected = ((one.network.links, one.adversary.placements) for one in (problem, canonical))
+    if shape != expected or problem.id != offer.problem_id:
+        raise InputError("the plan's problem has another id, or its nodes are not in canonical order")
+    ranked = problem.ranked([problem.ranks[place] for place in offer.order])
+    protocol = parse(offer.source, ranked.adversary)
+    if offer.evidence:
+        require_sound(offer.evidence)
+        record = offer.evidence.verdict
+        if (record.source, record.key, record.plan) != (
+            offer.source,
+            offer.key,
+            Placed(ranked, offer.charges),
+        ):
+            raise InputError("the evidence is for another plan")
+    elif key_of(protocol, ranked.adversary) != offer.key:
+        raise InputError("the key is not that of the plan")
+    elif charges(protocol, ranked.adversary, ranked.network) != offer.charges:
+        raise InputError("the plan does not cost what the offer says")
+    if floodable(protocol, ranked.adversary):
+        raise InputError("the plan is floodable")
 
 
 def require_fit_to_offer(evidence: Sequence[Evidence]) -> None:

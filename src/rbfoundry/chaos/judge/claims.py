@@ -64,7 +64,7 @@ def _in_request(request: api.Request) -> Iterator[str]:
             yield f"{found.messages}@{found.steps} (optimal: {found.optimal}) against a bound of {least}"
     if not answer:
         return
-    if (answer.outcome == "impossible") != (least is None or question.budget < least):
+    if (answer.outcome == "impossible") != (least is None or question.most_messages < least):
         yield f"a budget of {question.budget} is {answer.outcome}, and the theorems allow {least} messages"
     if answer.outcome == "impossible" and "(theorem " not in (answer.reason or ""):
         yield "it is impossible by no theorem"

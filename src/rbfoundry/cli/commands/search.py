@@ -29,15 +29,19 @@ def command(
     as_json: bool,
     **fields: Any,
 ) -> None:
-    """Find proven protocols within a message budget.
+    """Find proven protocols within a message budget, or plans for a network.
 
-    With several --fault options, each answer is one text that is verified under each of them.
+    With several --fault options, each answer is one text that is verified under each of them. With --network,
+    the answer is the cheapest proven plan from each origin.
     Exits with 0 if found, 10 if a theorem rules the request out, and 20 if none was found.
     """
     question = read_question(fields)
     if out and out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
-    if reason := impossible_together(question.models(), question.budget, question.max_steps):
+    if question.is_on_network:
+        if refused := _refused(question):
+            finish(refused, as_json)
+    elif reason := impossible_together(question.models(), question.most_messages, question.max_steps):
         least = lower_bound(question.models(), question.max_steps)
         answer = api.Answer("impossible", reason=reason, lower_bound=least)
         finish(api.Request("", "", question, "done", submitted=0, answer=answer, lower_bound=least), as_json)
@@ -56,7 +60,31 @@ def command(
         finish(request, as_json, out)
 
 
+def _refused(question: api.Question) -> api.Request | None:
+    """The answer, if a theorem gives it, so that no cluster need start."""
+    from rbfoundry.catalog.origins import submission  # A threshold request does without the catalog.
+
+    command = submission("", "", question)
+    if command.impossible is None or (origins := command.origins) is None:
+        return None
+    answer = api.Answer("impossible", reason=command.impossible, origin=origins.ruled_out)
+    bounds = {origin.name: origin.lower_bound for origin in origins.each}
+    return api.Request(
+        "",
+        "",
+        question,
+        "done",
+        0,
+        answer=answer,
+        unserved=tuple(bounds),
+        lower_bounds=bounds,
+        warnings=origins.warnings,
+    )
+
+
 def _say_what_is_kept(cancelled: api.Request) -> None:
+    if cancelled.plans:
+        click.echo("Interrupted. The best plans so far are saved: ask again with --time 0.", err=True)
     if front := cancelled.front:
         best = cost_in_words(front[0])
         click.echo(f"Interrupted. The best so far is saved ({best}): ask again with --time 0.", err=True)

@@ -175,7 +175,7 @@ function saveDraft(form) {
 }
 
 function restoreDraft(path) {
-  const form = find("[data-form=request], [data-form=check]", page);
+  const form = find("[data-form=request], [data-form=plans], [data-form=check]", page);
   if (!form) return;
   form.dataset.draft = `draft ${path}`;
   const draft = JSON.parse(sessionStorage[form.dataset.draft] ?? null);
@@ -320,6 +320,14 @@ const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(s
 
 const optional = (text) => (text === "" ? null : Number(text));
 
+function installedPlans(text) {
+  try {
+    return text.trim() ? JSON.parse(text).plans.map(({ source, ranks }) => ({ source, ranks })) : [];
+  } catch {
+    throw new Error("The installed plans cannot be read: expected what `search --network --json` printed.");
+  }
+}
+
 const forms = {
   signIn: ({ token }) => signIn(token),
   key: ({ key }) => {
@@ -334,6 +342,19 @@ const forms = {
     const plan = { source, fault: fault.split(/\s+or\s+/), network, ranks: ranks.match(/[^\s,]+/g) ?? undefined };
     if (ranks.trim() && !network.trim()) throw new Error("Ranks name the nodes of a network: add its file, or clear the ranks.");
     return create(form, "checks", JSON.stringify(network.trim() ? plan : { source, n: Number(n), fault }));
+  },
+  plans: (values, form) => {
+    const limits = ["budget", "max_delay", "max_sends", "seconds"].map((name) => [name, optional(values[name])]);
+    const question = {
+      network: values.network,
+      faults: faultModels(values),
+      ...Object.fromEntries(limits),
+      origins: values.origins.match(/[^\s,]+/g) ?? [],
+      installed: installedPlans(values.installed),
+      first: "first" in values,
+      label: values.label,
+    };
+    return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
   },
   request: (values, form) => {
     const question = {

@@ -1,0 +1,69 @@
+"""Turns a question on a network into the command that saves it. It may compute for seconds."""
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog.commands import Submit
+from rbfoundry.catalog.records import Order, Origin, Origins, plan_digest
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.canonical import key_of
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.fit import misfit
+from rbfoundry.language.parse import parse
+from rbfoundry.language.plan_bounds import lowest_price
+from rbfoundry.language.refusal import impossible_plans
+
+
+def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
+    """Those that were asked for, in the file's order. Raises InputError."""
+    asked = {problem.from_origin(name) for name in dict.fromkeys(question.origins or ())}
+    return [one for one in problem.origins() if one in asked or not asked]
+
+
+def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
+    """Raises InputError."""
+    question.require_askable()
+    problem, limits = question.problem(), question.limits
+    origins, warnings = origins_of(question, problem), problem.warnings
+    installed = _fitting(question, problem, warnings)
+    refusal = impossible_plans(origins, *limits)
+    each = []
+    for one in origins:
+        nodes = one.identity.ranks
+        kept: tuple[str, Order] | None = None
+        if plan := installed.get(nodes[0]):
+            adversary = problem.ranked(plan.ranks).adversary
+            key = key_of(parse(plan.source, adversary), adversary)
+            kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
+        each.append(Origin(one.id, nodes, lowest_price(one, limits.max_delay, limits.max_sends), kept))
+    question = replace(question, n=problem.n, faults=problem.faults)
+    reason, ruled_out = (refusal.reason, refusal.origin) if refusal else (None, None)
+    return Submit(
+        request_id,
+        engineer,
+        question,
+        reason,
+        Origins(tuple(each), problem.ranks, tuple(warnings), ruled_out),
+    )
+
+
+def _fitting(question: api.Question, problem: Problem, warnings: list[str]) -> dict[str, api.InstalledPlan]:
+    """The installed plans that could be kept, by origin. Each of the others gets a warning."""
+    fitting, seen = {}, set()
+    for plan in question.installed or ():
+        if not plan.ranks or plan.ranks[0] in seen:
+            raise InputError("expected ranks for each installed plan, and one plan at most from each origin")
+        seen.add(origin := plan.ranks[0])
+        try:
+            found = misfit(plan.source, plan.ranks, problem)
+        except InputError as error:
+            raise InputError(f"the installed plan from {origin[:64]}: {error}") from None
+        why = found and found.detail
+        if not why and floodable(parse(plan.source, faults := problem.ranked(plan.ranks).adversary), faults):
+            why = "it is floodable"
+        if why:
+            warnings.append(f"The installed plan from {origin[:64]} cannot be kept: {why}.")
+        else:
+            fitting[origin] = plan
+    return fitting

@@ -1,0 +1,107 @@
+"""The answer to a request on a network: a plan for each origin, fixed in the command that closes it."""
+
+from functools import cache
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import fronts, plans, problems
+from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.language.tariff import Limits
+
+WORTH_A_CHANGE = 5
+"""The percent by which a plan must be cheaper than an installed one, to take its place."""
+RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
+
+
+def begun(tables: Tables, origins: Origins) -> Origins:
+    each = (replace(one, began=problems.load(tables, one.problem_id).effort) for one in origins.each)
+    return replace(origins, each=tuple(each))
+
+
+def may_close(tables: Tables, origins: Origins) -> bool:
+    """Not on the word of a scheduler that has yet to hear of a dispute, which may have taken its plans."""
+    records = map(tables.searches.get, origins.by_problem())
+    return all(record and record.generation == tables.meta.generation for record in records)
+
+
+def as_it_stands(tables: Tables, record: RequestRecord, origins: Origins) -> RequestRecord:
+    """With the plans that the atlas has now, and the effort so far. Its searches run side by side."""
+    each, effort, searched = dict[str, Origin](), api.Effort(), api.Effort()
+    for problem_id, alike in origins.by_problem().items():
+        entries, spent = plans.standing(tables, problem_id), problems.load(tables, problem_id).effort
+        each |= {one.name: replace(one, plan=_chosen(entries, record.question.limits, one)) for one in alike}
+        effort, searched = _beside(effort, spent - alike[0].began), _beside(searched, spent)
+    origins = replace(origins, each=tuple(each[one.name] for one in origins.each))
+    outcome: api.Outcome = "found" if all(one.plan for one in origins.each) else "none-found"
+    return replace(record, origins=origins, effort=effort, searched=searched, outcome=outcome)
+
+
+def answered(tables: Tables, record: RequestRecord, origins: Origins) -> RequestRecord:
+    record = as_it_stands(tables, record, origins)
+    for digest in {one.plan.digest: None for one in (record.origins or origins).each if one.plan}:
+        tables.handed.put(f"{tables.texts[digest].proofs[0].key}/{record.id}", record.id)
+    return record
+
+
+def _beside(one: api.Effort, other: api.Effort) -> api.Effort:
+    return replace(one + other, seconds=max(one.seconds, other.seconds))
+
+
+def _chosen(entries: list[IndexedPlan], limits: Limits, origin: Origin) -> IndexedPlan | None:
+    admitted = [entry for entry in entries if limits.admit(entry.charges)]
+    for entry in admitted:
+        is_close = 100 * admitted[0].charges.price > (100 - WORTH_A_CHANGE) * entry.charges.price
+        if is_close and (entry.digest, entry.order) == origin.installed:
+            return entry
+    return admitted[0] if admitted else None
+
+
+def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request:
+    if not record.closed:
+        record = as_it_stands(tables, record, origins)
+        origins = record.origins or origins
+    text_of, shown, retracted = cache(tables.texts.__getitem__), list[api.Plan](), dict[str, None]()
+    for origin, entry in ((one, one.plan) for one in origins.each if one.plan):
+        text = text_of(entry.digest)
+        if (proof := next((p for p in text.proofs if fronts.proof_stands(tables, p)), None)) is None:
+            retracted[text.proofs[0].key] = None
+            continue
+        price, delay, most_sends = entry.charges
+        ranks = tuple(origin.nodes[place] for place in entry.order)
+        costs = price, delay or 0, most_sends, proof.messages, proof.steps
+        marks = price == origin.lower_bound, (entry.digest, entry.order) == origin.installed
+        evidence = replace(fronts.shown(tables, proof), fault=" or ".join(record.question.faults))
+        shown.append(api.Plan(origin.name, ranks, text.source, proof.key, *costs, *marks, evidence))
+    served = {plan.origin for plan in shown}
+    unserved = tuple(one.name for one in origins.each if one.name not in served)
+    outcome, reason = record.outcome or "none-found", record.reason
+    if retracted:
+        outcome, reason = "none-found", RETRACTED
+    elif outcome == "none-found" and reason is None:
+        reason = _why_none(record, unserved)
+    answer = api.Answer(
+        outcome, (), reason, None, tuple(retracted), None, None, record.searched, origins.ruled_out
+    )
+    return api.Request(
+        record.id,
+        record.engineer,
+        record.question,
+        record.state,
+        record.submitted,
+        record.finished,
+        record.effort,
+        answer=answer if record.closed else None,
+        plans=tuple(shown),
+        unserved=unserved,
+        lower_bounds={one.name: one.lower_bound for one in origins.each},
+        warnings=origins.warnings,
+    )
+
+
+def _why_none(record: RequestRecord, unserved: tuple[str, ...]) -> str:
+    lacking = f"no proven plan within these limits from {', '.join(unserved)}"
+    if record.question.seconds == 0:
+        return f"the atlas held {lacking}, and no search was asked for"
+    return f"{record.searched.cpu_seconds:,.0f} CPU-seconds of search gave {lacking}, but one may exist"

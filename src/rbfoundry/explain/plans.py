@@ -1,0 +1,87 @@
+"""The answer to a request on a network in words and JSON, shared by the command line and the console."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from msgspec.structs import asdict
+
+from rbfoundry.api import Plan, Question, Request
+from rbfoundry.core.network import Network
+from rbfoundry.core.problem import Problem
+from rbfoundry.explain.words import counted
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import traffic
+
+NOT_RUN = "A cluster proves plans with both checkers, but does not run them on real nodes."
+
+
+class Flow(NamedTuple):
+    """What one broadcast without faults sends between two sites, or within one if they are the same."""
+
+    sites: tuple[str, str]
+    messages: int
+    price: int
+
+
+def mean_price(request: Request) -> float | None:
+    return sum(plan.price for plan in request.plans) / len(request.plans) if request.plans else None
+
+
+def worst_delay(request: Request) -> int | None:
+    return max((plan.delay for plan in request.plans), default=None)
+
+
+def plans_json(request: Request) -> dict[str, object]:
+    """What `search --network --json` prints."""
+    answer = request.answer
+    return {
+        "outcome": answer.outcome if answer else None,
+        "reason": answer.reason if answer else None,
+        "origin": answer.origin if answer else None,
+        "mean_price": mean_price(request),
+        "delay": worst_delay(request),
+        "lower_bounds": request.lower_bounds,
+        "plans": [asdict(plan) | {"live": "not run"} for plan in request.plans],
+        "unserved": request.unserved,
+        "warnings": request.warnings,
+        "retracted": answer.retracted if answer else (),
+        "id": request.id or None,
+        "state": request.state,
+        "question": request.question,
+        "effort": request.effort,
+        "searched": answer.searched if answer else None,
+    }
+
+
+def limits_in_words(question: Question) -> list[str]:
+    forms = "budget {:,}", "at most {:,} ms", "at most {:,} sends a node"
+    limits = [
+        form.format(limit) for form, limit in zip(forms, question.limits, strict=True) if limit is not None
+    ]
+    return [*limits, f"from {', '.join(question.origins)}"] if question.origins else limits
+
+
+def plans_in_words(request: Request) -> str:
+    """Only for one that has a plan."""
+    count = counted(len(request.plans), "plan")
+    return f"{count}, mean price {mean_price(request):,.1f}, worst delay {worst_delay(request):,} ms"
+
+
+def marks_of(plan: Plan) -> list[str]:
+    return ["optimal"] * plan.optimal + ["kept"] * plan.kept
+
+
+def flows(plan: Plan, problem: Problem) -> list[Flow]:
+    """Dearest first."""
+    ranked = problem.ranked(plan.ranks)
+    network, messages, prices = ranked.network, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
+    for (sender, receiver), count in traffic(parse(plan.source, ranked.adversary)).items():
+        one, other = sorted(_site_of(network, rank) for rank in (sender, receiver))
+        link = network.links[sender][receiver]
+        messages[one, other] += count
+        prices[one, other] += count * (link.price if link else 0)
+    return [Flow(sites, messages[sites], price) for sites, price in prices.most_common()]
+
+
+def _site_of(network: Network, rank: int) -> str:
+    return next(site for site, members in network.sites.items() if members >> rank & 1)
