@@ -20,9 +20,6 @@ from rbfoundry.fleet import statuses
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 
 SHARES = 8
-# These are labelled `clear`, and ask about a name that has no harmless shape: "SS1-C6/SS1-C7" among "RTU 5",
-# "(New) East" and "Retired Mill". They too must never be misread.
-KNOWN_MISSES = (908, 909, 998, 1613)
 
 
 def wrongs(case, path):
@@ -56,13 +53,6 @@ def test_each_is_read_rightly_or_asked_about(tmp_path, monkeypatch, lines, share
     found = {}
     for number in range(share + 1, len(lines) + 1, SHARES):
         case = json.loads(lines[number - 1])
-        case["clear"] &= number not in KNOWN_MISSES
         found[f"line {number}, {case['name']}"] = wrongs(case, tmp_path / "file")
     assert len(found) > 200
     assert {name: wrong for name, wrong in found.items() if wrong} == {}
-
-
-@pytest.mark.xfail(strict=True, reason="the file asks about a name")
-@pytest.mark.parametrize("number", KNOWN_MISSES)
-def test_a_known_miss_is_clear(tmp_path, lines, number):
-    assert wrongs(json.loads(lines[number - 1]), tmp_path / "file") == []
