@@ -60,3 +60,11 @@ Each file now also lists the groups that 0.5.0 doubted, and none may vanish whil
 
 A meaning inside a harmless shape: a short code, a listed maker's other products, and a group, a site, a person or a company whose one free word is a remark.
 The checks for split and merged groups still look for signs of trouble, since a misspelt name has a harmless shape.
+
+## A second blind set
+
+Forty new files, written without sight of the code: none was misread, 16 of the 20 ordinary ones asked nothing, and none asked more than three questions. Thirty further
+probes found two misreads, both through words that every row has, such as "(max 4 steps)" after each location. The guess had been that such words set no row apart, which is
+true, but a phrase can speak of all rows. Now only one unlisted word, or a path with no spaces, may be shared. Refusing paths too made five ordinary SharePoint exports ask.
+
+One answer was also wrong: a column "End date", answered as a status, was read as a start date. A date or a tick is now read only under a title that says which way it points.

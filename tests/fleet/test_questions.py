@@ -334,3 +334,17 @@ def test_the_balance_and_the_table_as_understood(dry_run, tmp_path):
     assert shown == [("15", "controller", "7"), ("16", "repeat", "7"), ("17", "total", "")]
     with pytest.raises(InputError, match="would overwrite"):
         dry_run(text, "--table", "fleet.csv")
+
+
+@pytest.mark.parametrize(
+    ("usual", "last"),
+    [("Room 1 (max 4 steps)", "Room 2 (max 4 steps)"), ("Bay 1 in service=1", "Bay 2 in service=0")],
+)
+def test_a_phrase_is_asked_about_even_if_every_row_has_it(tmp_path, usual, last):
+    assert keys(read(tmp_path, listed("Location", usual, last))) == [("column", "Location")]
+
+
+@pytest.mark.parametrize(("usual", "last"), [("9999-12-31", "2020-03-31"), ("no", "yes")])
+def test_a_status_under_an_unknown_title_may_be_a_start_or_an_end(tmp_path, usual, last):
+    found = read(tmp_path, listed("Finished", usual, last), answers={("column", "Finished"): "status"})
+    assert keys(found) == [("value", "Finished", usual), ("value", "Finished", last)]

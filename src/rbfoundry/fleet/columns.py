@@ -146,7 +146,8 @@ def _unexplained(table: Table, column: int, sort: str, found: Mapping[str, shape
         for entry, _ in rows
     ]
     may_share = sort != "product" and table.title(column) not in table.titles_elsewhere
-    left = shapes.unexplained([found[unnumbered(value)] for _, value in rows], owners, may_share)
+    has_spaces = any(" " in form for form in found)
+    left = shapes.unexplained([found[unnumbered(value)] for _, value in rows], owners, may_share, has_spaces)
     # Where each group has one place, and each place a name of one word, that is as plain as a group's name.
     if sort in PLACES and all(len(its) == 1 and shapes.is_name(its) for its in left):
         places, groups = {(entry.group, value) for entry, value in rows}, {entry.group for entry, _ in rows}

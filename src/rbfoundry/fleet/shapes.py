@@ -141,12 +141,17 @@ def is_device(text: str) -> bool:
     return is_named and words(rest).isdisjoint(DEVICES)
 
 
-def unexplained(cells: Sequence[Words], owners: Sequence[str], may_share: bool = True) -> list[Words]:
+def unexplained(
+    cells: Sequence[Words], owners: Sequence[str], may_share: bool = True, has_spaces: bool = True
+) -> list[Words]:
     """Takes from each cell's words those that come from its row's own names, and those that all cells have.
 
-    A word that every row has sets no row apart.
+    A word that every row has sets no row apart. Several such words are a phrase, which could speak of all.
     """
     shared = Words.intersection(*set(cells)) if may_share and len(cells) > 1 else Words()
+    unlisted = shared and _foreign(shared - _KNOWN - OFFICES, owners[0])
+    if has_spaces and sum(word.isalpha() and len(word) > 1 for word in unlisted) > 1:
+        shared = Words()
     return [_foreign(its - shared, own) for its, own in zip(cells, owners, strict=True)]
 
 

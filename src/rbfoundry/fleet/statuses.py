@@ -63,9 +63,11 @@ def _status(cell: str, sort: str, reading: Reading) -> str:
         return "silent" if is_end else "blank"
     if NOT_IN_SERVICE.fullmatch(text) or IN_SERVICE.fullmatch(text):
         return "in" if IN_SERVICE.fullmatch(text) else "out"
-    if sort != "status" and text in (*cells.TICKS, *cells.CROSSES):
+    if sort not in ("since", "until"):  # Only the title can say which way a date or a tick points.
+        return "unknown"
+    if text in (*cells.TICKS, *cells.CROSSES):
         return "out" if (text in cells.TICKS) == is_end else "silent" if is_end else "in"
-    if sort != "status" and re.fullmatch(cells.DATE, text):
+    if re.fullmatch(cells.DATE, text):
         when = cells.when(text, date.today())
         return "silent" if when == ("ahead" if is_end else "past") else "out" if is_end and when else "ahead"
     return "unknown"
