@@ -4,7 +4,6 @@ Each seed switches most kinds of trouble off, so that those which are left come 
 """
 
 from collections import Counter
-from dataclasses import replace
 from math import inf
 from random import Random
 from string import ascii_lowercase
@@ -12,6 +11,7 @@ from string import ascii_lowercase
 from rbfoundry.controller.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
+from testbed.controller.changes import Changes
 from testbed.controller.designs import DESIGNS
 from testbed.controller.judge.record import Violation
 from testbed.controller.lies import LIES, change_manners
@@ -52,16 +52,17 @@ def _limits(random, stuck):
     )
 
 
-class Fate:
+class Fate(Changes):
     def __init__(self, seed, **options):
-        self.random = random = Random(f"fate {seed}")
+        random = Random(f"fate {seed}")
         share = random.choice((1024, 1024, 2048, 2048, 4096, DEFAULT_SHARE))
         self._troubles = {
             step: weight for step, (weight, often) in TROUBLES.items() if random.random() < often
         }
         # Only a lost folder should need a round. Elsewhere rounds could hide a fault, so most runs have none.
         asks = bool(self._troubles.keys() & LOSSES) or random.random() < 0.3
-        self.world = world = World(seed, share, _limits(random, Timing().stuck if asks else inf), **options)
+        world = World(seed, share, _limits(random, Timing().stuck if asks else inf), **options)
+        super().__init__(world, random)
         world.note(f"seed {seed}, a share of {share} bytes, {world.limits}")
         world.latencies = random.choice(((0.001,), (0.001,), (0.001, 0.002, 0.005), (0.001, 0.001, 0.04)))
         world.network.redial_seconds = random.choice((0.002, 0.05, 0.5))
@@ -101,19 +102,6 @@ class Fate:
             world.run(0.3)
         world.run(self.random.choice((0, 12)))
         world.settle(running)
-
-    def _draw(self, choices, weight):
-        choices = list(choices)
-        return self.random.choices(choices, [weight(each) for each in choices])[0]
-
-    def _running(self, removed_too=False):
-        world = self.world
-        return [
-            label for label in (world.members if removed_too else world.honest) if world[label].is_running
-        ]
-
-    def _any(self, labels):
-        return self.random.choice(labels) if labels else None
 
     def _split(self):
         """One member or a few, and all or some of the rest."""
@@ -292,98 +280,6 @@ class Fate:
             lie = self._draw(self._lies, self._lies.get)
             world.note(f"{liar.label} lies: {lie.__name__.replace('_', ' ')}")
             lie(liar, world)
-
-    # The operator.
-
-    def _certify(self, design, roster, **terms):
-        world, random = self.world, self.random
-        known = set(world.members)
-        restricted = random.random() < 0.2
-        prefixes = {label: (b"p", b"z") for label in roster if restricted and random.random() < 0.7}
-        source = self._any(DESIGNS[design].sources) if design else None
-        world.certify(
-            design, roster, prefixes=prefixes, shuffles=random.random() < 0.5, source=source, **terms
-        )
-        for label in roster:
-            if label not in known and random.random() < 0.2:
-                world[label].limits = replace(world.limits, history_bytes=Limits().history_bytes)
-
-    def _fresh_label(self, roster):
-        """A name that has left comes back with a new key, or a new one joins."""
-        names = [name for name in ascii_lowercase if all(label[0] != name for label in roster)]
-        name = self.random.choice(names[:2])
-        keys = sum(label[0] == name for label in self.world.members)
-        return f"{name}{keys + 1}" if keys else name
-
-    def _next_group(self):
-        world, random = self.world, self.random
-        if random.random() < 0.5:
-            design = next(name for name, each in DESIGNS.items() if each is world.design)
-        else:
-            design = self._draw(
-                DESIGNS, lambda name: DESIGNS[name].weight * (abs(DESIGNS[name].n - world.design.n) < 3)
-            )
-        roster = list(world.roster)
-        while random.random() < 0.35 and roster:
-            roster.remove(random.choice([label for label in roster if label in world.liars] * 3 + roster))
-        roster = random.sample(roster, min(len(roster), DESIGNS[design].n))
-        while len(roster) < DESIGNS[design].n:
-            roster.append(self._fresh_label(roster))
-        return design, roster if random.random() < 0.3 else sorted(roster)
-
-    def change(self):
-        """To any group that keeps an honest member, and whose model allows the faults that it inherits."""
-        world, random = self.world, self.random
-        for _ in range(1000):
-            design, roster = self._next_group()
-            stays = [label for label in roster if label in world.honest]
-            if stays and world.allows(faults=world.faults_of(DESIGNS[design], roster), roster=roster):
-                break
-        else:
-            design, roster = "pair", world.honest[:1]
-            roster.append(self._fresh_label(roster))
-        self._certify(design, roster)
-        stays = [label for label in world.honest if world[label].program.facts.lives]
-        world.give_files(random.sample(stays, min(len(stays), random.choice((1, 1, 2)))))
-        if random.random() < 0.8:
-            world.start([label for label in world.honest if not world[label].program.facts.lives])
-
-    def leave_behind(self):
-        """A few members are cut off with what only they have, while the rest change."""
-        world = self.world
-        if label := self._any(self._running()):
-            world.cut([label, self._any(list(world.network.endpoints))], None)
-            world.mend([label], [self._any(list(world.network.endpoints))])
-            world.send(label)
-            self.change()
-            world.run(0.6)
-
-    def close(self):
-        """As soon as the manual allows it."""
-        world = self.world
-        if not world.allows():
-            return
-        if world.terms.number == 1:
-            self.change()
-        if self.random.random() < 0.7:
-            world.mend()
-            world.start([label for label in world.honest if not world[label].is_running])
-        for wait in (0.01, 0.02, 0.6, 3, 3):
-            world.run(wait)
-            if world.all_are_up():
-                self._certify(None, world.roster, close=True)
-                world.give_files([self._any(world.honest)])
-                return
-
-    def rest(self):
-        world, random = self.world, self.random
-        if not world.allows():
-            self.change()
-        dead = []
-        for label in random.sample(world.honest, len(world.honest))[1:]:
-            if random.random() < 0.4 and world.allows(crashers=[*dead, label]):
-                dead.append(label)
-        world.rest(dead)
 
 
 # Each step's weight, and the share of the seeds that have it.

@@ -94,6 +94,8 @@ class Liar:
                     self.epochs[label] = message.certificate, message.round
                     if label in manners.greets:
                         self.greet(label)
+                    if label in manners.acknowledges:
+                        self.say([label], wire.Received(self._pieces_from[label]))
                 case wire.Vote():
                     self._echo(message)
                 case wire.Status() if label in manners.vouches:

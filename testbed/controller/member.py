@@ -263,6 +263,8 @@ class Member:
         for alarm in effects.alarms:
             self.alarms.append(alarm)
             self._world.note(f"{self.label}: alarm: {alarm}")
+        if effects.alarms and not machine.removed:
+            self.health()
         self.program.take_answers(effects)
         if effects.readable:
             self.program.read(number)

@@ -1,6 +1,7 @@
 """Listens to every link and every signature. It keeps the record's facts, and is all that liars know."""
 
 from collections import Counter, deque
+from hashlib import sha256
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.judge import record as facts
@@ -15,6 +16,7 @@ class Tap:
         self.headers = {}  # by hash
         self.refs = {}  # by signature
         self.bodies = {}  # by hash; those that liars have made, or have seen inside a vote
+        self._by_body = {}  # the hashes of the batches with each body
         self.hellos = {}  # one that proves each epoch
         self.samples = deque(maxlen=SAMPLES)  # the latest messages of honest members
         self.counts = Counter()  # of honest members' messages, by class name
@@ -27,6 +29,7 @@ class Tap:
         if header.lane >> 1 != self.labels.index(label) or ref.hash in self.headers:
             return
         self.headers[ref.hash], self.refs[header.signature] = header, ref
+        self._by_body.setdefault(header.body, []).append(ref.hash)
         parent = header.parent and self.headers.get(header.parent.hash)
         if payloads is None:
             count, size = (
@@ -73,10 +76,14 @@ class Tap:
         return ref.hash if ref else b""
 
     def _vote(self, sender, receiver, vote, honest):
-        hash = self.hash_of(vote.batch)
-        if honest and type(vote.batch) is wire.Inline:
-            self.bodies[hash] = vote.batch.body
-        self._record.votes.append(facts.Vote(self._timeline.now, sender, receiver, hash, vote.type))
+        hashes = [self.hash_of(vote.batch)]
+        if type(vote.batch) is wire.Inline:
+            if honest:
+                self.bodies[hashes[0]] = vote.batch.body
+            else:  # a member that holds the batch already has no need of a true signature
+                hashes = self._by_body.get(sha256(vote.batch.body).digest(), ())
+        for hash in hashes:
+            self._record.votes.append(facts.Vote(self._timeline.now, sender, receiver, hash, vote.type))
 
     def _vouch(self, sender, hash):
         self._record.vouches.setdefault(hash, {}).setdefault(sender, self._timeline.now)

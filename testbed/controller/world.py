@@ -94,10 +94,13 @@ class World:
 
     # The operator.
 
-    def certify(self, design=None, roster=None, *, close=False, prefixes=None, shuffles=False, source=None):
+    def certify(
+        self, design=None, roster=None, *, close=False, prefixes=None, shuffles=False, source=None, pins=True
+    ):
         """Sign the next certificate, and set up its new members. Nobody has been given it yet.
 
-        With `shuffles`, each origin gets a protocol and ranks of its own.
+        With `shuffles`, each origin gets a protocol and ranks of its own. Unless the certificate `pins` its
+        bundle, each member needs the files.
         """
         self.design = design = DESIGNS[design] if design else self.design
         self.operator.roster = roster = tuple(roster or self.roster)
@@ -110,7 +113,12 @@ class World:
         )
         by_name = {label[0]: allowed for label, allowed in prefixes.items()}
         certificate = self.operator.certify(
-            names, design.faults, bundle, prefixes=by_name, close=close, placements=placements
+            names,
+            design.faults,
+            bundle if pins else None,
+            prefixes=by_name,
+            close=close,
+            placements=placements,
         )
         self.files, self.bundles[certificate.number] = (self.operator.chain, bundle), bundle
         plans = {
@@ -317,8 +325,9 @@ class World:
                 member.wake()
             else:
                 self.start([label])
-        if all(self[label].files is not self.files for label in correct):
-            self.give_files(correct[:1])
+        lacking = [label for label in correct if self[label].files is not self.files]
+        pinned = self.operator.chain.latest.bundle is not None
+        self.give_files(lacking[: len(lacking) == len(correct)] if pinned else lacking)
 
     def settle(self, correct, seconds=REST_SECONDS):
         """The same, with no repair."""

@@ -2,6 +2,7 @@
 
 import pytest
 
+from testbed.controller.designs import HEARSAY
 from testbed.controller.world import World
 from tests.controller.simulation.situations import (
     delay,
@@ -229,6 +230,15 @@ def test_the_old_epoch_runs_on_until_a_quorum_of_the_new_one_is_ready():
     world.rest()
 
 
+def test_what_a_member_delivers_after_it_has_signed_ready_is_handed_over_too():
+    world = World.running("three-crashes-4")
+    world.cut("ab", "cde")
+    world.change("liar-4", via="b")
+    lines = only_b_hears_a(world)
+    world.rest(dead="a")
+    assert world.got("d") == lines
+
+
 def test_a_member_that_is_a_certificate_ahead_goes_on_broadcasting():
     world = World.running("crash-4")
     world.cut("a")
@@ -239,6 +249,22 @@ def test_a_member_that_is_a_certificate_ahead_goes_on_broadcasting():
     world.run(3)
     assert delay(world, "a") < 0.1
     world.rest()
+
+
+@pytest.mark.parametrize("hasty", ["a", "ab", "abc"])
+def test_members_that_read_a_new_certificate_with_the_old_bundle_take_the_right_one_later(hasty):
+    world = World.running("liar-5")
+    _, old = world.files
+    world.certify(source=HEARSAY, pins=False)
+    for label in hasty:
+        world[label].give_files((world.files[0], old))
+    world.run(3)
+    lines = world.send("a") + world.send("e")
+    world.give_files("abcde")
+    world.rest()
+    lines += world.send("a")
+    world.rest()
+    assert sorted(world.got("c")) == lines
 
 
 def test_a_new_member_gets_the_history_of_many_epochs_while_one_member_is_dead():

@@ -62,7 +62,7 @@ def test_a_group_of_one_repeats_no_delivery_from_a_copy():
 def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock_error):
     """Only b has the first line, and is away while a signs the second."""
     world = short(design)
-    world.cut("ab", world.roster[2:] or "z")
+    world.cut("ab", "cde")
     world.send("a", length, gap=0.01)
     world.stop("b")
     world.lose_folder("a")
@@ -214,12 +214,10 @@ def test_what_only_a_lost_folder_had_holds_up_no_later_line():
     world = short("two-crashes-3")
     world.cut("a")
     world.send("a", 12)
-    world.hold("a", "b", trap=is_a(wire.Batch, wire.Vote))
-    world.mend("a", "c")
-    world.cut("a", "c")
-    world.network.cuts.discard(frozenset("ab"))
-    world.network.redial()
+    world.mend()
+    world.hold("a", trap=is_a(wire.Batch))
     world.run(1)
+    assert not world.got("b")
     world.lose_folder("a")
     world.rest()
     assert delay(world, "a") < 0.1

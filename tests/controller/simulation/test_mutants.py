@@ -18,7 +18,6 @@ FORK = liars.test_a_fork_that_a_liar_hands_over_reaches_all_or_is_missed
 SLEEPERS_FORK = removal.test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_sleeper
 TWICE = lost.test_an_origin_that_signs_a_slot_twice_is_heard_by_all
 GAP = handover.test_what_follows_a_gap_at_its_only_holder_reaches_all
-GROWTH = handover.test_a_group_that_grows_into_more_liars_gets_the_newest_of_its_pruned_history
 LIE = liars.test_no_lie_makes_a_correct_member_look_bad
 DROPPED = removal.test_a_liar_that_builds_on_a_place_whose_hash_was_dropped_repeats_nothing_and_hides_nothing
 
@@ -46,7 +45,10 @@ CAUGHT = {
     "stop-early": ("totality", liars.test_what_one_member_alone_decided_reaches_all_across_restarts, ""),
     "prune-early": (None, liars.test_nothing_is_old_until_a_later_batch_is_stable),
     "old-heads-dropped": ("totality", TWICE, "pair", 6, 0),
-    "old-epoch-runs-on": ("totality", GROWTH),
+    "old-epoch-runs-on": (
+        "totality",
+        handover.test_what_a_member_delivers_after_it_has_signed_ready_is_handed_over_too,
+    ),
     "name-only-delivered": (
         "totality",
         handover.test_under_a_uniform_model_what_only_the_dead_had_delivered_reaches_the_rest,

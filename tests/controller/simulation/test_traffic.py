@@ -4,6 +4,7 @@ from math import ceil
 
 import pytest
 
+from rbfoundry.controller.machine import wire
 from rbfoundry.language.cost import messages_of
 from testbed.controller.designs import DESIGNS
 from testbed.controller.network import Throttle
@@ -81,6 +82,31 @@ def test_a_file_on_slow_links_is_sent_once_and_holds_up_no_alarm(design):
         assert delay(world, label, 300) < calm + 0.2
         assert delay(world, "a", 300, urgent=True) < calm + 0.2
     world.rest()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the window is too small, or too trusting")
+@pytest.mark.parametrize("lies", [False, True])
+def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connections_share(lies):
+    """d fetches a file from a. If it lies, it acknowledges pieces before they can have come."""
+    world = World.running("two-liars-7")
+    world.send("a", size=1 << 20, gap=4)
+    liar = liar_in(world, "d")
+    world.network.route("d", "a").latency = 0.12
+    world.throttle("a", None, uplink := Throttle(250_000))
+    world.reset("a", "d")
+    world.run(1)
+    file = liar.batch(world.record.lane(("a", False))[0].hash)
+    liar.say("a", wire.Fetch(0, file.ref, 0, wire.NOWHERE))
+    if lies:
+        world.every(0.005, lambda: liar.say("a", wire.Received(1 << 40)))
+    world.run(2)
+    before, queues = world.network.route("a", "d").bytes, []
+    for _ in range(150):
+        world.run(0.01)
+        queues.append(uplink.free_at - world.now)
+    assert max(queues) < 0.15
+    assert sorted(queues)[len(queues) // 2] < 0.05
+    assert lies or world.network.route("a", "d").bytes - before > 0.6 * 1.5 * 250_000
 
 
 def test_a_file_goes_on_as_soon_as_its_connection_is_back():
