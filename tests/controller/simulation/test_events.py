@@ -137,6 +137,17 @@ def test_a_position_of_a_lost_folder_stays_refused_after_the_refill(copy):
         world.stop("d")
 
 
+def test_versions_follow_the_order_of_the_calls_across_both_lanes():
+    world = World.running("liar-4", share=4096)
+    lines = [line for turn in range(12) for line in world.send("a", size=1000, gap=0, urgent=turn % 4 == 3)]
+    world.rest()
+    program = world.record.programs
+    assert world.got("b") != lines
+    assert [event.payload for event in sorted(program["b"].events, key=lambda event: event.version)] == [
+        each.payload for each in program["a"].sent
+    ]
+
+
 def test_equal_payloads_are_two_deliveries():
     world = World.running("liar-4")
     for payload in b"", b"", b"x", b"x":

@@ -233,9 +233,12 @@ def test_the_old_epoch_runs_on_until_a_quorum_of_the_new_one_is_ready():
 def test_what_a_member_delivers_after_it_has_signed_ready_is_handed_over_too():
     world = World.running("three-crashes-4")
     world.cut("ab", "cde")
-    world.change("liar-4", via="b")
+    world.change("liar-4", "bcde", via="bc")
+    world.run(3)
+    assert [world[label].machine.epoch for label in "bc"] == [(1, 0), (2, 0)]
     lines = only_b_hears_a(world)
-    world.rest(dead="a")
+    world.crash("a")
+    world.rest()
     assert world.got("d") == lines
 
 
