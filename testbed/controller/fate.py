@@ -19,6 +19,7 @@ from testbed.controller.network import Throttle
 from testbed.controller.reach import reached
 from testbed.controller.world import REST_SECONDS, World
 
+FILES_SHARE = 100_000  # in runs with this share, some lines are files that take many frames
 GAPS = {0: 3, 0.001: 3, 0.003: 3, 0.02: 4, 0.3: 2, 3.1: 1.5, 11: 0.4}  # between steps, with their weights
 TRAPS = (
     lambda message: type(message) is wire.Vote,
@@ -55,10 +56,12 @@ def _limits(random, stuck):
 class Fate(Changes):
     def __init__(self, seed, **options):
         random = Random(f"fate {seed}")
-        share = random.choice((1024, 1024, 2048, 2048, 4096, DEFAULT_SHARE))
+        share = random.choice((1024, 1024, 2048, 2048, 4096, DEFAULT_SHARE, FILES_SHARE))
         self._troubles = {
             step: weight for step, (weight, often) in TROUBLES.items() if random.random() < often
         }
+        if random.random() < 0.3:
+            self._troubles |= {step: 2 * TROUBLES[step][0] for step in random.choice(THEMES)}
         # Only a lost folder should need a round. Elsewhere rounds could hide a fault, so most runs have none.
         asks = bool(self._troubles.keys() & LOSSES) or random.random() < 0.3
         world = World(seed, share, _limits(random, Timing().stuck if asks else inf), **options)
@@ -117,7 +120,7 @@ class Fate(Changes):
         running = self._running(removed_too=True)
         if not (label := self._any([each for each in running if each in self._senders] * 3 + running)):
             return
-        size = random.choice((0, 0, 0, 0, 0, 700, 1500))
+        size = random.choice((0, 0, 0, 0, 0, 700, 1500, 70_000 * (world.record.share == FILES_SHARE)))
         options = {
             "urgent": random.random() < 0.15,
             "lifetime": random.choice((None, None, None, None, 0.002, 5)),
@@ -133,7 +136,10 @@ class Fate(Changes):
         label = self._any([each for each in self._running() if each in self._senders])
         for _ in range(3):
             if label and world[label].is_running:
-                world[label].send(world.payload(min(world.record.share * 2 // 3, 2500)), confirm=True)
+                world[label].send(
+                    world.payload(world.record.share * 2 // 3 if world.record.share <= FILES_SHARE else 2500),
+                    confirm=True,
+                )
                 world.run(0.03)
 
     def burst(self):
@@ -307,6 +313,14 @@ TROUBLES = {
     Fate.close: (1, 0.25),
     Fate.rest: (0.7, 0.2),
 }
+# Troubles that a run sometimes gets all together, and twice as often.
+THEMES = (
+    (Fate.lose_folder, Fate.sign_twice, Fate.crash, Fate.stall),
+    (Fate.close, Fate.lie, Fate.lose_folder, Fate.turn_history_over),
+    (Fate.overrun, Fate.lie, Fate.leave_behind, Fate.turn_history_over),
+    (Fate.lie, Fate.change, Fate.crash, Fate.slow_disk),
+    (Fate.turn_history_over, Fate.crash, Fate.throttle, Fate.reset, Fate.cut),
+)
 LOSSES = {Fate.lose_folder, Fate.sign_twice}
 
 

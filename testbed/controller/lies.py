@@ -35,7 +35,9 @@ def _parent(liar, world, epoch, forks=False):
 
 
 def _size(world):
-    return world.random.choice((0, 0, 0, 0, 600, 1500, min(world.record.share, 5000)))
+    return world.random.choice(
+        (0, 0, 0, 0, 600, 1500, world.record.share if world.record.share < 1 << 20 else 5000)
+    )
 
 
 def _accomplice(world):

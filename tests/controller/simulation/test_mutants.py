@@ -46,7 +46,7 @@ CAUGHT = {
     "prune-early": (None, liars.test_nothing_is_old_until_a_later_batch_is_stable),
     "old-heads-dropped": ("totality", TWICE, "pair", 6, 0),
     "old-epoch-runs-on": (
-        "totality",
+        "health",
         handover.test_what_a_member_delivers_after_it_has_signed_ready_is_handed_over_too,
     ),
     "name-only-delivered": (
