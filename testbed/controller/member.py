@@ -118,9 +118,9 @@ class Member:
         health, record = self.machine.health(), self._world.record
         labels = {label[0]: label for label in record.certificates[health.epoch].roster}
         states = {labels[name]: state for name, state in health.members.items() if name in labels}
-        warnings = tuple(health.warnings)
+        warnings, life = tuple(health.warnings), len(self.program.facts.lives) - 1
         fact = facts.Health(
-            self._timeline.now, self.label, states, health.unconfirmed, health.faults_left, warnings
+            self._timeline.now, self.label, states, health.unconfirmed, health.faults_left, warnings, life
         )
         record.healths.append(fact)
         return fact

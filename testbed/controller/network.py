@@ -11,6 +11,7 @@ from itertools import combinations
 from rbfoundry.controller.machine import wire
 
 MOST_DIALS = 20  # of one pair in a second
+LONG_QUEUE_SECONDS = 10
 BUFFER_SECONDS = 0.1  # a link with more than this waiting is congested
 
 
@@ -111,6 +112,15 @@ class Network:
         pipe = self.endpoints[sender].links.get(receiver) if sender in self.endpoints else None
         while pipe and pipe.waiting:
             self._launch(pipe, *pipe.waiting.popleft())
+
+    def lift_throttles(self):
+        """A connection with a long queue is reset, since its frames' times are fixed already."""
+        for route in self.routes.values():
+            route.throttle = None
+        for endpoint in list(self.endpoints.values()):
+            for peer, pipe in list(endpoint.links.items()):
+                if pipe.last_arrival > self._timeline.now + LONG_QUEUE_SECONDS:
+                    self.reset(endpoint.label, peer)
 
     def redial(self):
         if not self._dialling:

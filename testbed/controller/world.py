@@ -314,8 +314,7 @@ class World:
 
     def _repair(self, correct):
         self.mend()
-        for route in self.network.routes.values():
-            route.throttle = None
+        self.network.lift_throttles()
         for label in correct:
             member = self[label]
             member.crash_in, member.program.paused = None, False

@@ -23,10 +23,9 @@ def up_means_level(record):
             continue
         program = record.programs[health.member]
         before = health.at - record.stuck_seconds - SLACK_SECONDS
-        started = max(life.at for life in program.lives if life.at <= health.at)
         highest = {}
         for event in program.events:
-            if started <= event.at <= before and event.kind != MISSED:
+            if event.life == health.life and event.at <= before and event.kind != MISSED:
                 batch = record.batches[event.line.batch]
                 if not record.is_closed(batch) and batch.origin not in record.liars:
                     highest[batch.lane] = max(

@@ -138,6 +138,7 @@ class Health(NamedTuple):
     unconfirmed: int = 0
     faults_left: int = 0
     warnings: tuple[str, ...] = ()
+    life: int = 0
 
 
 @dataclass
