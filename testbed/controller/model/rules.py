@@ -125,8 +125,7 @@ class Rules:
             possible, due = honest[vouchers | unsure], honest[vouchers & self.group.correct]
         if self.lane.born[batch] < me.epoch or self.mutant == "one-word-in-the-epoch":
             named, named_by_correct = self._named(state, me, batch)
-            known = (me.delivered & ~me.forgot) >> batch & 1  # it tells anyone who asks
-            possible, due = possible or named or known, due or named_by_correct
+            possible, due = possible or named, due or named_by_correct
         if not possible or (self.mutant == "skipped-is-refused" and self.lane.place[batch] <= me.skipped_to):
             return
         old = self._old(me, batch) and self.mutant != "old-must-be-held"

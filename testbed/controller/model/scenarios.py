@@ -47,9 +47,6 @@ SCENARIOS = {
     "lost-voter": Scenario((MIXED, MIXED), "x1:1", loser="m", asked=True, alike=("abcd",)),
     "lost-crash": Scenario((THREE, THREE), "x1:1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)),
     "lost-pruned": Scenario((PAIR, PAIR), "x1:1 x2:1:x1 y1:1", origin="a", loser="a", asked=True),
-    "lost-old-fork": Scenario(
-        (THREE, THREE), "x1:1 x2:1:x1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)
-    ),
     "lost-goes-on": Scenario((PAIR, PAIR), "x1:1 y1:1 y2:2:y1", origin="a", loser="a", asked=True, window=2),
     "lost-uniform": Scenario(
         (UNIFORM, UNIFORM), "x1:1 y1:1", origin="a", loser="a", asked=True, alike=("bc",)

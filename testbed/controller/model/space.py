@@ -68,7 +68,8 @@ class Space:
     def _close(self, state):
         """Rule 10."""
         heads, epoch = self.lane.heads(self._owed(state)), self.last - 1
-        correct = (state.members[at] for at in bits(self.group.correct))
+        staying = self.group.correct & self.group.mask(self.epochs[epoch].roster)
+        correct = (state.members[at] for at in bits(staying))
         if all(each.epoch == epoch and not heads & ~each.vouched[epoch] for each in correct):
             yield (0, "and the rest are up, so the operator closes", None), state._replace(issued=True), False
 

@@ -263,12 +263,42 @@ def test_a_closed_epoch_takes_nothing_on_one_members_word():
         a > d  Fetch d:2.0/0
         b > a  Fetch d:2.0/0
         c > a  Fetch d:2.0/0
-        a > b  Probe d:1.0/0
-        a > c  Probe d:1.0/0
         """,
-        only="Fetch Probe",
+        only="Fetch",
     )
     assert [rig.got(name) for name in "abc"] == [[b"open"]] * 3
+
+
+def test_a_member_does_not_lend_its_word_to_a_closed_batch_that_is_no_head():
+    """With a liar's it would make an honest set, and a peer that had dropped that hash would report a gap."""
+    rig = four()
+    send(rig, "d", b"1")
+    first = rig["d"].context.own_lane(False).state
+    ref, header = first.highest, first.highest_header
+    send(rig, "d", b"2")
+    for close in False, True:
+        rig.certify("abcd", "byzantine:1", "bracha", close=close)
+        rig.give("a")
+        rig.run()
+    rig.lines.clear()
+    rig.say("d", "a", wire.Handover([header], [], True), wire.Probe(header.lane, ref))
+    rig.run(1)
+    rig.expect("")
+
+
+def test_a_delivered_batch_that_lost_its_slot_is_still_watched_after_a_restart():
+    rig = Rig("abcdefg", "byzantine:2", "bracha")
+    lost, won = rig.sign("g", payload=b"lost"), rig.sign("g", payload=b"won")
+    child = rig.sign("g", lost, payload=b"child")
+    for name in "bcdefg":  # more liars than the model allows
+        rig.say(name, "a", vote(won, ECHO), vote(lost, READY), vote(child, ECHO))
+    for tip, names in (child, "bcd"), (won, "bcdefg"):
+        for name in names:
+            rig.say(name, "a", status(tip))
+        rig.run(3)
+    assert rig.got("a") == [b"lost", b"won"]
+    rig.restart("a")
+    assert list(rig["a"].vouching.tally(rig["a"].context.lane(lost.header.lane)).unsettled) == [lost.ref]
 
 
 def test_a_member_that_has_given_a_lane_up_does_not_send_its_peers_after_what_it_lacks():

@@ -1,8 +1,8 @@
 """Rules 7, 8 and 10 for the batches of earlier epochs: naming them, following them, and forgetting them.
 
 On entering an epoch a member vouches for its heads. For an epoch that is not closed, one peer's vouch is
-enough to follow, so a member passes on each new vouch with its header. For a batch that it has delivered or
-skipped already, it only answers the peer that named it.
+enough to follow, so a member passes on each new vouch with its header. For such a batch that it has delivered
+or skipped already, it only answers the peer that named it.
 
 A list can be very long, so it stays on its sender's disk and is read a page at a time, highest first.
 """
@@ -167,7 +167,7 @@ class Handovers:
 
     def _is_past(self, lane: Lane, ref: Ref) -> bool:
         """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
-        return self._chains.has_delivered(lane, ref) or (lane.is_skipped(ref) and not self._is_closed(ref))
+        return not self._is_closed(ref) and self._chains.has_passed(lane, ref)
 
     def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
         if self._find(lane, ref) or self._is_past(lane, ref):
@@ -216,8 +216,10 @@ class Handovers:
         if self.on_covered(link, lane, ref):
             return
         if self._is_past(lane, ref):
-            self._answer(link, lane, ref)
+            link.say(Covered(lane.id, ref))
             return
+        if self._is_closed(ref) and self._chains.has_delivered(lane, ref):
+            self._chains.marks.pin(lane, ref)
         waiting = self.named.setdefault(lane, {})
         if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
             self._note_rest(link, lane, ref)
@@ -225,11 +227,6 @@ class Handovers:
         self._chains.check_header(lane, ref, header)
         waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
         self.on_covered(link, lane, ref)
-
-    def _answer(self, link: Link, lane: Lane, ref: Ref) -> None:
-        if self._is_closed(ref):
-            self._chains.marks.pin(lane, ref)
-        link.say(Covered(lane.id, ref))
 
     def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
         """Count the peer's vouch. Returns False if the batch is neither in this member's list nor waiting."""
@@ -260,6 +257,7 @@ class Handovers:
         if (waiting := self.named.get(lane)) is None:
             return
         context, chains = self._context, self._chains
+        paging = any(each[lane].rest or each[lane].put_off for each in self._reading.values() if lane in each)
         by_peer: dict[Peer, list[Want]] = {}
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
@@ -267,13 +265,14 @@ class Handovers:
                 context.levels_changed = True
                 for peer in waiting.pop(ref).want.sources:
                     if peer.link and peer.link.common:
-                        self._answer(peer.link, lane, ref)
+                        peer.link.say(Covered(lane.id, ref))
             elif not self.may_follow(ref, named):
-                self._probe(lane, named)
+                if paging:
+                    self._probe(lane, named)
             elif (
                 chains.holds(lane, ref)
                 or lane.is_old(ref)
-                or lane.is_skipped(ref)
+                or chains.has_passed(lane, ref)
                 or chains.marks.may_have_forgotten(lane, ref)
             ):
                 self._vouch(lane, ref, named)
@@ -290,7 +289,7 @@ class Handovers:
             del self.named[lane]
 
     def _probe(self, lane: Lane, named: Named) -> None:
-        """Peers that have delivered a batch of a closed epoch name it only if it is their head."""
+        """A batch of a closed epoch needs an honest set, whose vouches may be on pages yet unread."""
         context, want = self._context, named.want
         if not named.probes:
             named.probe_at = min(named.probe_at, context.now + context.timing.lag)
