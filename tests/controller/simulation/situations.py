@@ -1,13 +1,16 @@
 """What several scripted scenarios share. `World.rest` and `World.settle` judge every promise, so a scenario
 asserts only what is particular to it."""
 
-from rbfoundry.controller.config import Limits
+from math import inf
+
+from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
 from testbed.controller.liar import silent
 from testbed.controller.world import World
 
 SHARE = 2048  # four short lines, each in a batch of its own
 SCANT = Limits(history_bytes=1)  # it keeps only each lane's share
+NO_ROUNDS = Limits(history_bytes=1, timing=Timing(stuck=inf))  # so that none makes up for a fault
 INIT, ECHO, READY = range(3)  # the types of Bracha's protocol
 
 
@@ -36,7 +39,7 @@ def payloads(world, *signed):
 
 def only_b_hears_a(world, count=1, size=0):
     """Under a model without liars, b delivers lines of a that nobody else has heard of."""
-    world.cut("ab", [label for label in world.roster if label not in "ab"])
+    world.cut("ab", "cdefg")
     lines = world.send("a", count, size)
     world.run(0.1)
     assert world.got("b")[-count:] == lines
