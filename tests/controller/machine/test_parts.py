@@ -96,10 +96,10 @@ def test_positions_of_every_run_and_replay_stay_valid_and_no_others():
         rig.run()
     assert len(given) > 6
     for position, last in given.items():
-        assert [int(event.payload) for event in rig["a"].open_reader(position).read()] == [
-            *range(last + 1, 6)
-        ]
-    for position in {each + step for each in given for step in (-1, 1)} - {0, *given}:
+        rig.readers["a"], rig.events["a"] = rig["a"].open_reader(position), []
+        rig.run()
+        assert [int(payload) for payload in rig.got("a")] == [*range(last + 1, 6)]
+    for position in {each + step for each in given for step in (-9, 9)}:
         with pytest.raises(InputError, match="expected one that this disk can have given out"):
             rig["a"].open_reader(position)
 

@@ -68,6 +68,7 @@ class Deliveries:
                     lane.wake(self._context.now)
                     return
             lane.tasks.popleft()
+            lane.tasks_done += 1
 
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
@@ -114,6 +115,9 @@ class Deliveries:
             self._log.add_missed(lane, path.lines)
         elif path.gap and done:
             self._skip(lane, done, path.lines)
+            if not path.waypoints and lane.is_old(done):  # or a liar could name one old place after another
+                certificate, round, slot = lane.state.old_before
+                lane.state.skipped = certificate, round, slot - 1
         for waypoint in reversed(path.waypoints):
             stride = []
             ref: Ref | None = waypoint
@@ -132,7 +136,7 @@ class Deliveries:
         lost_ground = lines >= chase.lines and context.now < chase.ended_at + context.timing.overdue
         setbacks = chase.setbacks + 1 if lost_ground else 0
         if setbacks < _MOST_SETBACKS:
-            lane.fills_gap, lane.walks, context.levels_changed = True, False, True
+            lane.fills_gap, lane.walks = True, False
             stretches = yield from self._fetching.trace(lane, last)
             begun = False
             for ref, length in reversed(stretches):
@@ -144,7 +148,7 @@ class Deliveries:
                     yield from self._follow(lane, (yield from self._find(lane, ref, None)))
                     self._age(lane, ref)
                     lane.walks = False
-            lane.fills_gap, lane.walks, context.levels_changed = False, True, True
+            lane.fills_gap, lane.walks = False, True
         self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:

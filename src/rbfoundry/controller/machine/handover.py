@@ -32,6 +32,8 @@ from rbfoundry.controller.machine.wire import (
     pack,
 )
 
+_NEAR = 32  # the entries below a stable one that are looked at for its ancestors
+
 
 class _Vouch(msgspec.Struct, array_like=True, gc=False):
     header: Header
@@ -56,9 +58,14 @@ class _Reading:
 
     def __init__(self) -> None:
         self.rest: Ref | None = None  # the highest entry that it has yet to see
-        self.asked = False
+        self.asked: Ref | None = None  # where the page that it waits for begins
         self.put_off: Ref | None = None  # the highest that it could not follow, and had no room to keep
         self.resume_at = 0.0
+        self.since = 0.0  # when it was last left with nothing to read
+
+    @property
+    def is_unread(self) -> bool:
+        return bool(self.rest or self.asked or self.put_off)
 
 
 class _Writing:
@@ -145,11 +152,23 @@ class Handovers:
 
         def settle() -> None:
             self._confirm(lane, ref)
-            if self._context.epoch is epoch:
+            if self._context.epoch is epoch and self._store.get(self._key(lane, ref)) is not None:
                 vouch.settled = True
                 self._store.put(self._key(lane, ref), pack(vouch))
+                self._shorten(lane, ref)
 
         self._deliveries.deliver(lane, ref, vouch.header, settle)
+
+    def _shorten(self, lane: Lane, stable: Ref) -> None:
+        """The list need not keep what a stable batch brings with it, or what was skipped, in an open epoch."""
+        chains = self._chains
+        for ref, vouch in self._list(lane, stable, _NEAR):
+            skipped = vouch.settled and not chains.has_delivered(lane, ref) and not chains.is_head(lane, ref)
+            brought = (
+                ref != stable and chains.has_delivered(lane, stable) and chains.descends(lane, stable, ref)
+            )
+            if (skipped or brought) and self._is_past(lane, ref):
+                self._store.put(self._key(lane, ref), None)
 
     def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
         del self.named[lane][ref]
@@ -185,15 +204,16 @@ class Handovers:
         page = max(1, min(self._context.limits.heads, MAX_HEADERS) // 2)
         while frame.room > 0 and (writing.pages or writing.fresh or writing.more or not writing.complete):
             headers, writing.fresh = writing.fresh, []
-            more, writing.more = list(writing.more.items()), {}
+            more, writing.more, answers = list(writing.more.items()), {}, []
             while writing.pages and len(headers) + page <= MAX_HEADERS:
                 lane = next(iter(writing.pages))
                 start = writing.pages.pop(lane)
                 found = self._list(lane, start, page + 1)
+                answers += [lane.id] if start else []
                 headers += [vouch.header for _, vouch in found[:page]]
                 more += [(lane.id, ref) for ref, _ in found[page:]]
             writing.complete |= not writing.pages
-            frame.add(pack(Handover(headers, more, writing.complete)))
+            frame.add(pack(Handover(headers, more, writing.complete, answers)))
 
     # The peers' lists.
 
@@ -203,12 +223,13 @@ class Handovers:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
             if ref.epoch >= context.running.id:
                 raise Malformed("a handover of a batch that is not of an earlier epoch")
-            reading = self._reading[link].get(lane)
-            if reading and reading.asked and ref == reading.rest:
-                reading.rest, reading.asked = None, False
             self._on_named(link, lane, ref, header)
         for id, ref in handover.more:
             self._note_rest(link, context.lane(id), ref)
+        for id in handover.answers:
+            if reading := self._reading[link].get(lane := context.lane(id)):
+                reading.asked = None
+                lane.stir()
         link.handed_over |= handover.complete
         self._context.levels_changed = True
 
@@ -244,8 +265,10 @@ class Handovers:
 
     def _note_rest(self, link: Link, lane: Lane, ref: Ref) -> None:
         reading = self._reading[link].setdefault(lane, _Reading())
+        if not reading.is_unread:
+            reading.since = self._context.now
         if reading.rest is None or ref > reading.rest:
-            reading.rest, reading.asked = ref, False
+            reading.rest = ref
         self.named.setdefault(lane, {})
         lane.stir()
 
@@ -257,7 +280,7 @@ class Handovers:
         if (waiting := self.named.get(lane)) is None:
             return
         context, chains = self._context, self._chains
-        paging = any(each[lane].rest or each[lane].put_off for each in self._reading.values() if lane in each)
+        paging = any(each[lane].is_unread for each in self._reading.values() if lane in each)
         by_peer: dict[Peer, list[Want]] = {}
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
@@ -304,7 +327,7 @@ class Handovers:
     def _read_on(self, link: Link, lane: Lane, reading: _Reading) -> bool:
         """Ask for the next page once there is room. Returns whether any of the list is unread."""
         context, waiting = self._context, self.named[lane]
-        if reading.rest is None and reading.put_off:
+        if reading.rest is None and reading.put_off and not reading.asked:
             if context.now < reading.resume_at:
                 lane.wake(reading.resume_at)
                 return True
@@ -317,9 +340,9 @@ class Handovers:
                 for ref in its:
                     for peer in waiting.pop(ref).want.sources:
                         self._put_off(peer.link, lane, ref)
-            reading.asked = True
             link.say(More(lane.id, reading.rest))
-        return bool(reading.rest or reading.put_off)
+            reading.rest, reading.asked = None, reading.rest
+        return reading.is_unread
 
     def _put_off(self, link: Link | None, lane: Lane, ref: Ref) -> None:
         if link and link in self._reading:
@@ -329,14 +352,19 @@ class Handovers:
             lane.wake(reading.resume_at)
 
     def is_level(self, link: Link) -> bool:
-        """Whether this member vouches for all that the peer has handed over, as far as it may."""
-        if not link.handed_over or any(lane.fills_gap for lane in self._context.lanes.values()):
+        """Whether this member vouches for all that the peer has handed over, as far as it may.
+
+        Once it has, it gets a while for each new batch, since a liar can keep them coming.
+        """
+        if not link.handed_over:
             return False
+        due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
         for reading in self._reading[link].values():
-            if any(ref and not self._is_closed(ref) for ref in (reading.rest, reading.put_off)):
+            refs = reading.rest, reading.asked, reading.put_off
+            if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):
                 return False
         return not any(
-            named.vouchers & link.peer.bit and self.may_follow(ref, named)
+            named.since <= due and named.vouchers & link.peer.bit and self.may_follow(ref, named)
             for waiting in self.named.values()
             for ref, named in waiting.items()
         )
@@ -349,7 +377,9 @@ class Handovers:
         if self._forgetting is None:
             links = [peer.link for peer in context.running.peers]
             if not all(link and link.handed_over and self.is_level(link) for link in links) or any(
-                reading.rest for readings in self._reading.values() for reading in readings.values()
+                reading.rest or reading.asked
+                for readings in self._reading.values()
+                for reading in readings.values()
             ):
                 return
             self._forgetting = self._forget(context.running.certificate.closed_before)

@@ -100,8 +100,7 @@ class Watch:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
-        fills = any(lane.fills_gap for lane in context.lanes.values())
-        return "behind" if hangs or outdated or fills or self._lacks(context.timing.stall) else "up"
+        return "behind" if hangs or outdated or self._lacks(context.timing.stall) else "up"
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link

@@ -58,6 +58,7 @@ class Lane:
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
         self.tasks: deque[Iterator[bool]] = deque()  # deliveries; each yields whether it must now wait
+        self.tasks_done = 0
         self.fills_gap = False  # the first of those is at work on what comes before its window
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress

@@ -42,7 +42,7 @@ class _Queue:
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
         self.unconfirmed: dict[Ref, _Unconfirmed] = {}
-        self.lines = self.weight = 0  # of those
+        self.lines = self.weight = 0  # of those that are in open epochs
         self.since = math.inf  # when one was last confirmed, or the first was signed
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
@@ -59,7 +59,8 @@ class Origin:
     def __init__(self, context: Context, chains: Chains, voting: Voting) -> None:
         self._context, self._chains, self._voting = context, chains, voting
         self._queues = _Queue(), _Queue()
-        self._tickets = self._time = 0
+        self._tickets = self._time = 0  # the highest that have been given out
+        self._signed_ticket = self._signed_time = 0  # and that have been signed
         for urgent, queue in enumerate(self._queues):
             prefix = rows.lane_key(rows.UNCONFIRMED, 2 * context.number + urgent)
             for key, data in context.store.scan(prefix):
@@ -70,7 +71,7 @@ class Origin:
 
     @property
     def unconfirmed(self) -> int:
-        return sum(queue.lines for queue in self._queues)
+        return sum(batch.lines for queue in self._queues for batch in queue.unconfirmed.values())
 
     @property
     def waiting_since(self) -> float:
@@ -122,18 +123,54 @@ class Origin:
         if len(queue.waiting) == 1:
             lane.stir()
 
-    def begin_epoch(self, new_certificate: bool) -> None:
-        """A clock that has run ahead bears on versions only until the next certificate."""
-        for queue in self._queues:
+    def end_epoch(self, new_certificate: bool) -> None:
+        """Versions rise with the certificate, so nothing may be left that a later broadcast has overtaken.
+
+        A clock that has run ahead bears on versions only until then.
+        """
+        for urgent, queue in enumerate(self._queues):
+            lane = self._context.own_lane(bool(urgent))
+            while new_certificate and queue.waiting and queue.waiting[0].ticket < self._signed_ticket:
+                if not (lane.caught_up and self._sign(lane, queue)):
+                    break
             queue.unstarted.clear()
         if new_certificate:
-            self._time = 0
-            for queue in self._queues:
-                queue.waiting = deque(line._replace(time=line.clock) for line in queue.waiting)
+            self._signed_time = 0
+            self._restamp(0)
+
+    def _restamp(self, floor: int) -> None:
+        """Give the waiting lines times above `floor`, in the order in which they came."""
+        waiting = [(line, queue) for queue in self._queues for line in queue.waiting]
+        self._time = floor
+        for queue in self._queues:
+            queue.waiting.clear()
+        for line, queue in sorted(waiting, key=lambda each: each[0].ticket):
+            self._time = max(line.clock, self._time + 1)
+            queue.waiting.append(line._replace(time=self._time))
+
+    def count_closed(self) -> None:
+        """Batches of a closed epoch go only with a later one, so they must leave room for it."""
+        closed = self._context.running.certificate.closed_before
+        for queue in self._queues:
+            batches = [batch for ref, batch in queue.unconfirmed.items() if ref.certificate >= closed]
+            queue.lines, queue.weight = (
+                sum(each.lines for each in batches),
+                sum(each.weight for each in batches),
+            )
 
     def resume(self, lane: Lane) -> None:
         """Go on with the unconfirmed batches of this epoch, whether this folder or a lost one signed them."""
         context, chains, queue = self._context, self._chains, self._queues[lane.urgent]
+        heads = [(each, each.state.highest) for each in (context.own_lane(False), context.own_lane(True))]
+        records = [
+            chains.record(each, ref)
+            for each, ref in heads
+            if ref and ref.certificate == context.running.id[0]
+        ]
+        floor = max((record.time for record in records if record), default=0)
+        if floor > self._signed_time:  # an earlier run signed it, whose clock may have been ahead
+            self._signed_time = floor
+            self._restamp(floor)
         ref = lane.state.highest
         for _ in range(context.limits.window):
             if not ref or ref.epoch != context.running.id or chains.has_passed(lane, ref):
@@ -170,7 +207,8 @@ class Origin:
         for each in taken:
             time = max(each.time, time + 1)
             lines.append(Line(each.payload, time, time - each.clock, each.lifetime))
-        self._time = max(self._time, time)
+        self._time, self._signed_time = max(self._time, time), max(self._signed_time, time)
+        self._signed_ticket = max(self._signed_ticket, taken[-1].ticket)
         size = sum(len(each.payload) for each in taken)
         filling = 2 * (queue.lines + len(lines)) >= limits.window or (
             2 * (queue.weight + max(size, LEAST_WEIGHT)) >= min(limits.window_bytes, context.share)
@@ -234,8 +272,10 @@ class Origin:
 
     def _add(self, queue: _Queue, ref: Ref, batch: _Unconfirmed) -> None:
         queue.unconfirmed[ref] = batch
-        queue.lines += batch.lines
-        queue.weight += batch.weight
+        epoch = self._context.epoch
+        if epoch is None or ref.certificate >= epoch.certificate.closed_before:
+            queue.lines += batch.lines
+            queue.weight += batch.weight
         queue.since = min(queue.since, self._context.now)
 
     def confirm(self, lane: Lane, stable: Ref) -> None:
@@ -252,8 +292,9 @@ class Origin:
         )
         for ref, batch in done + [(ref, queue.unconfirmed.pop(ref)) for ref in lost]:
             context.store.put(rows.ref_key(rows.UNCONFIRMED, lane.id, ref), None)
-            queue.lines -= batch.lines
-            queue.weight -= batch.weight
+            if ref.certificate >= closed:
+                queue.lines -= batch.lines
+                queue.weight -= batch.weight
             queue.since = context.now if queue.unconfirmed else math.inf
             if ref not in lost and chains.has_delivered(lane, ref):
                 context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]

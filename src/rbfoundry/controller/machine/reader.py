@@ -2,9 +2,11 @@
 
 No member can tell an old copy of its folder from a restart. So a program that gives no position is in *doubt*
 of every batch that it may have had in any earlier run: all up to the highest that its origin had signed when
-it first said `CaughtUp` in this one. The doubt is saved, because the program may come back with a position
-from the middle of the replay.
+it first said `CaughtUp` in this one. The doubt is saved with the program's positions, because the program may
+come back with one from the middle of the replay.
 """
+
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -14,68 +16,72 @@ from rbfoundry.controller.machine.batches import Line, line_id, read_body, versi
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.log import Lines, Log
+from rbfoundry.controller.machine.positions import Doubt, Positions, Run
 from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
-_MOST_REPLAYS = 8
-
-
-class Doubt(msgspec.Struct):
-    through: int = 0  # every event up to this number
-    lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
-    bounds: dict[int, Place] = {}
-    keys: int | None = None  # once all lanes have bounds: keys with this number or higher are new
 
 
 class Readers:
     def __init__(self, context: Context, chains: Chains, log: Log, first_start: bool) -> None:
         self.context, self.chains, self.log = context, chains, log
+        self.positions = Positions(context.store)
+        self.positions.start(log.last, first_start, context.world.random_bytes(8))
         self.first_start = first_start  # until a peer shows that it is not
-        self.bounds: dict[int, Place] = {}  # of this run
-        self.offered = log.last  # the last event that the program may have had
-        self.opened = self.saved = 0  # how many doubts have been written, and how many are on disk
+        self.bounds: dict[int, Place] = {}  # of this start
+        self.offered = log.last  # the last event that the program with the bookmark may have had
+        self.given = log.last  # the same for any program
+        self.opened = self.saved = 0  # how many readers have been opened, and how many are on disk
         self.at_start = log.last
+        self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
+        self._covered = 0  # every reader has positions for more than so many events
         self._seen: dict[int, Place] = {}
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
-        # The last counts. The others come back into force as newcomers finish their replays.
-        self._doubts = [rows.read_note(context.store, "doubt", Doubt, Doubt())]
-        self._suspect = not (first_start or context.lanes)  # the folder may lack what programs have had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._save_at: float | None = None
         for id in (2 * context.number, 2 * context.number + 1):
             self.bounds[id] = self.seen(id)
 
     def open(self, after: int | None, from_oldest: bool) -> "Reader":
-        log = self.log
-        if after is not None:
-            if not log.has_given_out(after):
-                self._suspect = True
-                raise InputError(
-                    f"the position is {after}: expected one that this disk can have given out, "
-                    f"the last of which is {log.position(log.last)}. "
-                    "If the disk is new or an old copy, start without a position"
-                )
-            return Reader(self, log.number(after), self._doubt, blind=False)
-        done = 0 if from_oldest else self._handled
+        log, positions, blind = self.log, self.positions, after is None
         doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
-        if from_oldest and not self._suspect:
-            self._doubts = [*self._doubts[-_MOST_REPLAYS:], doubt]
-        else:
-            self._doubts = [doubt]
-            log.begin_replay(done)
-        self._save_doubt()
-        return Reader(self, done, doubt, blind=True, visits=from_oldest)
+        if after is None and doubt != Doubt():
+            done = 0 if from_oldest else self._handled
+            after = done + positions.begin(done, log.last, doubt).offset
+        position = after or 0
+        run = positions.find(position)
+        if run is None or position - run.offset > min(run.last, log.last):
+            raise InputError(
+                f"the position is {after}: expected one that this disk can have given out. "
+                "If the disk is new or an old copy, start without a position"
+            )
+        reader = Reader(self, run, position - run.offset, blind, visits=from_oldest)
+        self._readers[reader] = None
+        self._covered = 0
+        self._update(reader)
+        reader.opened = self.opened = self.opened + 1
+        return reader
 
-    @property
-    def _doubt(self) -> Doubt:
-        return self._doubts[-1]
+    def save(self) -> None:
+        """An event is committed together with every open reader's position for it."""
+        if self.log.last >= self._covered:
+            for reader in self._readers:
+                self._update(reader)
+            self._covered = min((reader.tail.last for reader in self._readers), default=1 << 62)
 
-    def end_replay(self, doubt: Doubt) -> None:
-        """A newcomer has read the whole log, so it cannot come back with a position from its replay."""
-        if any(each is doubt for each in self._doubts[1:]):
-            self._doubts = [each for each in self._doubts if each is not doubt]
-            self._save_doubt(waits=False)
+    def _update(self, reader: "Reader") -> None:
+        context = self.context
+        run = reader.tail = self.positions.cover(reader.tail, self.log.last)
+        doubt = run.doubt
+        if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
+            doubt.bounds = self.bounds | doubt.bounds
+            numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
+            if doubt.keys is None and all(
+                {2 * each, 2 * each + 1} <= doubt.bounds.keys() for each in numbers
+            ):
+                doubt.keys = len(context.numbered)
+            self.positions.save(run)
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -101,28 +107,28 @@ class Readers:
     def on_heard(self) -> None:
         for id in sorted(self._told):
             self.bounds[id] = self._seen[id]
-        if self._doubt.lanes and not self._told <= self._doubt.bounds.keys():
-            self._save_doubt()
         self._told.clear()
+        for reader in self._readers:
+            self._update(reader)
 
     def deny_first_start(self) -> None:
-        self.first_start, self._suspect, self._doubts = False, True, [self._doubt]
-        self._doubt.lanes = True
-        self.log.jump(self.offered)
-        self._save_doubt()
-
-    def _save_doubt(self, waits: bool = True) -> None:
-        context, doubt = self.context, self._doubt
-        doubt.bounds = self.bounds | doubt.bounds
-        numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
-        if doubt.keys is None and all({2 * each, 2 * each + 1} <= doubt.bounds.keys() for each in numbers):
-            doubt.keys = len(context.numbered)
-        rows.write_note(context.store, "doubt", doubt)
-        self.opened += waits
+        """The positions that count up from 0 were the lost folder's too, so no more are given out."""
+        self.first_start, positions = False, self.positions
+        if root := positions.find(0):
+            root.last = min(root.last, self.given)
+            positions.save(root)
+            for run in [root, *(reader.tail for reader in self._readers)]:
+                tail = positions.cover(run, self.log.last)
+                tail.doubt.lanes = True
+                positions.save(tail)
+        for reader in self._readers:
+            self._update(reader)
+            reader.opened = self.opened = self.opened + 1
 
     def handled(self, position: int) -> float:
         """Returns when it will be saved."""
-        self._handled = self.log.number(position)
+        if run := self.positions.find(position):
+            self._handled = min(position - run.offset, run.last, self.log.last)
         if self._save_at is None:
             self._save_at = self.context.now + self.context.timing.save
         return self._save_at
@@ -141,9 +147,11 @@ class Readers:
 
 
 class Reader:
-    def __init__(self, readers: Readers, done: int, doubt: Doubt, blind: bool, visits: bool = False) -> None:
+    def __init__(self, readers: Readers, run: Run, done: int, blind: bool, visits: bool) -> None:
         self._readers, self._log = readers, readers.log
-        self._done, self._doubt, self._blind = done, doubt, blind
+        self._run = self.tail = run  # the one that it is in, and the last of its series
+        self._done, self._blind = done, blind
+        self.opened = 0  # it gives out nothing until its positions are on disk
         self._visits = visits  # it has nothing to do with the position that `handled` saves
         self._lines: tuple[int, Lines, list[Line]] | None = None  # the entry that it is in the middle of
         self._newest = (0, 0)
@@ -151,16 +159,18 @@ class Reader:
     @property
     def position(self) -> int:
         """Of the last event that it has read."""
-        return self._log.position(self._done)
+        while self._done > self._run.last:
+            self._run = self._readers.positions.following(self._run)
+        return self._done + self._run.offset
 
     def read(self, limit: int = 1024) -> list[Event]:
         """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
         readers, log = self._readers, self._log
-        if readers.saved < readers.opened or (readers.first_start and not readers.context.heard):
+        if readers.saved < self.opened or (readers.first_start and not readers.context.heard):
             return []
         events: list[Event] = []
         size, now = 0, readers.context.world.time_ns() / 1e9
-        last, doubt = log.durable, self._doubt
+        last, doubt = log.durable, self.tail.doubt
         if not readers.context.heard and (self._blind or (doubt.lanes and doubt.keys is None)):
             last = min(last, readers.at_start)
         while self._done < last and len(events) < limit and size < _MOST_BYTES:
@@ -171,8 +181,7 @@ class Reader:
             log.readings[self] = self._done, readers.context.world.monotonic()
         if not self._visits:
             readers.offered = max(readers.offered, self._done)
-        elif not events and self._done >= self._doubt.through:
-            readers.end_replay(self._doubt)
+        readers.given = max(readers.given, self._done)
         return events
 
     def _next(self) -> Event:
@@ -184,9 +193,9 @@ class Reader:
                 return self._pruned(min(first - 1, log.durable))
             if not isinstance(entry, Lines):
                 self._done, event = last, entry.event
-                if isinstance(event, Delivery) and last <= self._doubt.through:
-                    return Replayed(last, event.origin, event.id, event.payload, event.version, event.time)
-                return msgspec.structs.replace(event, position=log.position(last))
+                if isinstance(event, Delivery) and last <= self.tail.doubt.through:
+                    event = Replayed(0, event.origin, event.id, event.payload, event.version, event.time)
+                return msgspec.structs.replace(event, position=self.position)
             body = self._readers.chains.body(self._readers.context.lanes[entry.lane], entry.ref)
             if body is None:
                 return self._pruned(last)
@@ -202,16 +211,16 @@ class Reader:
 
     def _pruned(self, last: int) -> Missed:
         count, self._done, self._log.missed = last - self._done, last, True
-        return Missed(self._log.position(last), None, count)
+        return Missed(self.position, None, count)
 
     def _event(self, number: int, entry: Lines, index: int, line: Line) -> Delivery | Replayed:
-        position, origin = self._log.position(number), self._readers.context.lanes[entry.lane].name
+        position, origin = self.position, self._readers.context.lanes[entry.lane].name
         id, stamp = line_id(entry.ref, index), (entry.ref.certificate, line.time)
         late, self._newest = stamp < self._newest, max(stamp, self._newest)
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(entry.ref.place, line.time, id)
-        if number <= self._doubt.through or self._is_foreign(entry) or self._doubts(entry):
+        if number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
 
@@ -224,10 +233,10 @@ class Reader:
         )
 
     def _doubts(self, entry: Lines) -> bool:
-        doubt, readers = self._doubt, self._readers
-        if not (doubt.lanes or (self._blind and not readers.first_start)):
+        doubt = self.tail.doubt
+        if not doubt.lanes:
             return False
         if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
             return False
-        bound = doubt.bounds.get(entry.lane) or readers.bounds.get(entry.lane)
+        bound = doubt.bounds.get(entry.lane)
         return bound is None or entry.stray or entry.ref.place <= bound

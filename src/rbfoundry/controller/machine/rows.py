@@ -24,6 +24,7 @@ INSTANCE = b"i"  # lane, slot
 TIPS = b"t"  # lane: what the member vouches for in this epoch
 NAMED = b"v"  # lane, ref in descending order: a batch of an earlier epoch that it vouches for
 ENTRY = b"l"  # the number of the entry's last event
+RUN = b"g"  # the last position that is reserved for it
 OWN = b"o"  # hash: the lane and ref of a batch of the member's own key
 UNCONFIRMED = b"u"  # lane, ref
 UNSENT = b"w"  # number: a payload that an upgrade has left for the origin

@@ -9,7 +9,7 @@
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles` |
 | 8 and 10, hand over and close | `handover` |
-| 12, start | `starting`, `reader` |
+| 12, start | `starting`, `reader`, `positions` |
 """
 
 import math
@@ -65,7 +65,7 @@ class Rules:
         context = self.context = Context(keys, chain, store, world, limits)
         self.epochs = Epochs(context, Bundles(context))
         self.epochs.give(given, bundle)
-        self.log = Log(context, jumps=not first_start)
+        self.log = Log(store)
         chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
         self.readers = Readers(context, chains, self.log, first_start)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
@@ -97,6 +97,7 @@ class Rules:
         self.voting.save()
         self.vouching.save()
         self.log.save()
+        self.readers.save()
         self.context.save_lanes()
 
     # Epochs and links.
@@ -106,6 +107,7 @@ class Rules:
         for peer in self.context.peers.values():
             peer.index = epoch.certificate.index.get(peer.key, -1)
             peer.bit = 1 << peer.index if peer.index >= 0 else 0
+        self.origin.count_closed()
         epoch.peers = [peer for peer in self.context.peers.values() if peer.bit]
         self.on_links_changed()
 
@@ -118,9 +120,9 @@ class Rules:
             epochs.save_removal()
             self.removed = True
         elif epoch := epochs.open(epochs.coming):
+            self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             self.voting.end_epoch()
             self.vouching.end_epoch()
-            self.origin.begin_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             epochs.commit()
             for link in list(context.links):
                 link.begin_epoch(common=False)
@@ -303,7 +305,7 @@ class Rules:
 
     def _beat(self) -> None:
         self.vouching.tell_all()
-        self.watch.changed = True
+        self.watch.changed = self.context.levels_changed = True
         self.fetching.sweep()
         self.log.slowest(self.context.now - self.context.timing.stall)  # it forgets readers that have gone
         self.epochs.earn()

@@ -77,6 +77,7 @@ class Starting:
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
+        self._deliveries: dict[Lane, int] = {}  # how many must be done, once it holds what it must
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
     def on_hello(self, link: Link, hello: Hello) -> None:
@@ -174,11 +175,11 @@ class Starting:
             )
         _, slots, refs = self._goals[lane]
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
-        if lane.tasks:
-            return False
         if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False
-        del self._goals[lane]
+        if lane.tasks_done < self._deliveries.setdefault(lane, lane.tasks_done + len(lane.tasks)):
+            return False
+        del self._goals[lane], self._deliveries[lane]
         self._wants.pop(lane, None)
         return True

@@ -148,6 +148,7 @@ class Handover(_Message, frozen=True, tag=5):
     headers: Annotated[list[Header], Meta(max_length=MAX_HEADERS)]
     more: Annotated[list[tuple[Small, Ref]], Meta(max_length=1 << 16)]
     complete: bool  # every lane has now been covered, here or in `more`
+    answers: Annotated[list[Small], Meta(max_length=1 << 16)] = []  # the lanes whose `More` it answers
 
 
 class More(_Message, frozen=True, tag=6):
