@@ -53,7 +53,7 @@ class Liar:
         self._world, self._tap = world, world.tap
         self._group = world.operator.chain.first.group
         self.dialled = set()
-        self._voted, self._pieces_from = set(), {}
+        self._voted = set()
 
     # What the network calls. It hides every certificate, and lets everyone in.
 
@@ -78,7 +78,6 @@ class Liar:
 
     def connected(self, peer, known):
         self.epochs.pop(peer.label, None)
-        self._pieces_from[peer.label] = 1  # the first `Hello` counts as one
 
     def disconnected(self, peer):
         pass
@@ -94,8 +93,6 @@ class Liar:
                     self.epochs[label] = message.certificate, message.round
                     if label in manners.greets:
                         self.greet(label)
-                    if label in manners.acknowledges:
-                        self.say([label], wire.Received(self._pieces_from[label]))
                 case wire.Vote():
                     self._echo(message)
                 case wire.Status() if label in manners.vouches:
@@ -108,9 +105,8 @@ class Liar:
                     self.ready([label], (message.certificate, message.round))
                 case wire.Fetch():
                     self._serve(label, message)
-                case wire.Batch() if label in manners.acknowledges:
-                    self._pieces_from[label] += 1
-                    self.say([label], wire.Received(self._pieces_from[label]))
+                case wire.Ping() if label in manners.acknowledges:
+                    self.say([label], wire.Received(message.nonce))
 
     def _echo(self, vote):
         hash = self._tap.hash_of(vote.batch)

@@ -39,7 +39,7 @@ MUTANTS = {
     "no-following": [first("quorums:Quorums.is_honest", "return False")],
     "vouch-without-holding": [Patch("handover:Handovers.advance", "chains.holds(lane, ref)", "True")],
     "skipped-is-refused": [
-        without("handover:Handovers._is_past", "lane.is_skipped(ref)"),
+        without("handover:Handovers._is_past", "self._chains.has_passed("),
         first("handover:Handovers._vouch", "if lane.is_skipped(ref): return"),
     ],
     "old-must-be-held": [without("handover:Handovers.advance", "lane.is_old(ref)")],

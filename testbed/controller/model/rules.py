@@ -195,7 +195,8 @@ class Rules:
                     raise Violation("skipped inside the window")
                 if old and self.mutant == "old-is-silent":
                     break
-                return me._replace(skipped_to=self.lane.place[batch], missed=True), new
+                last = me.old_to if old and not new else self.lane.place[batch]
+                return me._replace(skipped_to=last, missed=True), new
             new, batch = new | 1 << batch, self.lane.parent[batch]
         return me, new
 

@@ -58,6 +58,15 @@ class Deliveries:
         if len(lane.tasks) == 1:
             self.advance(lane)
 
+    def end_epoch(self) -> None:
+        """What is delivered must be in the handover, so no delivery outlives its epoch."""
+        for lane in self._context.lanes.values():
+            for task in lane.tasks:
+                task.close()
+            lane.tasks_done += len(lane.tasks)
+            lane.tasks.clear()
+            lane.gap, lane.walks = None, False
+
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
             for waits in lane.tasks[0]:
@@ -72,7 +81,7 @@ class Deliveries:
 
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
-    ) -> Iterator[bool]:
+    ) -> Generator[bool, None, None]:
         lane.walks = True
         path = yield from self._find(lane, head, header)
         if path.gap and path.before and when_stable:
@@ -136,7 +145,7 @@ class Deliveries:
         lost_ground = lines >= chase.lines and context.now < chase.ended_at + context.timing.overdue
         setbacks = chase.setbacks + 1 if lost_ground else 0
         if setbacks < _MOST_SETBACKS:
-            lane.fills_gap, lane.walks = True, False
+            lane.gap, lane.walks = last, False
             stretches = yield from self._fetching.trace(lane, last)
             begun = False
             for ref, length in reversed(stretches):
@@ -148,7 +157,7 @@ class Deliveries:
                     yield from self._follow(lane, (yield from self._find(lane, ref, None)))
                     self._age(lane, ref)
                     lane.walks = False
-            lane.fills_gap, lane.walks = False, True
+            lane.gap, lane.walks = None, True
         self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:

@@ -148,11 +148,10 @@ class Handovers:
 
     def _on_stable(self, lane: Lane, ref: Ref, vouch: _Vouch) -> None:
         """Rule 4."""
-        epoch = self._context.epoch
 
         def settle() -> None:
             self._confirm(lane, ref)
-            if self._context.epoch is epoch and self._store.get(self._key(lane, ref)) is not None:
+            if self._store.get(self._key(lane, ref)) is not None:
                 vouch.settled = True
                 self._store.put(self._key(lane, ref), pack(vouch))
                 self._shorten(lane, ref)
@@ -160,7 +159,7 @@ class Handovers:
         self._deliveries.deliver(lane, ref, vouch.header, settle)
 
     def _shorten(self, lane: Lane, stable: Ref) -> None:
-        """The list need not keep what a stable batch brings with it, or what was skipped, in an open epoch."""
+        """In an open epoch, the list needs neither a stable batch's ancestors nor what was skipped."""
         chains = self._chains
         for ref, vouch in self._list(lane, stable, _NEAR):
             skipped = vouch.settled and not chains.has_delivered(lane, ref) and not chains.is_head(lane, ref)
@@ -365,8 +364,9 @@ class Handovers:
                 return False
         return not any(
             named.since <= due and named.vouchers & link.peer.bit and self.may_follow(ref, named)
-            for waiting in self.named.values()
+            for lane, waiting in self.named.items()
             for ref, named in waiting.items()
+            if not lane.is_in_gap(ref)
         )
 
     # Rule 10.
@@ -391,8 +391,6 @@ class Handovers:
     def _forget(self, before: int) -> Iterator[None]:
         chains = self._chains
         for lane in list(self._context.lanes.values()):
-            while lane.tasks:
-                yield
             for ref, _ in self._list(lane):
                 if self._is_closed(ref) and chains.has_delivered(lane, ref):
                     chains.marks.pin(lane, ref)

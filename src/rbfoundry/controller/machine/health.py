@@ -134,8 +134,9 @@ class Watch:
             for ref in tally.lacking
         ) or any(
             named.since <= due and is_honest(named.vouchers & present)
-            for waiting in self._handovers.named.values()
-            for named in waiting.values()
+            for lane, waiting in self._handovers.named.items()
+            for ref, named in waiting.items()
+            if not lane.is_in_gap(ref)
         )
 
     def _warnings(self, faults_left: int) -> list[str]:

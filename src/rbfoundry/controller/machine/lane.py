@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Generator
 
 import msgspec
 
@@ -57,9 +57,9 @@ class Lane:
         self.caught_up = False  # rule 12: until then the member neither signs nor votes here
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
-        self.tasks: deque[Iterator[bool]] = deque()  # deliveries; each yields whether it must now wait
+        self.tasks: deque[Generator[bool, None, None]] = deque()  # deliveries; each yields whether it waits
         self.tasks_done = 0
-        self.fills_gap = False  # the first of those is at work on what comes before its window
+        self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
@@ -73,6 +73,10 @@ class Lane:
 
     def is_old(self, ref: Ref) -> bool:
         return ref < self.state.old_before
+
+    def is_in_gap(self, ref: Ref) -> bool:
+        """Whether it will be old once the present delivery is done."""
+        return self.gap is not None and ref[:3] <= self.gap[:3]
 
     def is_skipped(self, ref: Ref) -> bool:
         return ref[:3] <= self.state.skipped

@@ -269,7 +269,7 @@ class Machine(Rules):
     def _commit(self) -> bool:
         context = self.context
         self.save()
-        commit = _Commit(context.effects, self.log.last, self.readers.opened)
+        commit = _Commit(context.effects, self.log.last, self.readers.positions.writes)
         context.effects = Effects()
         if not context.store.changed:
             self._release(commit)
@@ -284,9 +284,9 @@ class Machine(Rules):
             self._release(commit)
 
     def _release(self, commit: "_Commit") -> None:
-        log, readers = self.log, self.readers
-        commit.effects.readable |= (log.durable, readers.saved) != (commit.events, commit.doubts)
-        log.durable, readers.saved = commit.events, commit.doubts
+        log, positions = self.log, self.readers.positions
+        commit.effects.readable |= (log.durable, positions.durable) != (commit.events, commit.runs)
+        log.durable, positions.durable = commit.events, commit.runs
         self._released.extend(commit.effects)
 
     def effects(self) -> Effects:
@@ -306,4 +306,4 @@ class Machine(Rules):
 class _Commit(NamedTuple):
     effects: Effects
     events: int  # how many the log has
-    doubts: int
+    runs: int  # how many times one has been saved

@@ -39,6 +39,7 @@ class Peer:
         self.bit = 0  # the same as a mask, or 0 if it is not in that roster
         self.liar = False
         self.refused = False
+        self.rate, self.rate_at = math.inf, -math.inf  # at which it last served, in bytes a second, and when
         self.away_since = now
         self.traffic = Traffic()
 
@@ -56,7 +57,7 @@ class Link:
         self.epoch: EpochId | None = None
         self.bundle = b""
         self.status_due = False
-        self.pieces = self.told_pieces = 0  # how many it has sent, and how many have been acknowledged
+        self.pinged: int | None = None  # the nonce that it waits to get back
         self.slow_at = -math.inf  # when it last failed to make progress as a source
         self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.begin_epoch(common=False)

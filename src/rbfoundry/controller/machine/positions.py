@@ -39,6 +39,7 @@ class Run(msgspec.Struct, array_like=True, weakref=True):
 class Positions:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self.writes = self.durable = 0  # how many runs have been saved, and how many of those are on disk
         self._open: WeakValueDictionary[int, Run] = WeakValueDictionary()  # so that readers share them
         self._began, self._top = rows.read_note(store, "positions", tuple[int, int], (0, -1))
 
@@ -95,6 +96,7 @@ class Positions:
         return run if position - run.offset >= run.before else None
 
     def save(self, run: Run) -> None:
+        self.writes += 1
         self._store.put(rows.RUN + run.end.to_bytes(8), pack(run))
 
     def _note(self) -> None:

@@ -32,7 +32,6 @@ class Readers:
         self.bounds: dict[int, Place] = {}  # of this start
         self.offered = log.last  # the last event that the program with the bookmark may have had
         self.given = log.last  # the same for any program
-        self.opened = self.saved = 0  # how many readers have been opened, and how many are on disk
         self.at_start = log.last
         self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
         self._covered = 0  # every reader has positions for more than so many events
@@ -60,7 +59,7 @@ class Readers:
         self._readers[reader] = None
         self._covered = 0
         self._update(reader)
-        reader.opened = self.opened = self.opened + 1
+        reader.opened = positions.writes
         return reader
 
     def save(self) -> None:
@@ -123,7 +122,7 @@ class Readers:
                 positions.save(tail)
         for reader in self._readers:
             self._update(reader)
-            reader.opened = self.opened = self.opened + 1
+            reader.opened = positions.writes
 
     def handled(self, position: int) -> float:
         """Returns when it will be saved."""
@@ -166,7 +165,7 @@ class Reader:
     def read(self, limit: int = 1024) -> list[Event]:
         """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
         readers, log = self._readers, self._log
-        if readers.saved < self.opened or (readers.first_start and not readers.context.heard):
+        if readers.positions.durable < self.opened or (readers.first_start and not readers.context.heard):
             return []
         events: list[Event] = []
         size, now = 0, readers.context.world.time_ns() / 1e9

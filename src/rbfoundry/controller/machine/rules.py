@@ -121,6 +121,8 @@ class Rules:
             self.removed = True
         elif epoch := epochs.open(epochs.coming):
             self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
+            self.deliveries.end_epoch()
+            self.sources.end_epoch()
             self.voting.end_epoch()
             self.vouching.end_epoch()
             epochs.commit()
@@ -159,8 +161,8 @@ class Rules:
         link = peer.link = Link(peer, known, context.busy_links)
         link.closing, peer.refused = peer.key not in self.roster, False
         context.links[link] = None
-        self.serving.on_connect(link)
         self._greet(link)
+        self.serving.on_connect(link)
         for urgent in (False, True):
             self.starting.announce(link, context.own_lane(urgent))
         self.epochs.bundles.ask(link)
@@ -198,8 +200,6 @@ class Rules:
         self.epochs.on_hello(hello)
         if link.epoch is None:
             self.starting.on_hello(link, hello)
-            link.pieces += 1
-            link.wake()
         link.epoch, link.bundle = epoch, hello.bundle
         if link.common:
             link.begin_epoch(common=False)
@@ -239,14 +239,15 @@ class Rules:
                     link.started, link.level, link.down = message.started, message.level, message.down
             case wire.Batch():
                 lane, ref = context.lane(message.header.lane), ref_of(context.group, message.header)
-                link.pieces += 1
-                link.wake()
                 if not self.sources.on_batch(link, lane, ref, message) and link.common:
                     self.voting.on_pushed(link.peer, lane, ref, message)
             case wire.Fetch():
                 self.serving.on_fetch(link, message)
             case wire.Served():
                 self.sources.on_served(link, message)
+            case wire.Ping():
+                link.pinged = message.nonce
+                link.wake()
             case wire.Received():
                 self.serving.on_received(link, message)
             case wire.Cancel():
@@ -396,9 +397,9 @@ class Rules:
                 frame.add(pack(wire.Certified(certificate.to_bytes())))
                 link.known = certificate.number
         link.fill(frame)
-        if link.pieces != link.told_pieces:
-            link.told_pieces = link.pieces
-            frame.add(pack(wire.Received(link.pieces)))
+        if link.pinged is not None:
+            frame.add(pack(wire.Received(link.pinged)))
+            link.pinged = None
         if link.common:
             self.voting.fill(link, frame, urgent=True)
             self.handovers.fill(link, frame)

@@ -7,7 +7,6 @@ to the round trip.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterator
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
@@ -15,11 +14,12 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Received, Ref, Served, pack
+from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
 
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
+_LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _TARGET = 0.06  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
@@ -28,19 +28,22 @@ _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 class _Flow:
     """The bodies on one link."""
 
-    def __init__(self, now: float) -> None:
-        """The first `Hello` counts as a piece, so that one round trip is timed while the link is empty."""
+    def __init__(self) -> None:
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
-        self.window = _LEAST_WINDOW
-        self.pieces, self.in_flight = 1, 0
-        self.frames = deque([(1, 0, now)])  # in flight: the count of pieces after each, its bytes, and when
-        self.round_trip = math.inf  # the shortest
+        self.window, self.in_flight = _LEAST_WINDOW, 0
+        self.frames: dict[int, tuple[int, float]] = {}  # in flight, by nonce: its bytes, and when it was sent
+        self.round_trip = _LONGEST_TRIP  # the shortest
         self.cut_at = -math.inf
 
-    def acknowledge(self, pieces: int, now: float) -> None:
+    @property
+    def portion(self) -> int:
+        """For one frame. A larger one would take so long to send that it looked like a queue."""
+        return max(_LEAST_WINDOW, self.window // 8)
+
+    def acknowledge(self, nonce: int, now: float) -> None:
         filled = 2 * self.in_flight >= self.window
-        while self.frames and self.frames[0][0] <= pieces:
-            _, size, sent_at = self.frames.popleft()
+        while nonce in self.frames:
+            size, sent_at = self.frames.pop(next(iter(self.frames)))
             self.in_flight -= size
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
@@ -56,7 +59,15 @@ class Serving:
         self._flows: dict[Link, _Flow] = {}
 
     def on_connect(self, link: Link) -> None:
-        self._flows[link] = _Flow(self._context.now)
+        """One round trip is timed while the link is still empty."""
+        self._flows[link] = _Flow()
+        link.say(self._ping(self._flows[link], 0))
+
+    def _ping(self, flow: _Flow, size: int) -> Ping:
+        nonce = int.from_bytes(self._context.world.random_bytes(7))
+        flow.frames[nonce] = size, self._context.now
+        flow.in_flight += size
+        return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
         flow = self._flows[link]
@@ -80,7 +91,7 @@ class Serving:
 
     def on_received(self, link: Link, received: Received) -> None:
         flow = self._flows[link]
-        flow.acknowledge(received.pieces, self._context.now)
+        flow.acknowledge(received.nonce, self._context.now)
         if any(flow.queues):
             link.wake()
 
@@ -89,20 +100,20 @@ class Serving:
 
     def fill(self, link: Link, frame: Frame) -> None:
         flow = self._flows[link]
-        before = flow.in_flight
+        size, room = 0, min(flow.portion, flow.window - flow.in_flight)
         for queue in reversed(flow.queues):
-            while queue and frame.room > 0 and flow.in_flight < flow.window:
+            while queue and frame.room > 0 and size < room:
                 key = next(iter(queue))
                 if (message := next(queue[key], None)) is None:
                     del queue[key]
-                    continue
-                data = pack(message)
-                frame.add(data, LEAST_WEIGHT)
-                if isinstance(message, Batch):
-                    flow.pieces += 1
-                    flow.in_flight += len(data)
-        if flow.in_flight > before:
-            flow.frames.append((flow.pieces, flow.in_flight - before, self._context.now))
+                else:
+                    frame.add(data := pack(message), LEAST_WEIGHT)
+                    size += len(data)
+        if size:
+            frame.add(pack(self._ping(flow, size)))
+            if any(flow.queues) and flow.in_flight < flow.window:
+                link.wake()
+                self._context.wake(self._context.now)
 
     def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
         queue = self._flows[link].queues[lane.urgent]
@@ -129,6 +140,6 @@ class Serving:
         if record and body:
             at = min(offset, len(body) - 1)
             while at < len(body):
-                size = min(self._context.limits.piece_bytes, max(_LEAST_WINDOW, flow.window - flow.in_flight))
+                size = min(self._context.limits.piece_bytes, flow.portion)
                 yield Batch(record.header, len(body), at, body[at : at + size])
                 at += size

@@ -17,6 +17,7 @@ from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Header, Malf
 _MOST_PARTIAL = 4  # unfinished bodies from one peer
 _PATIENCE = 8  # stalls, for the best of sources that are all slow
 _MEMORY = 20  # stalls, for which a slow source and an unfinished body are remembered
+_FAST = 16 << 20  # bytes a second, above which sources count as equal
 _LACKS = -1
 
 
@@ -32,6 +33,7 @@ class Search:
         self.expected: Ref | None = None  # the batch that comes next in that answer
         self.allowed = 0  # how many more bytes the answer may have
         self.got = 0  # bytes from this source
+        self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
         self.served: dict[Link, int] = {}  # the bytes from each source that has been left, or _LACKS
         self.last_resort = False
@@ -64,8 +66,10 @@ class Sources:
             self.leave(search)
             search.until = context.now + context.timing.stall
             return True
+        if search.link and self._has_faster(search, search.link):
+            self.leave(search)
         if (link := search.link) is None:
-            search.got, search.until = 0, context.now + context.timing.stall
+            search.got, search.timed, search.until = 0, (0, context.now), context.now + context.timing.stall
             choice = (
                 self._choose_holder(search, ref) if search.holders is not None else self._choose(search, ref)
             )
@@ -77,6 +81,31 @@ class Sources:
         search.link, search.asked, search.expected, search.allowed = link, ref, ref, ANSWER_BYTES
         self._asked.setdefault(link, {})[search] = None
         return True
+
+    def _rate(self, link: Link) -> float:
+        """A peer that has not been timed lately may be the fastest."""
+        peer = link.peer
+        return (
+            peer.rate if self._context.now < peer.rate_at + _MEMORY * self._context.timing.stall else math.inf
+        )
+
+    def _has_faster(self, search: Search, link: Link) -> bool:
+        """Between two requests. A liar could otherwise hold a member back by making just enough progress."""
+        now, (got, since) = self._context.now, search.timed
+        if search.got - got < ANSWER_BYTES // 2 or now <= since:
+            return False
+        link.peer.rate, link.peer.rate_at, search.timed = (
+            (search.got - got) / (now - since),
+            now,
+            (search.got, now),
+        )
+        return link.peer.rate < _FAST and any(
+            self._rate(other) > 2 * link.peer.rate
+            and other.slow_at <= link.slow_at
+            and other not in search.served
+            for other in self._context.links
+            if not other.peer.liar and (search.holders is None or other.peer in search.holders)
+        )
 
     def _is_coming(self, search: Search, ref: Ref) -> bool:
         """Whether another search is getting the batch, and has met no slow source."""
@@ -94,6 +123,7 @@ class Sources:
             key=lambda link: (
                 -link.slow_at,
                 self._progress(link, search.lane, ref),
+                min(self._rate(link), _FAST),
                 -len(self._asked.get(link, ())),
             ),
             default=None,
@@ -148,6 +178,13 @@ class Sources:
             if search.asked and search.expected and search.link in self._context.links:
                 search.link.say(Cancel(search.lane.id, search.asked))
         search.link = search.asked = search.expected = None
+
+    def end_epoch(self) -> None:
+        """The searches for history belong to deliveries, which have ended."""
+        for search in [
+            each for searches in self._asked.values() for each in searches if each.holders is None
+        ]:
+            self.leave(search)
 
     # Answers.
 

@@ -18,6 +18,7 @@ from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
+from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
@@ -77,6 +78,7 @@ class Starting:
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
+        self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
         self._deliveries: dict[Lane, int] = {}  # how many must be done, once it holds what it must
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
@@ -99,7 +101,8 @@ class Starting:
             if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
-            if wanted:
+            if wanted and (lane, peer) not in self._shown:
+                self._shown[lane, peer] = ref
                 wants = self._wants.setdefault(lane, {})
                 want = next((each for each in wants.values() if each.ref == ref), None)
                 wants[peer] = want = want or Want(ref, context.now, keeps=lane.own)
@@ -121,10 +124,15 @@ class Starting:
             context.wake(self._patient_until)
             return False
         self._heard_at = min(self._heard_at, context.now)
+        certificate = context.chain.latest
+        is_honest, index = Quorums(certificate).is_honest, certificate.index
         for lane, wants in self._wants.items():
-            if any(not want.tried for want in wants.values()) and context.now < self._patience(lane):
-                context.wake(self._patience(lane))
-                return False
+            shown = [(peer.key, ref) for (each, peer), ref in self._shown.items() if each is lane]
+            for want in wants.values():  # it does not wait for what only liars may have shown
+                peers_there = sum(1 << index[key] for key, ref in shown if ref >= want.ref and key in index)
+                if not want.tried and is_honest(peers_there) and context.now < self._patience(lane):
+                    context.wake(self._patience(lane))
+                    return False
         return True
 
     def _patience(self, lane: Lane) -> float:

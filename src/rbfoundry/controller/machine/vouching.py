@@ -254,7 +254,7 @@ class Vouching:
         if tally.stale:
             tally.stale = False
             self._count(lane, tally)
-        if (tally.lacking or tally.following) and not lane.fills_gap:
+        if (tally.lacking or tally.following) and lane.gap is None:
             self._follow(lane, tally)
         self._probe(lane, tally)
         self._watch(lane, tally)
@@ -343,8 +343,6 @@ class Vouching:
     def _settle(self, lane: Lane, tally: Tally, ref: Ref) -> None:
         context, chains, saved = self._context, self._chains, tally.saved
         self._confirm(lane, ref)
-        if self.tallies.get(lane) is not tally:
-            return
         tally.settling.discard(ref)
         tally.owe(ref.slot + 1, context.now, context.timing.overdue)
         if ref.slot >= saved.stable_slots:

@@ -245,9 +245,15 @@ class CaughtUp(_Message, frozen=True, tag=17):
 
 
 class Received(_Message, frozen=True, tag=18):
-    """How many `Batch` messages have arrived on this connection, plus one for its first `Hello`."""
+    """Answers the last `Ping`."""
 
-    pieces: Count
+    nonce: Count
+
+
+class Ping(_Message, frozen=True, tag=19):
+    """Ends a frame that has pieces of bodies. Only a peer that has received them can know the nonce."""
+
+    nonce: Count
 
 
 Message = (
@@ -270,6 +276,7 @@ Message = (
     | Cancel
     | CaughtUp
     | Received
+    | Ping
 )
 
 pack = msgspec.msgpack.Encoder().encode
