@@ -9,7 +9,7 @@
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles` |
 | 8 and 10, hand over and close | `handover` |
-| 12, start | `starting`, `reader` |
+| 12, start | `starting`, `reader`, `positions` |
 """
 
 import math
@@ -65,7 +65,7 @@ class Rules:
         context = self.context = Context(keys, chain, store, world, limits)
         self.epochs = Epochs(context, Bundles(context))
         self.epochs.give(given, bundle)
-        self.log = Log(context, jumps=not first_start)
+        self.log = Log(store)
         chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
         self.readers = Readers(context, chains, self.log, first_start)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
@@ -97,6 +97,7 @@ class Rules:
         self.voting.save()
         self.vouching.save()
         self.log.save()
+        self.readers.save()
         self.context.save_lanes()
 
     # Epochs and links.
@@ -106,6 +107,7 @@ class Rules:
         for peer in self.context.peers.values():
             peer.index = epoch.certificate.index.get(peer.key, -1)
             peer.bit = 1 << peer.index if peer.index >= 0 else 0
+        self.origin.count_closed()
         epoch.peers = [peer for peer in self.context.peers.values() if peer.bit]
         self.on_links_changed()
 
@@ -118,9 +120,11 @@ class Rules:
             epochs.save_removal()
             self.removed = True
         elif epoch := epochs.open(epochs.coming):
+            self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
+            self.deliveries.end_epoch()
+            self.sources.end_epoch()
             self.voting.end_epoch()
             self.vouching.end_epoch()
-            self.origin.begin_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             epochs.commit()
             for link in list(context.links):
                 link.begin_epoch(common=False)
@@ -157,8 +161,8 @@ class Rules:
         link = peer.link = Link(peer, known, context.busy_links)
         link.closing, peer.refused = peer.key not in self.roster, False
         context.links[link] = None
-        self.serving.on_connect(link)
         self._greet(link)
+        self.serving.on_connect(link)
         for urgent in (False, True):
             self.starting.announce(link, context.own_lane(urgent))
         self.epochs.bundles.ask(link)
@@ -196,8 +200,6 @@ class Rules:
         self.epochs.on_hello(hello)
         if link.epoch is None:
             self.starting.on_hello(link, hello)
-            link.pieces += 1
-            link.wake()
         link.epoch, link.bundle = epoch, hello.bundle
         if link.common:
             link.begin_epoch(common=False)
@@ -237,14 +239,15 @@ class Rules:
                     link.started, link.level, link.down = message.started, message.level, message.down
             case wire.Batch():
                 lane, ref = context.lane(message.header.lane), ref_of(context.group, message.header)
-                link.pieces += 1
-                link.wake()
                 if not self.sources.on_batch(link, lane, ref, message) and link.common:
                     self.voting.on_pushed(link.peer, lane, ref, message)
             case wire.Fetch():
                 self.serving.on_fetch(link, message)
             case wire.Served():
                 self.sources.on_served(link, message)
+            case wire.Ping():
+                link.pinged = message.nonce
+                link.wake()
             case wire.Received():
                 self.serving.on_received(link, message)
             case wire.Cancel():
@@ -303,7 +306,7 @@ class Rules:
 
     def _beat(self) -> None:
         self.vouching.tell_all()
-        self.watch.changed = True
+        self.watch.changed = self.context.levels_changed = True
         self.fetching.sweep()
         self.log.slowest(self.context.now - self.context.timing.stall)  # it forgets readers that have gone
         self.epochs.earn()
@@ -394,9 +397,9 @@ class Rules:
                 frame.add(pack(wire.Certified(certificate.to_bytes())))
                 link.known = certificate.number
         link.fill(frame)
-        if link.pieces != link.told_pieces:
-            link.told_pieces = link.pieces
-            frame.add(pack(wire.Received(link.pieces)))
+        if link.pinged is not None:
+            frame.add(pack(wire.Received(link.pinged)))
+            link.pinged = None
         if link.common:
             self.voting.fill(link, frame, urgent=True)
             self.handovers.fill(link, frame)
