@@ -14,7 +14,7 @@ before the new machine existed, and imports nothing of the controller.
 | Rounds | Off in 70% of the runs in which no folder is lost | With rule 11 on, a round repairs almost any fault of rules 2 to 6 after ten seconds, and the run passes |
 | Which faults a seed has | A random few kinds, and in 30% of seeds a set that belongs together | All kinds in every seed. The sets were added after 30,000 seeds, and the next 15,000 found three new bugs |
 | Limits | Shares of 1 to 4 KiB, and each quota tiny in 30% of seeds | Real sizes, which no short run reaches |
-| How a mutant is planted | A piece of one method's source is replaced, and the method's code swapped | Copies of methods, as before, which took 597 lines and went stale unseen |
+| How a mutant is planted | A piece of one method's source is replaced, and the method's code swapped | A patched function for each, as before, which took 597 lines |
 | What catches a mutant in CI | A scripted scenario | A pinned seed. Its story changes with every change of the machine |
 
 A run takes about 60 ms on a busy machine.
@@ -71,12 +71,12 @@ These were written before the machine existed, and failed for a reason of their 
 | `what_one_member_alone_decided` | It waited long enough for a round, and then demanded none. It now runs with rounds off |
 | `test_bounds` | It measured while two bounded caches were still filling |
 
-The mutants showed that three more passed without reaching their situation: a new member bridged a cut, or a restored voter never heard a quorum. They now assert the way there.
+The mutants showed that two more passed without reaching their situation: a new member bridged a cut, or a restored voter never heard a quorum. They now assert the way there.
 
 ## Mutants
 
-Each of the model's 28 is caught by a scenario in CI. The first 600 seeds caught 19. They missed `parent-only-vouched`, `stop-early`, `prune-early`,
-`old-heads-dropped`, `forgotten-is-new`, `forgotten-is-silent`, `close-early`, `deliverers-never-ask` and `voters-never-ask`.
+Each of the model's 28 is caught by a scenario in CI. The first 600 seeds caught 19. With the sets of faults, 3,000 seeds caught six more.
+They still miss `parent-only-vouched`, `prune-early` and `voters-never-ask`, so seeds alone are weak on what only a crasher has delivered.
 
 `prune-early` breaks no promise in the real machine, because a member's vouch spreads the batch that made the others old. Its scenario asserts rule 6 itself.
 `parent-only-vouched` needs a crasher that decides alone, which none of the proven protocols here allows, so its scenario adds such a rule for the member that crashes.
