@@ -10,6 +10,7 @@ from testbed.controller.designs import DESIGNS
 class Changes:
     def __init__(self, world, random):
         self.world, self.random = world, random
+        self._doomed = set()  # they stay down until the next rest, if the model allows that
 
     def _draw(self, choices, weight):
         choices = list(choices)
@@ -112,7 +113,10 @@ class Changes:
         if not world.allows():
             self.change()
         dead = []
-        for label in random.sample(world.honest, len(world.honest))[1:]:
-            if random.random() < 0.4 and world.allows(crashers=[*dead, label]):
+        for label in sorted(
+            random.sample(world.honest, len(world.honest)), key=lambda each: each not in self._doomed
+        )[:-1]:
+            if (label in self._doomed or random.random() < 0.4) and world.allows(crashers=[*dead, label]):
                 dead.append(label)
+        self._doomed.clear()
         world.rest(dead)

@@ -179,7 +179,9 @@ class Fate(Changes):
 
     def start(self):
         world, random = self.world, self.random
-        stopped = [label for label in world.honest if not world[label].is_running]
+        stopped = [
+            label for label in world.honest if not world[label].is_running and label not in self._doomed
+        ]
         for label in stopped if random.random() < 0.3 else random.sample(stopped, min(1, len(stopped))):
             if random.random() < 0.3:
                 world.give_files([label])
@@ -224,6 +226,33 @@ class Fate(Changes):
         world.start([label], gives_position=random.random() < 0.7)
         world.send(label, random.choice((1, 2)), gap=0)
         world.run(random.choice((2.1, 6, 12)))
+
+    def vanish(self):
+        """A line crosses only some links. Those that have delivered it lose their folders, or die."""
+        world, random = self.world, self.random
+        running = self._running()
+        if not (origin := self._any(running)):
+            return
+        for label in running:
+            world.hold(
+                [label], [each for each in running if each != label and random.random() < 0.6] or [label]
+            )
+        [line] = world.send(origin, gap=0.1)
+        voters = {vote.sender for vote in world.record.votes if vote.at > world.now - 0.1}
+        for label in sorted(running, key=lambda each: (each != origin, line not in world.got(each))):
+            if (line in world.got(label) or random.random() < 0.3) and world.allows(
+                crashers=[*self._doomed, label]
+            ):
+                if label == origin:
+                    world.lose_folder(label)
+                elif world[label].is_running and label in voters:
+                    world.crash([label])
+                    self._doomed.add(label)
+        if not world[origin].is_running:
+            world.mend()
+            world.cut([each for each in running if each in voters and each != origin])
+            world.start([origin])
+            world.send(origin, gap=2.1)
 
     def set_clock(self):
         if label := self._any(self.world.honest):
@@ -297,6 +326,7 @@ TROUBLES = {
     Fate.turn_history_over: (2, 0.4),
     Fate.burst: (1, 0.2),
     Fate.sign_twice: (1.5, 0.2),
+    Fate.vanish: (1.5, 0.2),
     Fate.leave_behind: (1, 0.2),
     Fate.pause_reader: (1, 0.15),
     Fate.crash: (3, 0.6),
@@ -315,13 +345,13 @@ TROUBLES = {
 }
 # Troubles that a run sometimes gets all together, and twice as often.
 THEMES = (
-    (Fate.lose_folder, Fate.sign_twice, Fate.crash, Fate.stall),
+    (Fate.lose_folder, Fate.sign_twice, Fate.vanish, Fate.stall),
     (Fate.close, Fate.lie, Fate.lose_folder, Fate.turn_history_over),
     (Fate.overrun, Fate.lie, Fate.leave_behind, Fate.turn_history_over),
     (Fate.lie, Fate.change, Fate.crash, Fate.slow_disk),
     (Fate.turn_history_over, Fate.crash, Fate.throttle, Fate.reset, Fate.cut),
 )
-LOSSES = {Fate.lose_folder, Fate.sign_twice}
+LOSSES = {Fate.lose_folder, Fate.sign_twice, Fate.vanish}
 
 
 def simulate(seed, **options) -> Counter:
