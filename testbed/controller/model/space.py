@@ -58,6 +58,7 @@ class Space:
         me, lane = state.members[at], self.lane
         top = max((lane.place[batch] for batch in bits(me.held)), default=None)
         parents = [batch for batch in bits(me.held) if lane.place[batch] == top] or [None]
+        parents += bits(lane.heads(me.held) & me.accepted)  # it may stay on its own branch
         for batch in lane.all:
             unsigned = not (state.signed | lane.fake) >> batch & 1
             if unsigned and lane.born[batch] == me.epoch and lane.parent[batch] in parents:

@@ -172,7 +172,8 @@ async def test_without_a_position_what_was_not_handled_is_replayed():
     unpack("0.5.0")
     async with alone("b", "b") as node:
         events, _ = await history(node, after=None)
-    assert [(type(event), event.position) for event in events] == [(Replayed, recorded("b")[-1]["position"])]
+    assert [(type(event), event.id) for event in events] == [(Replayed, recorded("b")[-1]["id"])]
+    assert events[0].position > recorded("b")[-1]["position"]
 
 
 @every_release

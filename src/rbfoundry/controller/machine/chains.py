@@ -158,13 +158,15 @@ class Chains:
         parent = self.record(lane, header.parent)
         return parent is not None and parent.held and record.follows(parent)
 
-    def keep(self, lane: Lane, ref: Ref) -> Record | None:
+    def keep(self, lane: Lane, ref: Ref, forked: bool = False) -> Record | None:
         """Returns None if the batch is not on disk."""
         record = self.record(lane, ref)
         if record is None and (record := self.staged(lane, ref)):
             self._store.put(rows.ref_key(rows.STAGED, lane.id, ref), None)
             lane.state.staged_bytes -= record.weight
             self._keep(lane, ref, record)
+            if forked and not record.fork:
+                self.count_fork(lane, record)
             self.save(lane, ref, record)
         return record
 

@@ -160,15 +160,20 @@ class Deliveries:
             lane.gap, lane.walks = None, True
         self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
 
+    def report(self, lane: Lane, ref: Ref, lines: int) -> None:
+        """Say that the broadcasts up to this batch are missed. `lines` is the running total there."""
+        state = lane.state
+        self._log.add_missed(
+            lane, lines - state.lines if ref.place > state.delivered and lines > state.lines else lines
+        )
+
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state = lane.state
-        count = lines
+        self.report(lane, ref, lines)
         if ref.place > state.delivered:
-            count -= state.lines if lines > state.lines else 0
             state.delivered, state.lines, state.last = ref.place, lines, None
         state.skipped = ref.place
         lane.changed()
-        self._log.add_missed(lane, count)
 
     def _deliver_one(self, lane: Lane, ref: Ref) -> None:
         chains, state = self._chains, lane.state

@@ -54,7 +54,7 @@ class Epochs:
         )  # the newest that it has seen
         self.out_of_rounds = False
         self._rounds = rows.read_note(self._store, "rounds", _Rounds, _Rounds())
-        self._earned_at = context.now
+        self._earned_at = self._grant_at = context.now
         self._given: dict[int, bytes] = {}  # by certificate: the bundle that came with it
         self._ready: dict[EpochId, dict[bytes, Ready]] = {}  # by key, this member's too
         self._quorums: dict[int, Quorums] = {}
@@ -223,7 +223,13 @@ class Epochs:
                 link.say(Ask(*self.next_round))
 
     def _grant(self) -> None:
-        for link in self._context.links:
+        """No correct member is stuck soon after a round has begun, so liars cannot have theirs back to back."""
+        context = self._context
+        if context.now < self._grant_at:
+            if any(link.asks for link in context.links):
+                context.wake(self._grant_at)
+            return
+        for link in context.links:
             if link.asks and self._rounds.granted != self.next_round and self._spend(link.peer.key, 0):
                 self._rounds.granted = self.next_round
                 rows.write_note(self._store, "rounds", self._rounds)
@@ -271,7 +277,8 @@ class Epochs:
         """The coming epoch has begun."""
         context, self.proof = self._context, self.coming
         rows.write_note(self._store, "epoch", self.proof)
-        number = self.proof.epoch[0]
+        number, round = self.proof.epoch
+        self._grant_at = context.now + (context.timing.stuck / 2 if round else 0)
         self._ready = {epoch: signed for epoch, signed in self._ready.items() if self._is_coming(epoch)}
         self._given = {each: digest for each, digest in self._given.items() if each >= number}
         self._quorums.clear()

@@ -163,12 +163,13 @@ class Fetching:
     def _keep(self, lane: Lane, target: Ref, length: int) -> Iterator[bool]:
         chains = self._chains
         ref: Ref | None = target
+        forked = False  # what is kept only for the sake of a fork counts as one
         for _ in range(length):
-            if ref is None or (record := chains.keep(lane, ref)) is None:
+            if ref is None or (record := chains.keep(lane, ref, forked)) is None:
                 if ref is not None and not lane.is_old(ref):  # another job has cleared it away
                     return
                 break
-            ref = record.header.parent
+            ref, forked = record.header.parent, record.fork
             yield False
         if length and (record := chains.record(lane, target)) and not record.held:
             chains.hold(lane, target, record, ref)

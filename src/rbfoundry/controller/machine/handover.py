@@ -281,6 +281,7 @@ class Handovers:
         context, chains = self._context, self._chains
         paging = any(each[lane].is_unread for each in self._reading.values() if lane in each)
         by_peer: dict[Peer, list[Want]] = {}
+        unconfirmed: list[Named] = []
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
             if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
@@ -289,6 +290,7 @@ class Handovers:
                     if peer.link and peer.link.common:
                         peer.link.say(Covered(lane.id, ref))
             elif not self.may_follow(ref, named):
+                unconfirmed.append(named)
                 if paging:
                     self._probe(lane, named)
             elif (
@@ -303,12 +305,37 @@ class Handovers:
                     by_peer.setdefault(peer, []).append(named.want)
         for peer, wants in by_peer.items():
             self._fetching.pursue(lane, ("handover", peer), wants)
+        if unconfirmed and not by_peer and not lane.tasks:
+            self._report(lane, unconfirmed)
         unread = False
         for link, readings in self._reading.items():
             if reading := readings.get(lane):
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
+
+    def _report(self, lane: Lane, unconfirmed: list[Named]) -> None:
+        """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one.
+
+        An origin that is still a member carries its own with its next batch.
+        """
+        context, chains, state = self._context, self._chains, lane.state
+        epoch, origin = context.running, context.peers.get(lane.key)
+        spoken = sum(link.peer.bit for link in context.links if link.handed_over)
+        if state.doubted == epoch.id[0] or not epoch.quorums.is_quorum(spoken | epoch.bit):
+            return
+        for named in unconfirmed:
+            ref, due = named.want.ref, max(named.since, context.quorum_since) + context.timing.overdue
+            known = chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref)
+            if known or named.vouchers == (origin and origin.bit):
+                continue
+            if context.now < due:
+                lane.wake(due)
+                continue
+            state.doubted = epoch.id[0]
+            lane.changed()
+            self._deliveries.report(lane, ref, named.header.lines)
+            return
 
     def _probe(self, lane: Lane, named: Named) -> None:
         """A batch of a closed epoch needs an honest set, whose vouches may be on pages yet unread."""

@@ -35,6 +35,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     highest: Ref | None = None  # the highest head
     highest_header: Header | None = None
     other_heads: int = 0
+    signed: Ref | None = None  # the last batch that this folder has signed
     reach: Place = NOWHERE  # the highest place of any batch that has been kept
     delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
     lines: int = 0  # the running total there
@@ -42,6 +43,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     newest: tuple[int, int] = (0, 0)  # the certificate and time of the highest version delivered
     skipped: Place = NOWHERE  # nothing at or before it is delivered any more
     old_before: Place = NOWHERE
+    doubted: int = 0  # the certificate under which a closed batch with too few vouches was reported
     forgot_before: int = 0  # short hashes may be missing under certificates with lower numbers
     marks: int = 0  # how many short hashes there are
     kept_bytes: int = 0
@@ -63,6 +65,7 @@ class Lane:
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
+        self.pushed_at = -math.inf  # when it last sent a piece of an own batch that a quorum still lacked
         self.steps = 0  # how many more rows it may work through in this tick
         self.due = math.inf
         self._agenda = agenda

@@ -15,7 +15,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import Ref, pack
+from rbfoundry.controller.machine.wire import Header, Ref, pack
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
@@ -199,7 +199,7 @@ class Origin:
         taken = self._take(lane, queue)
         if not taken:
             return False
-        epoch, parent = context.running.id, state.highest
+        epoch, (parent, parent_header) = context.running.id, self._parent(lane)
         time = 0  # versions rise along a chain, until the next certificate
         if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
             time = record.time
@@ -215,10 +215,11 @@ class Origin:
         )
         asks = filling or any(each.confirm for each in taken)
         ref, header, body = make_batch(
-            context.keys, context.group, lane.id, epoch, state.highest_header, lines, asks
+            context.keys, context.group, lane.id, epoch, parent_header, lines, asks
         )
         record = Record(header, weight_of(body), len(lines), time, signed_here=True)
         chains.add(lane, ref, record, body)
+        state.signed = ref
         self._await(lane, ref, record)
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
@@ -228,6 +229,21 @@ class Origin:
             else:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         return True
+
+    def _parent(self, lane: Lane) -> tuple[Ref | None, Header | None]:
+        """The highest head, unless that is a lost folder's branch which passes by what this one last signed."""
+        chains, state = self._chains, lane.state
+        mine, ref = state.signed, state.highest
+        if mine and mine != ref and not lane.is_old(mine) and chains.is_head(lane, mine):
+            while ref and ref.place > mine.place and (record := chains.record(lane, ref)):
+                ref = record.header.parent
+            if (
+                (ref is None or ref.place <= mine.place)
+                and ref != mine
+                and (own := chains.record(lane, mine))
+            ):
+                return mine, own.header
+        return state.highest, state.highest_header
 
     def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""

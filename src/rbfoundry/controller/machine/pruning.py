@@ -11,6 +11,7 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.wire import EVERYWHERE, Place
 
 FORK_SHARES = 4
+_HEADS_IN_A_SHARE = 1024  # a change of epoch has all heads in memory, so each counts for more than its bytes
 _AT_ONCE = 64  # batches of one lane in a tick
 
 
@@ -31,7 +32,8 @@ class Pruning:
         if lane.key not in certificate.index and state.old_before < closed:
             state.old_before = closed
             lane.changed()
-        if state.fork_bytes >= FORK_SHARES * context.share and not lane.given_up and not lane.walks:
+        heads = state.other_heads * (context.share // _HEADS_IN_A_SHARE) if state.forked else 0
+        if state.fork_bytes + heads >= FORK_SHARES * context.share and not lane.given_up and not lane.walks:
             self._bare.pop(lane, None)
             if self._prune(lane):
                 lane.wake(context.now)

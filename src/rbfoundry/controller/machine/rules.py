@@ -370,11 +370,7 @@ class Rules:
     def _tidy(self, epoch: Epoch) -> None:
         context, handovers = self.context, self.handovers
         self.pruning.make_room()
-        if (
-            not self.watch.started
-            and context.heard
-            and all(lane.caught_up for lane in context.lanes.values())
-        ):
+        if not self.watch.started and self.starting.is_over():
             self.watch.started = True
             self.vouching.tell_all()
         if context.levels_changed:

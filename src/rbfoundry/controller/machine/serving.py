@@ -76,7 +76,12 @@ class Serving:
 
     def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
         for piece in self._pieces(flow, lane, ref, 0):
-            lane.note_progress(len(piece.data), self._context.limits.progress_bytes, self._context.now)
+            key, context = (lane.id, ref), self._context
+            lacking = sum(
+                link.peer.bit for link, each in self._flows.items() if key in each.queues[lane.urgent]
+            )
+            if not context.running.quorums.is_quorum(~lacking & context.running.quorums.everyone):
+                lane.pushed_at = context.now
             yield piece
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:

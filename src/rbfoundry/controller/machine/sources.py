@@ -235,11 +235,12 @@ class Sources:
         if self._is_stored(lane, ref):
             return 0
         before = len(partial.data)
+        if not before or batch.offset + len(batch.data) == batch.length:
+            chains.check_header(lane, ref, batch.header)
         if batch.offset <= before:
             partial.data += batch.data[before - batch.offset :]
-        if len(partial.data) >= batch.length:
+        if len(partial.data) >= batch.length == batch.offset + len(batch.data):
             body = bytes(partial.data)
-            chains.check_header(lane, ref, batch.header)
             chains.add(lane, ref, chains.check_body(lane, batch.header, body), body)
             return max(len(body), LEAST_WEIGHT) - before
         if len(bodies) >= _MOST_PARTIAL:  # the longest stay, so that on a link that keeps failing one ends

@@ -79,7 +79,7 @@ class Starting:
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
-        self._deliveries: dict[Lane, int] = {}  # how many must be done, once it holds what it must
+        self._deliveries: dict[Lane, int] = {}  # how many had been begun when it caught up
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
     def on_hello(self, link: Link, hello: Hello) -> None:
@@ -160,6 +160,14 @@ class Starting:
             elif not lane.own or (context.epoch and want.ref.epoch <= context.epoch.id):
                 self._fetching.pursue(lane, ("start", peer), [want])
 
+    def is_over(self) -> bool:
+        """Whether it has caught up in every lane, and has delivered what it then held."""
+        context = self._context
+        return context.heard and all(
+            lane.caught_up and lane.tasks_done >= self._deliveries.get(lane, 0)
+            for lane in context.lanes.values()
+        )
+
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
         if not context.heard:
@@ -186,8 +194,7 @@ class Starting:
         if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False
-        if lane.tasks_done < self._deliveries.setdefault(lane, lane.tasks_done + len(lane.tasks)):
-            return False
-        del self._goals[lane], self._deliveries[lane]
+        del self._goals[lane]
+        self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True

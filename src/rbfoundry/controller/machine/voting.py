@@ -242,7 +242,7 @@ class Voting:
     def on_pushed(self, peer: Peer, lane: Lane, ref: Ref, batch: Batch) -> None:
         """A piece that nobody asked for. An origin sends its large batches to all."""
         context = self.context
-        if lane.key != peer.key or ref.epoch != context.running.id or lane.given_up:
+        if not batch.length or lane.key != peer.key or ref.epoch != context.running.id or lane.given_up:
             return
         slots = self.slots(lane)
         if ref.slot < slots.base or not self._may_store(slots, peer, ref):

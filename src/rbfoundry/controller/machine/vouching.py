@@ -277,7 +277,7 @@ class Vouching:
         tally.following, tally.followed = want, max(tally.followed, want.ref)
         want.sources |= dict.fromkeys(peer for peer, slots in tally.slots.items() if slots > want.ref.slot)
         self._fetching.pursue(lane, "follow", [want])
-        if not want.has_source() and any(self._has_source(tally, ref) for ref in tally.lacking):
+        if not (want.job or want.has_source()) and any(self._has_source(tally, ref) for ref in tally.lacking):
             lane.stir()
 
     def _has_source(self, tally: Tally, ref: Ref) -> bool:
@@ -344,6 +344,7 @@ class Vouching:
         context, chains, saved = self._context, self._chains, tally.saved
         self._confirm(lane, ref)
         tally.settling.discard(ref)
+        tally.stale |= bool(tally.lacking)  # some may now be old
         tally.owe(ref.slot + 1, context.now, context.timing.overdue)
         if ref.slot >= saved.stable_slots:
             saved.stable_slots, tally.settled_at = ref.slot + 1, context.now
@@ -422,10 +423,12 @@ class Vouching:
         if tally.unsettled:
             ref, first = next(iter(tally.unsettled.items()))
             if ref.slot >= tally.saved.stable_slots:
-                first = max(first, tally.settled_at, lane.progressed_at if lane.own else first)
+                first = max(first, tally.settled_at, lane.pushed_at)
             since = min(since, first)
         due = max(since, context.quorum_since) + context.timing.stuck
-        if context.now >= due:
+        if lane.gap:  # stable batches wait for this member's own fetching
+            self.stuck.discard(lane)
+        elif context.now >= due:
             self.stuck.add(lane)
         else:
             self.stuck.discard(lane)
