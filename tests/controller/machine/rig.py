@@ -104,7 +104,7 @@ class Rig:
 
     def step(self):
         frames = [frame for name in self.machines if name not in self.puppets for frame in self._tick(name)]
-        for sender, receiver, frame in frames:
+        for sender, receiver, frame in sorted(frames, key=lambda each: each[:2]):
             if tuple(sorted((sender, receiver))) in self.links:
                 if told := "; ".join(filter(None, map(self._describe, wire.decode(frame)))):
                     self.lines.append(f"{sender} > {receiver}  {told}")

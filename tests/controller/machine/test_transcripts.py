@@ -126,9 +126,9 @@ def test_a_vote_counts_once_its_batch_has_been_fetched_from_the_voter():
     rig.run()
     rig.expect(
         """
-        a > d  Vote 1 in slot 0
         a > b  Vote 1 in slot 0 with its batch
         a > c  Vote 1 in slot 0 with its batch
+        a > d  Vote 1 in slot 0
         """
     )
 
@@ -238,8 +238,8 @@ def test_a_slot_that_a_lost_folder_has_split_is_cured_by_a_round():
     rig.run(2)
     rig.expect(
         """
-        a > c  Ask 1.1; Ready 1.1
         a > b  Ask 1.1; Ready 1.1
+        a > c  Ask 1.1; Ready 1.1
         """,
         only="Ask",
     )

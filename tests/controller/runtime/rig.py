@@ -136,7 +136,7 @@ class Rig:
                 return False
         logs = [self.log(name) for name in names]
         for name, log in zip(names, logs, strict=True):
-            if name in self.readers and log and log[-1].position not in self._positions(name):
+            if name in self.readers and log and not self._has_read(name, log[-1]):
                 return False
         ids = [{getattr(event, "id", None) for event in log} for log in logs]
         return all(each == ids[0] or None in each | ids[0] for each in ids)
@@ -145,8 +145,14 @@ class Rig:
         reader = self.nodes[name].machine.open_reader(0)
         return list(itertools.chain.from_iterable(iter(reader.read, [])))
 
-    def _positions(self, name):
-        return {event.position for event in self.events[name]}
+    def _has_read(self, name, last):
+        """Each program has positions of its own, so they are compared by the event's number in the log."""
+        positions = self.nodes[name].machine.readers.positions
+
+        def number(event):
+            return (run := positions.find(event.position)) and event.position - run.offset
+
+        return any(number(event) == number(last) for event in reversed(self.events[name]))
 
     async def settle(self):
         await until(self._is_level)

@@ -223,7 +223,7 @@ class Epochs:
                 link.say(Ask(*self.next_round))
 
     def _grant(self) -> None:
-        """No correct member is stuck soon after a round has begun, so liars cannot have theirs back to back."""
+        """No correct member is stuck soon after a round has begun, so rounds need not follow at once."""
         context = self._context
         if context.now < self._grant_at:
             if any(link.asks for link in context.links):

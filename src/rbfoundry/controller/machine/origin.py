@@ -231,7 +231,7 @@ class Origin:
         return True
 
     def _parent(self, lane: Lane) -> tuple[Ref | None, Header | None]:
-        """The highest head, unless that is a lost folder's branch which passes by what this one last signed."""
+        """The highest head, unless that is a lost folder's, and passes by what this one last signed."""
         chains, state = self._chains, lane.state
         mine, ref = state.signed, state.highest
         if mine and mine != ref and not lane.is_old(mine) and chains.is_head(lane, mine):
