@@ -84,7 +84,6 @@ def test_a_file_on_slow_links_is_sent_once_and_holds_up_no_alarm(design):
     world.rest()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the window is too small, or too trusting")
 @pytest.mark.parametrize("lies", [False, True])
 def test_a_distant_peer_cannot_keep_a_long_queue_on_an_uplink_that_all_connections_share(lies):
     """d fetches a file from a. If it lies, it acknowledges pieces before they can have come."""

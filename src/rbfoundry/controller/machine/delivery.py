@@ -5,7 +5,6 @@ disk. A long chain is delivered over several ticks. If the member stops in betwe
 from the last batch that was delivered. This module also finds which places a stable batch makes old.
 """
 
-import math
 from collections.abc import Callable, Generator, Iterator
 from typing import NamedTuple
 
@@ -17,7 +16,6 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.wire import NOWHERE, Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
-_MOST_SETBACKS = 2
 
 
 class _Path(NamedTuple):
@@ -29,18 +27,9 @@ class _Path(NamedTuple):
     gap: bool  # that parent has been neither delivered nor skipped
 
 
-class _Chase(NamedTuple):
-    """The last gap in a lane."""
-
-    lines: float = math.inf
-    ended_at: float = -math.inf
-    setbacks: int = 0  # how many gaps in a row have been no shorter than the one before
-
-
 class Deliveries:
     def __init__(self, context: Context, chains: Chains, fetching: Fetching, log: Log) -> None:
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
-        self._chases: dict[Lane, _Chase] = {}
 
     def deliver(
         self,
@@ -85,7 +74,7 @@ class Deliveries:
         lane.walks = True
         path = yield from self._find(lane, head, header)
         if path.gap and path.before and when_stable:
-            yield from self._fill(lane, path.before, path.lines - lane.state.lines)
+            yield from self._fill(lane, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
@@ -139,26 +128,23 @@ class Deliveries:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, last: Ref, lines: int) -> Iterator[bool]:
-        """Deliver what the peers still have of a gap, unless the origin keeps outpacing them."""
-        context, chase = self._context, self._chases.get(lane, _Chase())
-        lost_ground = lines >= chase.lines and context.now < chase.ended_at + context.timing.overdue
-        setbacks = chase.setbacks + 1 if lost_ground else 0
-        if setbacks < _MOST_SETBACKS:
-            lane.gap, lane.walks = last, False
-            stretches = yield from self._fetching.trace(lane, last)
-            begun = False
-            for ref, length in reversed(stretches):
-                whole = yield from self._fetching.stretch(lane, ref, length)
-                if begun and not whole:  # the holders prune faster than they serve
-                    break
-                if self._chains.record(lane, ref):
-                    begun = lane.walks = True
-                    yield from self._follow(lane, (yield from self._find(lane, ref, None)))
-                    self._age(lane, ref)
-                    lane.walks = False
-            lane.gap, lane.walks = None, True
-        self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
+    def _fill(self, lane: Lane, last: Ref) -> Iterator[bool]:
+        """Deliver what the peers still have of a gap. The member goes on voting and following meanwhile."""
+        context, highest = self._context, lane.state.highest_header
+        lane.gap, lane.walks, begun = last, False, False
+        lane.outpaced_at = (highest.size if highest else 0) + max(
+            2 * context.share, context.limits.history_bytes // 4
+        )
+        for ref, length in reversed((yield from self._fetching.trace(lane, last))):
+            whole = yield from self._fetching.stretch(lane, ref, length)
+            if begun and not whole:  # the holders prune faster than they serve
+                break
+            if self._chains.record(lane, ref):
+                begun = lane.walks = True
+                yield from self._follow(lane, (yield from self._find(lane, ref, None)))
+                self._age(lane, ref)
+                lane.walks = False
+        lane.gap, lane.walks = None, True
 
     def report(self, lane: Lane, ref: Ref, lines: int) -> None:
         """Say that the broadcasts up to this batch are missed. `lines` is the running total there."""

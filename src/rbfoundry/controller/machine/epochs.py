@@ -278,7 +278,7 @@ class Epochs:
         context, self.proof = self._context, self.coming
         rows.write_note(self._store, "epoch", self.proof)
         number, round = self.proof.epoch
-        self._grant_at = context.now + (context.timing.stuck / 2 if round else 0)
+        self._grant_at = context.now + (context.timing.stuck / 4 if round else 0)
         self._ready = {epoch: signed for epoch, signed in self._ready.items() if self._is_coming(epoch)}
         self._given = {each: digest for each, digest in self._given.items() if each >= number}
         self._quorums.clear()

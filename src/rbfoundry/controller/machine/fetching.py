@@ -154,6 +154,12 @@ class Fetching:
 
     def _ask(self, search: Search, ref: Ref, first: bool) -> bool:
         state = search.lane.state
+        if (
+            search.holders is None
+            and state.highest_header
+            and state.highest_header.size > search.lane.outpaced_at
+        ):
+            return False
         known = state.delivered if search.holders is None else max(state.delivered, state.reach)
         asks = self.sources.ask(search, ref, known if known < ref.place else ref.place if first else NOWHERE)
         if asks:

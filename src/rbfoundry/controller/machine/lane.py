@@ -62,6 +62,7 @@ class Lane:
         self.tasks: deque[Generator[bool, None, None]] = deque()  # deliveries; each yields whether it waits
         self.tasks_done = 0
         self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
+        self.outpaced_at = 0  # the running total of bytes past which it stops, since they wait behind it
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then

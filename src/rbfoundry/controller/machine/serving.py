@@ -20,7 +20,7 @@ ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
-_TARGET = 0.06  # seconds by which bodies may lengthen the round trip
+_TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 

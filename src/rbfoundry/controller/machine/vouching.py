@@ -254,7 +254,7 @@ class Vouching:
         if tally.stale:
             tally.stale = False
             self._count(lane, tally)
-        if (tally.lacking or tally.following) and lane.gap is None:
+        if tally.lacking or tally.following:
             self._follow(lane, tally)
         self._probe(lane, tally)
         self._watch(lane, tally)
@@ -338,6 +338,9 @@ class Vouching:
         """Rule 4."""
         tally = self.tally(lane)
         tally.settling.add(ref)
+        if ref.slot >= tally.saved.stable_slots:
+            tally.saved.stable_slots, tally.settled_at = ref.slot + 1, self._context.now
+            lane.stir()
         self._deliveries.deliver(lane, ref, when_stable=lambda: self._settle(lane, tally, ref))
 
     def _settle(self, lane: Lane, tally: Tally, ref: Ref) -> None:
@@ -346,8 +349,6 @@ class Vouching:
         tally.settling.discard(ref)
         tally.stale |= bool(tally.lacking)  # some may now be old
         tally.owe(ref.slot + 1, context.now, context.timing.overdue)
-        if ref.slot >= saved.stable_slots:
-            saved.stable_slots, tally.settled_at = ref.slot + 1, context.now
         chains.remove_ancestors(lane, ref, tally.unsettled)
         if ref in saved.tips:
             saved.stable.append(ref)
