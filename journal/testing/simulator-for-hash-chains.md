@@ -51,7 +51,9 @@ The machine passed 299 of its first 300 seeds, so the number of seeds says littl
 | 17024 | ignore a liar's vote whose inline batch had a false signature | A member that holds the batch need not check it again, and the vote is the liar's to cast |
 | 32226, 37230 | hold against health what an earlier start had delivered in the same instant | It now goes by the start, not the time |
 
-The runs changed twice in what they draw. After a closing they keep an honest set of members that have the history, as `keys` demands. And at the repair they
+The runs changed four times after a failure. A link that has stalled for ten seconds is now closed, as the runtime closes it; before, a peer behind one stayed `up` (11690).
+One site's origins ran a committee that is not total when the origin crashes beside a faulty voter, which showed only with rounds off (2835). It is the one kind of protocol here that no test proves.
+After a closing the runs keep an honest set of members that have the history, as `keys` demands. And at the repair they
 reset a link that has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
 
 ## Scenarios that were corrected
@@ -83,5 +85,5 @@ They still miss `parent-only-vouched`, `prune-early` and `voters-never-ask`, so 
 
 ## What is not simulated
 
-Sockets, the handshake, SQLite, the share of the processor, several readers at once, a new key on an old folder, and converted folders. A link that stalls is not closed after ten
-seconds, as the runtime would close it. Memory and disk are judged only in scripted floods, since no seeded run comes near a bound.
+Sockets, the handshake, SQLite, the share of the processor, several readers at once, a new key on an old folder, and converted folders.
+Memory and disk are judged only in scripted floods, since no seeded run comes near a bound.

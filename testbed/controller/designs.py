@@ -40,6 +40,15 @@ at origin+core on ECHO from 3 of origin+core: send READY to all
 at origin+core on READY from 2 of origin+core: send READY to all
 on READY from 3 of origin+core: deliver
 """
+THROUGH_THE_CORE = """protocol through-the-core
+role core = 4
+role rest = remaining
+on broadcast: send INIT to core
+at core on INIT from origin: send ECHO to core
+at core on ECHO from 3 of core: send READY to all
+at core on READY from 2 of core: send READY to all
+on READY from 3 of core: deliver
+"""
 THROUGH_THE_HUB = """protocol through-the-hub
 role hub = 1
 role rest = remaining
@@ -114,7 +123,7 @@ def _hub(n, liars, weight):
 
 
 def _outpost_plan(origin):
-    return _first(origin, 6), CORE_OF_FOUR if origin < 4 else COMMITTEE
+    return _first(origin, 6), CORE_OF_FOUR if origin < 4 else THROUGH_THE_CORE
 
 
 FOUR_SITES = ((0, 1), (2, 3), (4, 5), (6, 7))
@@ -143,6 +152,8 @@ DESIGNS = {
     "hub-3": _hub(3, 1, weight=4),
     "hub-4": _hub(4, 2, weight=4),
     "outage-4": Design(4, (ring(2), EAGER), placements=_sites([(0, 1), (2, 3)]), weight=3),
-    "outpost-6": Design(6, (COMMITTEE,), placements=_sites([(4, 5)], range(6)), plan=_outpost_plan, weight=2),
+    "outpost-6": Design(
+        6, (THROUGH_THE_CORE,), placements=_sites([(4, 5)], range(6)), plan=_outpost_plan, weight=2
+    ),
     "any-site-8": Design(8, (mixed(8, 1, 2),), placements=_sites(FOUR_SITES, range(8)), weight=0.2),
 }

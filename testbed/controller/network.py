@@ -11,7 +11,7 @@ from itertools import combinations
 from rbfoundry.controller.machine import wire
 
 MOST_DIALS = 20  # of one pair in a second
-LONG_QUEUE_SECONDS = 10
+SILENCE_SECONDS = 10  # after which the runtime closes a connection
 BUFFER_SECONDS = 0.1  # a link with more than this waiting is congested
 
 
@@ -119,7 +119,7 @@ class Network:
             route.throttle = None
         for endpoint in list(self.endpoints.values()):
             for peer, pipe in list(endpoint.links.items()):
-                if pipe.last_arrival > self._timeline.now + LONG_QUEUE_SECONDS:
+                if pipe.last_arrival > self._timeline.now + SILENCE_SECONDS:
                     self.reset(endpoint.label, peer)
 
     def redial(self):
@@ -136,7 +136,8 @@ class Network:
 
     def _shake_hands(self, one, other):
         """Newer certificates cross first, since they may be what lets the dialler in."""
-        if not (one.dials(other) or other.dials(one)):
+        stalled = self.route(one.label, other.label).held or self.route(other.label, one.label).held
+        if stalled or not (one.dials(other) or other.dials(one)):
             return
         times = self._dialled_at.setdefault((one.label, other.label), deque(maxlen=MOST_DIALS))
         if len(times) == MOST_DIALS and self._timeline.now < times[0] + 1:
@@ -168,9 +169,15 @@ class Network:
             route.held, route.trap = True, None
             self._timeline.note(f"the link from {pipe.sender.label} to {pipe.receiver.label} stalls")
         if route.held:
-            pipe.waiting.append((frame, messages))
+            pipe.waiting.append(waiting := (frame, messages))
+            if len(pipe.waiting) == 1:
+                self._timeline.after(SILENCE_SECONDS, self._close_if_silent, pipe, waiting)
         else:
             self._launch(pipe, frame, messages)
+
+    def _close_if_silent(self, pipe, first):
+        if pipe.waiting and pipe.waiting[0] is first and pipe.sender.links.get(pipe.receiver.label) is pipe:
+            self.reset(pipe.sender.label, pipe.receiver.label)
 
     def _launch(self, pipe, frame, messages):
         now = leaves = self._timeline.now

@@ -57,10 +57,11 @@ def test_a_peer_that_lacks_a_line_is_not_up(restarts):
 def test_a_member_that_cannot_fetch_says_so():
     world = World.running("liar-4")
     world.stop("c")
-    world.send("a", 10)
+    world.send("a", 10, 20_000)
     world.run(4)
     world.crash("d")
-    world.hold("c", trap=is_a(wire.Fetch))
+    for label in "ab":
+        world.throttle(label, "c", Throttle(1000))
     world.start("c")
     world.run(10)
     for _ in range(20):
