@@ -54,7 +54,7 @@ CAUGHT = {
         handover.test_under_a_uniform_model_what_only_the_dead_had_delivered_reaches_the_rest,
         True,
     ),
-    "no-word-is-enough": ("totality", GAP, "liar-4", "bcde"),
+    "no-word-is-enough": ("needless miss", GAP, "liar-4", "bcde"),
     "one-word-in-the-epoch": ("decided", LIE, "liar-4", lies.vouch_for_anything),
     "first-handover-only": (
         "health",
@@ -72,7 +72,7 @@ CAUGHT = {
         "closing",
         removal.test_a_stolen_keys_lines_are_replayed_after_its_removal_and_end_at_closing,
     ),
-    "close-early": ("totality", removal.test_a_certificate_may_close_as_soon_as_all_are_up),
+    "close-early": (None, removal.test_a_certificate_may_close_as_soon_as_all_are_up),
     "origins-never-ask": (
         "totality",
         lost.test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck,
