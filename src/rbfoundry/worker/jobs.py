@@ -32,6 +32,7 @@ from rbfoundry.catalog.records import (
     VerdictRecord,
     is_background,
     pack_body,
+    size_of,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
@@ -106,7 +107,8 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
         quick = await prover.quick_evidence(job.source, model) if job.quick else None
         return quick or await prover.evidence(job.source, model, b"", nice=nice, local=job.local)
 
-    proofs = [asyncio.ensure_future(prove(model)) for model in job.models]
+    models = job.problem.thresholds
+    proofs = [asyncio.ensure_future(prove(model)) for model in models]
     evidence = []
     try:
         for proof in asyncio.as_completed(proofs):
@@ -117,9 +119,7 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     finally:
         for proof in proofs:
             proof.cancel()
-    offer = c.Offer(
-        session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, job.models[0]))
-    )
+    offer = c.Offer(session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, models[0])))
     return (await session.write(offer)).version, all(map(is_decided, evidence))
 
 
@@ -136,13 +136,13 @@ def _why_open(evidence: Evidence) -> str | None:
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:
-    size = job.models[0].n
-    ways = ((way, n) for source, n in job.sources for way in resized(source, n, job.models))
+    size, models = job.problem.n, job.problem.thresholds
+    ways = ((way, n) for source, n in job.sources for way in resized(source, n, models))
     return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
 
 
 def _polish(job: PolishJob) -> tuple[Find, ...]:
-    text = shortened(job.source, job.models, job.seconds, secrets.randbits(32))
+    text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
     return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
@@ -180,7 +180,9 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
 
 async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:
     question = (await session.query(c.GetCheck(job.id))).question  # An order comes without the text.
-    source, model = question.source, Model.parse(question.n, question.fault)
+    source = question.source
+    problem = await prover.offload.on_thread(question.problem) if question.network else question.problem()
+    (model,) = problem.models
     reduce = Reduction(question.reduce or Reduction.FULL)
     if give_up:
         nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
@@ -188,7 +190,8 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
         return
     limits = reduce, question.max_states, question.shards
     seconds = None if job.redone else RECHECK_SECONDS
-    evidence = await prover.evidence(source, model, None, *limits, recheck_seconds=seconds)
+    under = model if isinstance(model, Model) else problem
+    evidence = await prover.evidence(source, under, None, *limits, recheck_seconds=seconds)
     if job.redone and not is_decided(evidence) and evidence.verdict.result().reason is not Reason.STATE_LIMIT:
         raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
@@ -199,12 +202,12 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
     """The verdict with the re-checker's word on it, or with its trace replayed in the terms of `source`."""
     verdict, second = evidence.verdict.result(), evidence.recheck
     if second is not None:
-        verdict = judge(
-            verdict,
-            Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build),
-        )
+        said = Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build)
+        if second.plan and second.plan.charges:
+            said = said._replace(**second.plan.charges._asdict())
+        verdict = judge(verdict, said, evidence.verdict.plan.charges if evidence.verdict.plan else None)
     elif verdict.trace is not None:
-        protocol = parse(source, verdict.model)
+        protocol = parse(source, verdict.faults)
         if evidence.verdict.source != source:
             verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
         if flaw := verdict.flaw(protocol):
@@ -219,7 +222,7 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
     start, nice = job.start, SPARE_NICENESS if is_background(job) else 0
     while start < job.end:
         page = await session.query(c.ReadVerdicts(start, job.end - start, "trusted"))
-        sizes = accumulate(len(record.source.encode()) for _, record in page.verdicts)
+        sizes = accumulate(size_of(record.source, record.plan) for _, record in page.verdicts)
         count = max(1, sum(size <= AUDIT_BYTES for size in sizes))
         end = page.verdicts[count][0] if count < len(page.verdicts) else page.next
         examined = partial(examine, page.verdicts[:count])
@@ -230,8 +233,8 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
 
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
     """Replay a failure, or decide a pass again. None for a failure that is as it says."""
-    if problem := admission.problem_in_depth(record):
-        return c.Finding(position, problem=problem)
+    if flaw := admission.flaw_in_depth(record):
+        return c.Finding(position, flaw=flaw)
     return (
         c.Finding(position, recheck_within(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
     )
