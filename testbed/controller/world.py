@@ -52,7 +52,6 @@ class World:
         self.files = self.design = self.terms = None  # of the newest certificate
         self.bundles = {}  # by certificate
         self.unrecovered = set()  # those that have lost a folder, until all show them as `up`
-        self.level = set()  # those that are known to have all of the closed epochs
         self._payloads = 0
 
     @classmethod
@@ -94,10 +93,13 @@ class World:
 
     # The operator.
 
-    def certify(self, design=None, roster=None, *, close=False, prefixes=None, shuffles=False, source=None):
+    def certify(
+        self, design=None, roster=None, *, close=False, prefixes=None, shuffles=False, source=None, pins=True
+    ):
         """Sign the next certificate, and set up its new members. Nobody has been given it yet.
 
-        With `shuffles`, each origin gets a protocol and ranks of its own.
+        With `shuffles`, each origin gets a protocol and ranks of its own. Unless the certificate `pins` its
+        bundle, each member needs the files.
         """
         self.design = design = DESIGNS[design] if design else self.design
         self.operator.roster = roster = tuple(roster or self.roster)
@@ -110,7 +112,12 @@ class World:
         )
         by_name = {label[0]: allowed for label, allowed in prefixes.items()}
         certificate = self.operator.certify(
-            names, design.faults, bundle, prefixes=by_name, close=close, placements=placements
+            names,
+            design.faults,
+            bundle if pins else None,
+            prefixes=by_name,
+            close=close,
+            placements=placements,
         )
         self.files, self.bundles[certificate.number] = (self.operator.chain, bundle), bundle
         plans = {
@@ -174,7 +181,6 @@ class World:
         if any(self[label].health().states.get(peer) != "up" for label in honest for peer in honest):
             return False
         self.unrecovered.clear()
-        self.level.update(honest)
         return True
 
     # Programs and fate.
@@ -194,7 +200,6 @@ class World:
     def lose_folder(self, label, backup=None):
         self[label].lose_folder(backup)
         self.unrecovered.add(label)
-        self.level.discard(label)
 
     def payload(self, size=0, prefix=b"p"):
         self._payloads += 1
@@ -259,16 +264,10 @@ class World:
         return self.liars[label]
 
     def allows(self, liars=(), crashers=(), faults=None, roster=None):
-        """Whether the newest model allows these faults beside those that there are.
-
-        A closed epoch is believed only from an honest set, so one must be left of those that have it.
-        """
+        """Whether the newest model allows these faults beside those that there are."""
         roster = set(roster or self.roster)
         lying, down = {*self.liars, *liars} & roster, {*self.unrecovered, *crashers} & roster
-        faults, correct = faults or self.terms.faults, roster - lying - {*crashers}
-        witnesses = correct & self.level
-        believed = not self.terms.closed_before or witnesses == correct or not faults.allow(witnesses)
-        return faults.allow(lying, down) and (believed or not faults.has_liars)
+        return (faults or self.terms.faults).allow(lying, down)
 
     # Judging.
 
@@ -306,8 +305,7 @@ class World:
 
     def _repair(self, correct):
         self.mend()
-        for route in self.network.routes.values():
-            route.throttle = None
+        self.network.lift_throttles()
         for label in correct:
             member = self[label]
             member.crash_in, member.program.paused = None, False
@@ -317,8 +315,9 @@ class World:
                 member.wake()
             else:
                 self.start([label])
-        if all(self[label].files is not self.files for label in correct):
-            self.give_files(correct[:1])
+        lacking = [label for label in correct if self[label].files is not self.files]
+        pinned = self.operator.chain.latest.bundle is not None
+        self.give_files(lacking[: len(lacking) == len(correct)] if pinned else lacking)
 
     def settle(self, correct, seconds=REST_SECONDS):
         """The same, with no repair."""
@@ -334,7 +333,6 @@ class World:
         self.judge()
         self.record.rests.append(self.now)
         self.unrecovered -= set(correct) if len(correct) == len(self.honest) else set()
-        self.level.update(correct)
         self.note("every promise holds")
         return self.now - began
 

@@ -1,8 +1,8 @@
 """Rules 7, 8 and 10 for the batches of earlier epochs: naming them, following them, and forgetting them.
 
 On entering an epoch a member vouches for its heads. For an epoch that is not closed, one peer's vouch is
-enough to follow, so a member passes on each new vouch with its header. For a batch that it has delivered or
-skipped already, it only answers the peer that named it.
+enough to follow, so a member passes on each new vouch with its header. For such a batch that it has delivered
+or skipped already, it only answers the peer that named it.
 
 A list can be very long, so it stays on its sender's disk and is read a page at a time, highest first.
 """
@@ -32,6 +32,8 @@ from rbfoundry.controller.machine.wire import (
     pack,
 )
 
+_NEAR = 32  # the entries below a stable one that are looked at for its ancestors
+
 
 class _Vouch(msgspec.Struct, array_like=True, gc=False):
     header: Header
@@ -56,9 +58,14 @@ class _Reading:
 
     def __init__(self) -> None:
         self.rest: Ref | None = None  # the highest entry that it has yet to see
-        self.asked = False
+        self.asked: Ref | None = None  # where the page that it waits for begins
         self.put_off: Ref | None = None  # the highest that it could not follow, and had no room to keep
         self.resume_at = 0.0
+        self.since = 0.0  # when it was last left with nothing to read
+
+    @property
+    def is_unread(self) -> bool:
+        return bool(self.rest or self.asked or self.put_off)
 
 
 class _Writing:
@@ -141,15 +148,26 @@ class Handovers:
 
     def _on_stable(self, lane: Lane, ref: Ref, vouch: _Vouch) -> None:
         """Rule 4."""
-        epoch = self._context.epoch
 
         def settle() -> None:
             self._confirm(lane, ref)
-            if self._context.epoch is epoch:
+            if self._store.get(self._key(lane, ref)) is not None:
                 vouch.settled = True
                 self._store.put(self._key(lane, ref), pack(vouch))
+                self._shorten(lane, ref)
 
         self._deliveries.deliver(lane, ref, vouch.header, settle)
+
+    def _shorten(self, lane: Lane, stable: Ref) -> None:
+        """In an open epoch, the list needs neither a stable batch's ancestors nor what was skipped."""
+        chains = self._chains
+        for ref, vouch in self._list(lane, stable, _NEAR):
+            skipped = vouch.settled and not chains.has_delivered(lane, ref) and not chains.is_head(lane, ref)
+            brought = (
+                ref != stable and chains.has_delivered(lane, stable) and chains.descends(lane, stable, ref)
+            )
+            if (skipped or brought) and self._is_past(lane, ref):
+                self._store.put(self._key(lane, ref), None)
 
     def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
         del self.named[lane][ref]
@@ -167,7 +185,7 @@ class Handovers:
 
     def _is_past(self, lane: Lane, ref: Ref) -> bool:
         """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
-        return self._chains.has_delivered(lane, ref) or (lane.is_skipped(ref) and not self._is_closed(ref))
+        return not self._is_closed(ref) and self._chains.has_passed(lane, ref)
 
     def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
         if self._find(lane, ref) or self._is_past(lane, ref):
@@ -185,15 +203,16 @@ class Handovers:
         page = max(1, min(self._context.limits.heads, MAX_HEADERS) // 2)
         while frame.room > 0 and (writing.pages or writing.fresh or writing.more or not writing.complete):
             headers, writing.fresh = writing.fresh, []
-            more, writing.more = list(writing.more.items()), {}
+            more, writing.more, answers = list(writing.more.items()), {}, []
             while writing.pages and len(headers) + page <= MAX_HEADERS:
                 lane = next(iter(writing.pages))
                 start = writing.pages.pop(lane)
                 found = self._list(lane, start, page + 1)
+                answers += [lane.id] if start else []
                 headers += [vouch.header for _, vouch in found[:page]]
                 more += [(lane.id, ref) for ref, _ in found[page:]]
             writing.complete |= not writing.pages
-            frame.add(pack(Handover(headers, more, writing.complete)))
+            frame.add(pack(Handover(headers, more, writing.complete, answers)))
 
     # The peers' lists.
 
@@ -203,12 +222,13 @@ class Handovers:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
             if ref.epoch >= context.running.id:
                 raise Malformed("a handover of a batch that is not of an earlier epoch")
-            reading = self._reading[link].get(lane)
-            if reading and reading.asked and ref == reading.rest:
-                reading.rest, reading.asked = None, False
             self._on_named(link, lane, ref, header)
         for id, ref in handover.more:
             self._note_rest(link, context.lane(id), ref)
+        for id in handover.answers:
+            if reading := self._reading[link].get(lane := context.lane(id)):
+                reading.asked = None
+                lane.stir()
         link.handed_over |= handover.complete
         self._context.levels_changed = True
 
@@ -216,8 +236,10 @@ class Handovers:
         if self.on_covered(link, lane, ref):
             return
         if self._is_past(lane, ref):
-            self._answer(link, lane, ref)
+            link.say(Covered(lane.id, ref))
             return
+        if self._is_closed(ref) and self._chains.has_delivered(lane, ref):
+            self._chains.marks.pin(lane, ref)
         waiting = self.named.setdefault(lane, {})
         if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
             self._note_rest(link, lane, ref)
@@ -225,11 +247,6 @@ class Handovers:
         self._chains.check_header(lane, ref, header)
         waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
         self.on_covered(link, lane, ref)
-
-    def _answer(self, link: Link, lane: Lane, ref: Ref) -> None:
-        if self._is_closed(ref):
-            self._chains.marks.pin(lane, ref)
-        link.say(Covered(lane.id, ref))
 
     def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
         """Count the peer's vouch. Returns False if the batch is neither in this member's list nor waiting."""
@@ -247,8 +264,10 @@ class Handovers:
 
     def _note_rest(self, link: Link, lane: Lane, ref: Ref) -> None:
         reading = self._reading[link].setdefault(lane, _Reading())
+        if not reading.is_unread:
+            reading.since = self._context.now
         if reading.rest is None or ref > reading.rest:
-            reading.rest, reading.asked = ref, False
+            reading.rest = ref
         self.named.setdefault(lane, {})
         lane.stir()
 
@@ -260,20 +279,24 @@ class Handovers:
         if (waiting := self.named.get(lane)) is None:
             return
         context, chains = self._context, self._chains
+        paging = any(each[lane].is_unread for each in self._reading.values() if lane in each)
         by_peer: dict[Peer, list[Want]] = {}
+        unconfirmed: list[Named] = []
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
             if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
                 context.levels_changed = True
                 for peer in waiting.pop(ref).want.sources:
                     if peer.link and peer.link.common:
-                        self._answer(peer.link, lane, ref)
+                        peer.link.say(Covered(lane.id, ref))
             elif not self.may_follow(ref, named):
-                self._probe(lane, named)
+                unconfirmed.append(named)
+                if paging:
+                    self._probe(lane, named)
             elif (
                 chains.holds(lane, ref)
                 or lane.is_old(ref)
-                or lane.is_skipped(ref)
+                or chains.has_passed(lane, ref)
                 or chains.marks.may_have_forgotten(lane, ref)
             ):
                 self._vouch(lane, ref, named)
@@ -282,6 +305,8 @@ class Handovers:
                     by_peer.setdefault(peer, []).append(named.want)
         for peer, wants in by_peer.items():
             self._fetching.pursue(lane, ("handover", peer), wants)
+        if unconfirmed and not by_peer and not lane.tasks:
+            self._report(lane, unconfirmed)
         unread = False
         for link, readings in self._reading.items():
             if reading := readings.get(lane):
@@ -289,8 +314,31 @@ class Handovers:
         if not waiting and not unread:
             del self.named[lane]
 
+    def _report(self, lane: Lane, unconfirmed: list[Named]) -> None:
+        """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one.
+
+        An origin that is still a member carries its own with its next batch.
+        """
+        context, chains, state = self._context, self._chains, lane.state
+        epoch, origin = context.running, context.peers.get(lane.key)
+        spoken = sum(link.peer.bit for link in context.links if link.handed_over)
+        if state.doubted == epoch.id[0] or not epoch.quorums.is_quorum(spoken | epoch.bit):
+            return
+        for named in unconfirmed:
+            ref, due = named.want.ref, max(named.since, context.quorum_since) + context.timing.overdue
+            known = chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref)
+            if known or named.vouchers == (origin and origin.bit):
+                continue
+            if context.now < due:
+                lane.wake(due)
+                continue
+            state.doubted = epoch.id[0]
+            lane.changed()
+            self._deliveries.report(lane, ref, named.header.lines)
+            return
+
     def _probe(self, lane: Lane, named: Named) -> None:
-        """Peers that have delivered a batch of a closed epoch name it only if it is their head."""
+        """A batch of a closed epoch needs an honest set, whose vouches may be on pages yet unread."""
         context, want = self._context, named.want
         if not named.probes:
             named.probe_at = min(named.probe_at, context.now + context.timing.lag)
@@ -305,7 +353,7 @@ class Handovers:
     def _read_on(self, link: Link, lane: Lane, reading: _Reading) -> bool:
         """Ask for the next page once there is room. Returns whether any of the list is unread."""
         context, waiting = self._context, self.named[lane]
-        if reading.rest is None and reading.put_off:
+        if reading.rest is None and reading.put_off and not reading.asked:
             if context.now < reading.resume_at:
                 lane.wake(reading.resume_at)
                 return True
@@ -318,9 +366,9 @@ class Handovers:
                 for ref in its:
                     for peer in waiting.pop(ref).want.sources:
                         self._put_off(peer.link, lane, ref)
-            reading.asked = True
             link.say(More(lane.id, reading.rest))
-        return bool(reading.rest or reading.put_off)
+            reading.rest, reading.asked = None, reading.rest
+        return reading.is_unread
 
     def _put_off(self, link: Link | None, lane: Lane, ref: Ref) -> None:
         if link and link in self._reading:
@@ -330,16 +378,22 @@ class Handovers:
             lane.wake(reading.resume_at)
 
     def is_level(self, link: Link) -> bool:
-        """Whether this member vouches for all that the peer has handed over, as far as it may."""
-        if not link.handed_over or any(lane.fills_gap for lane in self._context.lanes.values()):
+        """Whether this member vouches for all that the peer has handed over, as far as it may.
+
+        Once it has, it gets a while for each new batch, since a liar can keep them coming.
+        """
+        if not link.handed_over:
             return False
+        due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
         for reading in self._reading[link].values():
-            if any(ref and not self._is_closed(ref) for ref in (reading.rest, reading.put_off)):
+            refs = reading.rest, reading.asked, reading.put_off
+            if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):
                 return False
         return not any(
-            named.vouchers & link.peer.bit and self.may_follow(ref, named)
-            for waiting in self.named.values()
+            named.since <= due and named.vouchers & link.peer.bit and self.may_follow(ref, named)
+            for lane, waiting in self.named.items()
             for ref, named in waiting.items()
+            if not lane.is_in_gap(ref)
         )
 
     # Rule 10.
@@ -350,7 +404,9 @@ class Handovers:
         if self._forgetting is None:
             links = [peer.link for peer in context.running.peers]
             if not all(link and link.handed_over and self.is_level(link) for link in links) or any(
-                reading.rest for readings in self._reading.values() for reading in readings.values()
+                reading.rest or reading.asked
+                for readings in self._reading.values()
+                for reading in readings.values()
             ):
                 return
             self._forgetting = self._forget(context.running.certificate.closed_before)
@@ -362,8 +418,6 @@ class Handovers:
     def _forget(self, before: int) -> Iterator[None]:
         chains = self._chains
         for lane in list(self._context.lanes.values()):
-            while lane.tasks:
-                yield
             for ref, _ in self._list(lane):
                 if self._is_closed(ref) and chains.has_delivered(lane, ref):
                     chains.marks.pin(lane, ref)

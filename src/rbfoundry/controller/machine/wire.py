@@ -148,6 +148,7 @@ class Handover(_Message, frozen=True, tag=5):
     headers: Annotated[list[Header], Meta(max_length=MAX_HEADERS)]
     more: Annotated[list[tuple[Small, Ref]], Meta(max_length=1 << 16)]
     complete: bool  # every lane has now been covered, here or in `more`
+    answers: Annotated[list[Small], Meta(max_length=1 << 16)] = []  # the lanes whose `More` it answers
 
 
 class More(_Message, frozen=True, tag=6):
@@ -244,9 +245,15 @@ class CaughtUp(_Message, frozen=True, tag=17):
 
 
 class Received(_Message, frozen=True, tag=18):
-    """How many `Batch` messages have arrived on this connection, plus one for its first `Hello`."""
+    """Answers the last `Ping`."""
 
-    pieces: Count
+    nonce: Count
+
+
+class Ping(_Message, frozen=True, tag=19):
+    """Ends a frame that has pieces of bodies. Only a peer that has received them can know the nonce."""
+
+    nonce: Count
 
 
 Message = (
@@ -269,6 +276,7 @@ Message = (
     | Cancel
     | CaughtUp
     | Received
+    | Ping
 )
 
 pack = msgspec.msgpack.Encoder().encode
