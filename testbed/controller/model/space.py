@@ -58,6 +58,7 @@ class Space:
         me, lane = state.members[at], self.lane
         top = max((lane.place[batch] for batch in bits(me.held)), default=None)
         parents = [batch for batch in bits(me.held) if lane.place[batch] == top] or [None]
+        parents += bits(lane.heads(me.held) & me.accepted)  # it may stay on its own branch
         for batch in lane.all:
             unsigned = not (state.signed | lane.fake) >> batch & 1
             if unsigned and lane.born[batch] == me.epoch and lane.parent[batch] in parents:
@@ -68,7 +69,8 @@ class Space:
     def _close(self, state):
         """Rule 10."""
         heads, epoch = self.lane.heads(self._owed(state)), self.last - 1
-        correct = (state.members[at] for at in bits(self.group.correct))
+        staying = self.group.correct & self.group.mask(self.epochs[epoch].roster)
+        correct = (state.members[at] for at in bits(staying))
         if all(each.epoch == epoch and not heads & ~each.vouched[epoch] for each in correct):
             yield (0, "and the rest are up, so the operator closes", None), state._replace(issued=True), False
 

@@ -104,7 +104,7 @@ class Rig:
 
     def step(self):
         frames = [frame for name in self.machines if name not in self.puppets for frame in self._tick(name)]
-        for sender, receiver, frame in frames:
+        for sender, receiver, frame in sorted(frames, key=lambda each: each[:2]):
             if tuple(sorted((sender, receiver))) in self.links:
                 if told := "; ".join(filter(None, map(self._describe, wire.decode(frame)))):
                     self.lines.append(f"{sender} > {receiver}  {told}")
@@ -161,6 +161,6 @@ class Rig:
                 return f"{kind} {self._batch(message.lane, ref.place, ref.hash)}"
             case wire.Hello() | wire.Ready() | wire.Ask():
                 return f"{kind} {message.certificate}.{message.round}"
-            case wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp():
+            case wire.Ping() | wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp():
                 return None
         return kind

@@ -5,7 +5,6 @@ disk. A long chain is delivered over several ticks. If the member stops in betwe
 from the last batch that was delivered. This module also finds which places a stable batch makes old.
 """
 
-import math
 from collections.abc import Callable, Generator, Iterator
 from typing import NamedTuple
 
@@ -17,7 +16,6 @@ from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.wire import NOWHERE, Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
-_MOST_SETBACKS = 2
 
 
 class _Path(NamedTuple):
@@ -29,18 +27,9 @@ class _Path(NamedTuple):
     gap: bool  # that parent has been neither delivered nor skipped
 
 
-class _Chase(NamedTuple):
-    """The last gap in a lane."""
-
-    lines: float = math.inf
-    ended_at: float = -math.inf
-    setbacks: int = 0  # how many gaps in a row have been no shorter than the one before
-
-
 class Deliveries:
     def __init__(self, context: Context, chains: Chains, fetching: Fetching, log: Log) -> None:
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
-        self._chases: dict[Lane, _Chase] = {}
 
     def deliver(
         self,
@@ -58,6 +47,15 @@ class Deliveries:
         if len(lane.tasks) == 1:
             self.advance(lane)
 
+    def end_epoch(self) -> None:
+        """What is delivered must be in the handover, so no delivery outlives its epoch."""
+        for lane in self._context.lanes.values():
+            for task in lane.tasks:
+                task.close()
+            lane.tasks_done += len(lane.tasks)
+            lane.tasks.clear()
+            lane.gap, lane.walks = None, False
+
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
             for waits in lane.tasks[0]:
@@ -68,14 +66,15 @@ class Deliveries:
                     lane.wake(self._context.now)
                     return
             lane.tasks.popleft()
+            lane.tasks_done += 1
 
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
-    ) -> Iterator[bool]:
+    ) -> Generator[bool, None, None]:
         lane.walks = True
         path = yield from self._find(lane, head, header)
         if path.gap and path.before and when_stable:
-            yield from self._fill(lane, path.before, path.lines - lane.state.lines)
+            yield from self._fill(lane, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
@@ -114,6 +113,9 @@ class Deliveries:
             self._log.add_missed(lane, path.lines)
         elif path.gap and done:
             self._skip(lane, done, path.lines)
+            if not path.waypoints and lane.is_old(done):  # or a liar could name one old place after another
+                certificate, round, slot = lane.state.old_before
+                lane.state.skipped = certificate, round, slot - 1
         for waypoint in reversed(path.waypoints):
             stride = []
             ref: Ref | None = waypoint
@@ -126,36 +128,38 @@ class Deliveries:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, last: Ref, lines: int) -> Iterator[bool]:
-        """Deliver what the peers still have of a gap, unless the origin keeps outpacing them."""
-        context, chase = self._context, self._chases.get(lane, _Chase())
-        lost_ground = lines >= chase.lines and context.now < chase.ended_at + context.timing.overdue
-        setbacks = chase.setbacks + 1 if lost_ground else 0
-        if setbacks < _MOST_SETBACKS:
-            lane.fills_gap, lane.walks, context.levels_changed = True, False, True
-            stretches = yield from self._fetching.trace(lane, last)
-            begun = False
-            for ref, length in reversed(stretches):
-                whole = yield from self._fetching.stretch(lane, ref, length)
-                if begun and not whole:  # the holders prune faster than they serve
-                    break
-                if self._chains.record(lane, ref):
-                    begun = lane.walks = True
-                    yield from self._follow(lane, (yield from self._find(lane, ref, None)))
-                    self._age(lane, ref)
-                    lane.walks = False
-            lane.fills_gap, lane.walks, context.levels_changed = False, True, True
-        self._chases[lane] = _Chase(lines, context.now, setbacks % _MOST_SETBACKS)
+    def _fill(self, lane: Lane, last: Ref) -> Iterator[bool]:
+        """Deliver what the peers still have of a gap. The member goes on voting and following meanwhile."""
+        context, highest = self._context, lane.state.highest_header
+        lane.gap, lane.walks, begun = last, False, False
+        lane.outpaced_at = (highest.size if highest else 0) + max(
+            2 * context.share, context.limits.history_bytes // 4
+        )
+        for ref, length in reversed((yield from self._fetching.trace(lane, last))):
+            whole = yield from self._fetching.stretch(lane, ref, length)
+            if begun and not whole:  # the holders prune faster than they serve
+                break
+            if self._chains.record(lane, ref):
+                begun = lane.walks = True
+                yield from self._follow(lane, (yield from self._find(lane, ref, None)))
+                self._age(lane, ref)
+                lane.walks = False
+        lane.gap, lane.walks = None, True
+
+    def report(self, lane: Lane, ref: Ref, lines: int) -> None:
+        """Say that the broadcasts up to this batch are missed. `lines` is the running total there."""
+        state = lane.state
+        self._log.add_missed(
+            lane, lines - state.lines if ref.place > state.delivered and lines > state.lines else lines
+        )
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state = lane.state
-        count = lines
+        self.report(lane, ref, lines)
         if ref.place > state.delivered:
-            count -= state.lines if lines > state.lines else 0
             state.delivered, state.lines, state.last = ref.place, lines, None
         state.skipped = ref.place
         lane.changed()
-        self._log.add_missed(lane, count)
 
     def _deliver_one(self, lane: Lane, ref: Ref) -> None:
         chains, state = self._chains, lane.state

@@ -100,8 +100,7 @@ class Watch:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
-        fills = any(lane.fills_gap for lane in context.lanes.values())
-        return "behind" if hangs or outdated or fills or self._lacks(context.timing.stall) else "up"
+        return "behind" if hangs or outdated or self._lacks(context.timing.stall) else "up"
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link
@@ -135,8 +134,9 @@ class Watch:
             for ref in tally.lacking
         ) or any(
             named.since <= due and is_honest(named.vouchers & present)
-            for waiting in self._handovers.named.values()
-            for named in waiting.values()
+            for lane, waiting in self._handovers.named.items()
+            for ref, named in waiting.items()
+            if not lane.is_in_gap(ref)
         )
 
     def _warnings(self, faults_left: int) -> list[str]:
