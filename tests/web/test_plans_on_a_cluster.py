@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from playwright.sync_api import expect
 
 from rbfoundry import api
+from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import ANSWERS, COSTS, FOLDER, known_plans, load_plan, problem_of
 from tests.launch.test_local_cluster import site, until  # noqa: F401
 from tests.web.test_real_cluster import cluster  # noqa: F401
@@ -17,6 +18,14 @@ NAIVE = "protocol naive\non broadcast: send A to all\non A from origin: deliver\
 
 def on(name):
     return "--network", FOLDER / f"{name}.toml", *(f"--fault={fault}" for fault in problem_of(name).faults)
+
+
+def kill_with_the_leaders(site, client, worker):  # noqa: F811
+    status = client.status()
+    leader = next(number for number, one in enumerate(status.replicas, 1) if one.leader)
+    active = next(number for number, one in enumerate(status.coordinators, 1) if one.state == "active")
+    for name in (worker.replace("local", "worker"), f"replica-{leader}", f"coordinator-{active}"):
+        os.kill(site.pid(name), signal.SIGKILL)
 
 
 def test_saved_plans_are_checked_listed_shown_and_exported(cluster, tmp_path):  # noqa: F811
@@ -89,12 +98,8 @@ def test_checks_of_plans_outlive_a_worker_a_coordinator_and_the_leader(site):  #
 
         until(lambda: len(client.status().workers) == 3)
         verdicts = pool.map(verdict_of, cases)
-        status = client.status()
         worker = until(lambda: next((w.name for w in client.status().workers if "check" in w.doing), None))
-        leader = next(number for number, one in enumerate(status.replicas, 1) if one.leader)
-        active = next(number for number, one in enumerate(status.coordinators, 1) if one.state == "active")
-        for name in (worker.replace("local", "worker"), f"replica-{leader}", f"coordinator-{active}"):
-            os.kill(site.pid(name), signal.SIGKILL)
+        kill_with_the_leaders(site, client, worker)
 
         for case, verdict in zip(cases, verdicts, strict=True):
             assert [verdict[field] for field in ("verdict", *COSTS)] == [case[f] for f in ("verdict", *COSTS)]
@@ -102,3 +107,85 @@ def test_checks_of_plans_outlive_a_worker_a_coordinator_and_the_leader(site):  #
         audit = client.start_audit()
         audit = until(lambda: (now := client.audit(audit.id, wait=1)).done and now)
         assert (audit.disputed, audit.undecided, client.alarms()) == ((), 0, [])
+
+
+def test_a_search_gives_plans_that_check_and_that_are_kept(cluster, tmp_path):  # noqa: F811
+    saved, limits = tmp_path / "plans.json", ("--max-delay", 60, "--max-sends", 9)
+    printed = cluster.call("search", *on("triangle-9"), *limits, "--first", "--out", saved)
+    answer = json.loads(saved.read_text())
+    assert "FOUND: 9 plans" in printed and answer == cluster.json("fetch", answer["id"])
+    assert [plan["origin"] for plan in answer["plans"]] == list(problem_of("triangle-9").ranks)
+    checked = map(json.loads, cluster.run("check", saved, *on("triangle-9"), "--json").splitlines())
+    for plan, verdict in zip(answer["plans"], checked, strict=True):
+        assert [plan[field] for field in ("key", *COSTS)] == [verdict[field] for field in ("key", *COSTS)]
+        assert answer["lower_bounds"][plan["origin"]] <= plan["price"]
+        assert plan["delay"] <= 60 and plan["most_sends"] <= 9
+    assert "on a network" in cluster.call("requests")
+
+    known = FOLDER / "triangle-9.json"
+    again = cluster.json("search", *on("triangle-9"), "--from", known, "--time", 0, "--origin", "c2")
+    (installed,) = (plan for plan in json.loads(known.read_text())["plans"] if plan["origin"] == "c2")
+    assert [(plan["source"], plan["kept"]) for plan in again["plans"]] == [(installed["source"], True)]
+
+
+def test_an_impossible_or_bad_search_starts_no_cluster(cluster, tmp_path):  # noqa: F811
+    search = "search", "--data", tmp_path / "unused"
+    answer = json.loads(cluster.run(*search, *on("pair-8"), "--budget", 39, "--json", code=10))
+    assert (answer["origin"], "theorem N3" in answer["reason"], len(answer["lower_bounds"])) == (
+        "a1",
+        True,
+        8,
+    )
+    assert "replaces --n" in cluster.run(*search, *on("pair-8"), "--n", 8, code=2)
+    threshold = "--n", 4, "--fault", "crash:1", "--budget", 9
+    assert "need --network" in cluster.run(*search, *threshold, "--max-delay", 0, code=2)
+    assert not (tmp_path / "unused").exists()
+
+
+def test_the_console_asks_for_plans_and_draws_them(cluster, page):  # noqa: F811
+    page.goto(cluster.call("console").strip())
+    page.get_by_role("link", name="describe its network").click()
+    page.get_by_label("Open a network file").set_input_files(FOLDER / "mesh-12-outage.toml")
+    expect(page.locator("[name=network]")).not_to_be_empty()
+    page.get_by_label("Fault models").fill("byzantine:1,outage:1@site")
+    page.get_by_label("Origins").fill("a1, b2")
+    page.get_by_label("Stop at the first").check()
+    page.get_by_role("button", name="Find plans").click()
+    expect(page.locator("h1")).to_contain_text("found")
+    expect(page.locator("#overview")).to_contain_text("2 of 2")
+    expect(page.locator("#page")).to_contain_text("Partial losses")
+    expect(page.locator("#plan-a1 .sites circle")).to_have_count(
+        len(problem_of("mesh-12-outage").network.sites)
+    )
+    prices = page.locator("#plan-a1 tbody td:last-child").all_inner_texts()
+    expect(page.locator("#plan-a1 summary")).to_contain_text(
+        f"price {sum(int(p.replace(',', '')) for p in prices):,},"
+    )
+    page.get_by_role("link", name="Edit and ask again").click()
+    expect(page.get_by_label("Origins")).to_have_value("a1, b2")
+    page.get_by_role("link", name="Requests").click()
+    expect(page.locator("table")).to_contain_text("n=12 on a network")
+
+
+def test_searches_on_networks_outlive_a_worker_a_coordinator_and_the_leader(site):  # noqa: F811
+    problems = [problem_of(name) for name in ("pair-8", "triangle-9", "vendors-12")]
+    with site.up("--no-restart", workers=3) as client:
+        until(lambda: len(client.status().workers) == 3)
+        questions = [api.Question(0, one.faults, network=one.network_text, seconds=3) for one in problems]
+        names = [client.submit(question).id for question in (*questions, api.Question(7, ("crash:2",), 30))]
+        worker = until(lambda: next((w.name for w in client.status().workers if " from " in w.doing), None))
+        kill_with_the_leaders(site, client, worker)
+
+        *requests, by_size = (
+            until(lambda name=name: (now := client.request(name, 1)).closed and now) for name in names
+        )
+        assert by_size.answer.outcome == "found"
+        for problem, request in zip(problems, requests, strict=True):
+            assert (request.answer.outcome, len(request.plans)) == ("found", problem.n)
+            for plan in request.plans:
+                verdict, charges = prove_plan(plan.source, problem.ranked(plan.ranks))
+                assert (verdict.outcome, verdict.key) == ("verified", plan.key)
+                assert charges == (plan.price, plan.delay, plan.most_sends)
+
+        build = requests[0].plans[0].proof.rechecker_build
+        assert set(names) <= set(client.withdraw(build, dry_run=True).requests)

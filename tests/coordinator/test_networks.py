@@ -1,0 +1,342 @@
+"""Requests on networks, in the scheduler and a real catalog. Workers find only what a test gives them."""
+
+from functools import cache
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import submission
+from rbfoundry.catalog.records import PlanJob, PriceJob, ReproveJob, plan_digest
+from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import charges
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.net import timing
+from rbfoundry.net.messages import Find, JobReport
+from rbfoundry.worker import plans
+from rbfoundry.worker.proving import evidence_of
+from testbed.known import source
+from tests.catalog.bench import committee, proved, rebuilt
+from tests.coordinator.world import World
+
+PAIR = """lan = { price = 1, delay = 1 }
+links = [{ between = ["a", "b"], price = 20, delay = 10 }]
+[sites]
+a = ["a1", "a2", "a3", "a4"]
+b = ["b1", "b2", "b3", "b4"]
+"""
+FAULTS = ("byzantine:1",)
+LOCAL, SPREAD = (
+    ("a1", "a2", "a3", "a4", "b1", "b2", "b3", "b4"),
+    ("a1", "a2", "a3", "b1", "a4", "b2", "b3", "b4"),
+)
+GOOD, DEAR = committee(8), committee(8, core=4)
+WRONG = "protocol naive\non broadcast: send A to all\non A from origin: deliver\n"
+LONG = timing.PATIENCE + 5
+
+
+@cache
+def evidence(text, ranked):
+    return evidence_of(text, check(parse(text, ranked.adversary), ranked.adversary), b"", on=ranked)
+
+
+def price(text, ranks=LOCAL, network=PAIR):
+    ranked = Problem.on_network(network, FAULTS, ranks)
+    return charges(parse(text, ranked.adversary), ranked.adversary, ranked.network).price
+
+
+class Networked(World):
+    def __init__(self, workers=4):
+        self.proofs, self.build = 0, None
+        super().__init__(workers, quick=(PlanJob, PriceJob, ReproveJob))
+
+    def search(self, name, network=PAIR, engineer="ada", **fields):
+        self.do(submission(name, engineer, api.Question(faults=FAULTS, network=network, **fields)))
+        self.run(0)
+
+    def find_plan(self, text, ranks=LOCAL, network=PAIR):
+        ranked = Problem.on_network(network, FAULTS, ranks)
+        charged = charges(parse(text, ranked.adversary), ranked.adversary, ranked.network)
+        find = Find(text, 0, 0, True, False, tuple(map(ranked.identity.ranks.index, ranks)), charged)
+        self.finds[ranked.id] = (*self.finds.get(ranked.id, ()), find)
+        self.run(0)
+
+    def plan_offer(self, text, listed, job=None):
+        piece = None
+        if not self.ask(c.IsProven(plan_digest(listed.key, text))):
+            piece = evidence(text, plans._ranked(listed.problem, listed.order))
+            piece, self.proofs = rebuilt(piece, self.build), self.proofs + 1
+        return plans.offer_of(self, text, listed, piece, job)
+
+    def report(self, name, order):
+        job, version, finds = order.job, 0, ()
+        if not isinstance(job, self.quick):
+            return super().report(name, order)
+        if order not in self.done:
+            if isinstance(job, PriceJob):
+                finds = plans.cheapest(job, [self.ask(c.GetStarts(job.problem.family, job.problem.n))])
+            elif isinstance(job, PlanJob):
+                version = self.do(
+                    self.plan_offer(job.source, plans.listing(job.source, job.problem, job.order))
+                ).version
+            else:
+                self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan), job.id))
+            self.done[order] = JobReport(order.handed, True, None, version, finds)
+        return self.done[order]
+
+    def prices(self, name):
+        request = self.request(name)
+        return request.answer and {plan.origin: plan.price for plan in request.plans}
+
+    def solved(self, text=GOOD):
+        self.search("first")
+        self.find_plan(text)
+        self.run(4)
+        return self.request("first")
+
+
+def everywhere(value):
+    return dict.fromkeys(LOCAL, value)
+
+
+def test_alike_origins_share_one_search_one_proof_and_one_text():
+    world = Networked()
+    request = world.solved()
+    assert (request.answer.outcome, world.prices("first"), world.proofs) == (
+        "found",
+        everywhere(price(GOOD)),
+        1,
+    )
+    for plan in request.plans:
+        assert (plan.ranks[0], plan.source, price(plan.source, plan.ranks)) == (plan.origin, GOOD, plan.price)
+    assert not world.sizes() and not world.scheduler.searches.networks.active
+    assert world.counts.open_requests == 0
+
+
+def test_a_group_of_the_same_design_is_answered_in_its_own_names_without_a_search():
+    world, renamed = Networked(), PAIR.replace('"a1"', '"z"').replace('"b3"', '"y"')
+    world.solved()
+    world.search("second", renamed, origins=("y",))
+    (plan,) = world.request("second").plans
+    assert world.request("second").closed and price(plan.source, plan.ranks, renamed) == plan.price == price(
+        GOOD
+    )
+
+
+def test_a_new_tariff_needs_no_new_proof():
+    world, dearer = Networked(), PAIR.replace("price = 20", "price = 35")
+    key = world.solved().plans[0].key
+    world.search("second", dearer, seconds=0)
+    assert (world.prices("second"), world.proofs) == (everywhere(price(GOOD, network=dearer)), 1)
+    assert {plan.key for plan in world.request("second").plans} == {key}
+
+
+def test_no_plan_is_dearer_than_a_covering_protocol_in_any_rotation():
+    world = Networked()
+    world.offer(proved(source("bracha"), Model(8, liars=2)))
+    world.offer(proved(source("eager"), Model(8, crashes=1)))
+    world.search("slow", seconds=0)
+    assert set(world.prices("slow").values()) == {price(world.request("slow").plans[0].source)}
+    world.offer(proved(GOOD, Model(8, liars=1)))
+    world.search("r", seconds=0)
+    assert world.prices("r") == everywhere(min(price(GOOD, LOCAL[at:] + LOCAL[:at]) for at in range(8)))
+
+
+def test_a_wrong_find_is_never_served_and_bars_no_other():
+    world = Networked()
+    world.search("r")
+    world.find_plan(WRONG)
+    world.run(timing.HOLD)
+    assert world.sizes() and not world.request("r").plans
+    assert all(
+        not o.search.advice.bars and o.search.advice.rejected for o in world.orders.values() if o.search
+    )
+    world.find_plan(GOOD)
+    world.run(4)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+def test_a_plan_over_the_budget_is_saved_for_the_next_request():
+    world = Networked()
+    world.search("tight", budget=price(GOOD) - 1)
+    world.find_plan(GOOD)
+    world.run(timing.PATIENCE - 2)
+    assert not world.request("tight").closed
+    world.run(5)
+    request = world.request("tight")
+    assert (request.answer.outcome, request.unserved) == ("none-found", LOCAL)
+    world.search("loose")
+    assert world.prices("loose") == everywhere(price(GOOD))
+
+
+@pytest.mark.parametrize("limit", [{"max_delay": 11}, {"max_sends": 6}])
+def test_every_limit_binds(limit):
+    world = Networked()
+    plan = world.solved().plans[0]
+    assert (plan.delay, plan.most_sends) == (11, 6)
+    world.search("just", seconds=0, **limit)
+    world.search("less", seconds=0, **{name: value - 1 for name, value in limit.items()})
+    assert (len(world.prices("just")), world.prices("less")) == (8, {})
+
+
+def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
+    world, uneven = Networked(), PAIR.replace('"a4"]', '"a4", "a5"]')
+    world.search("r", uneven, origins=("b1", "a1"))
+    world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
+    world.run(4)
+    orders = {
+        orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
+    }
+    ((text, order),) = orders["b1"].advice.seeds
+    assert (list(orders), text, orders["b1"].problem.ranks[order[0]]) == (["b1"], committee(9), "a1")
+    world.run(LONG)
+    request = world.request("r")
+    assert (request.answer.outcome, list(world.prices("r")), request.unserved) == (
+        "none-found",
+        ["a1"],
+        ("b1",),
+    )
+
+
+@pytest.mark.parametrize(("line", "is_kept"), [(19, True), (10, False)])
+def test_an_installed_plan_is_kept_unless_another_is_5_percent_cheaper(line, is_kept):
+    world = Networked()
+    network = PAIR.replace("}]", f'}}, {{ between = ["a4", "b"], price = {line}, delay = 10 }}]')
+    installed = api.InstalledPlan(GOOD, SPREAD), api.InstalledPlan(WRONG, ("a3", "a2", "a1", *LOCAL[3:]))
+    world.search(
+        "r", network, origins=LOCAL[:3], installed=(*installed, api.InstalledPlan(GOOD, ("a2", "gone")))
+    )
+    world.find_plan(GOOD, LOCAL, network)
+    world.run(4)
+    request, cheap, old = world.request("r"), price(GOOD, LOCAL, network), price(GOOD, SPREAD, network)
+    assert cheap < old and world.prices("r") == {"a1": old if is_kept else cheap, "a2": cheap, "a3": cheap}
+    assert [plan.origin for plan in request.plans if plan.kept] == ["a1"] * is_kept
+    assert "from a2 cannot be kept" in request.warnings[0]
+
+
+def test_a_new_coordinator_goes_on_with_the_saved_plans_and_effort():
+    world = Networked()
+    world.search("r", seconds=6)
+    world.find_plan(DEAR)
+    world.run(3)
+    world.fail_over()
+    world.run(1)
+    world.find_plan(GOOD)
+    assert not world.request("r").closed
+    world.run(3.5)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+def test_the_cheapest_find_of_the_last_moment_is_waited_for():
+    world = Networked()
+    world.search("r", seconds=2)
+    world.find_plan(DEAR)
+    world.quick = (PriceJob,)
+    world.run(1.75)
+    world.find_plan(GOOD)
+    world.run(5)
+    assert not world.request("r").closed and not world.sizes()
+    assert [task.id for task in world.scheduler.overview(world.now).tasks if task.kind == "request"] == ["r"]
+    world.quick = (PriceJob, PlanJob)
+    world.run(0)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+def test_a_cancel_answers_with_what_is_proven_and_frees_the_workers():
+    world = Networked()
+    world.search("r", seconds=600)
+    world.find_plan(GOOD)
+    assert world.do(c.Cancel("r", api.Engineer("ada"))).plans
+    world.run(0)
+    assert not world.sizes() and world.counts.open_requests == 0
+
+
+def test_a_withdrawal_retracts_plans_until_they_are_proved_again():
+    world = Networked()
+    world.build = "faulty"
+    key = world.solved().plans[0].key
+    assert world.do(c.Withdraw("faulty", "olga")).requests == ("first",)
+    answer = world.request("first").answer
+    assert (answer.outcome, answer.retracted, world.request("first").plans) == ("none-found", (key,), ())
+    world.build = None
+    world.run(1)
+    assert world.prices("first") == everywhere(price(GOOD)) and not world.jobs
+
+
+def test_a_dispute_reopens_the_search_and_a_stale_word_closes_nothing():
+    world = Networked()
+    key = world.solved().plans[0].key
+    world.do(submission("r", "ada", api.Question(faults=FAULTS, network=PAIR)))
+    world.do(c.SaveAudit(world.stamp, "background", 0, 1, (c.Finding(0, flaw="wrong"),)))
+    world.time_up("r")
+    world.run(0)
+    assert world.request("first").answer.retracted == (key,) and world.sizes()
+    world.find_plan(DEAR)
+    world.run(4)
+    assert world.prices("r") == everywhere(price(DEAR))
+
+
+def test_a_network_and_a_size_share_the_workers():
+    world = Networked(8)
+    world.search("plans", seconds=60)
+    world.submit("protocols", "bob", budget=25, seconds=60)
+    spent = world.run(10)
+    assert 0.8 < spent[8] / spent[7] < 1.25
+
+
+def test_a_theorem_answers_at_once():
+    world = Networked()
+    world.search("r", max_delay=9, origins=("b2",))
+    request = world.request("r")
+    assert (request.answer.outcome, request.answer.origin, request.lower_bounds) == (
+        "impossible",
+        "b2",
+        {"b2": None},
+    )
+
+
+def swapped(problem):
+    return problem.ranked(("a1", "b1", "a2", "b2", "a3", "b3", "a4", "b4"))
+
+
+FORGERIES = {
+    "does not cost": lambda offer: replace(offer, evidence=None, charges=offer.charges._replace(price=1)),
+    "not that of the plan": lambda offer: replace(offer, evidence=None, source=WRONG),
+    "for another plan": lambda offer: replace(offer, charges=offer.charges._replace(delay=1)),
+    "has another id": lambda offer: replace(offer, problem_id=Problem.on_network(PAIR, ["crash:1"]).id),
+    "canonical order": lambda offer: replace(offer, problem=swapped(offer.problem)),
+    "starts with the origin": lambda offer: replace(offer, order=offer.order[::-1]),
+}
+
+
+@pytest.mark.parametrize("why", FORGERIES)
+def test_the_ledger_takes_no_worker_at_its_word(why):
+    world = Networked()
+    offer = world.plan_offer(GOOD, plans.relisting(GOOD, Problem.on_network(PAIR, FAULTS)))
+    assert not world.do(replace(offer, evidence=None)).proven
+    assert not world.do(replace(offer, evidence=replace(offer.evidence, recheck=None))).proven
+    assert world.do(offer).proven
+    with pytest.raises(Rejected, match=why):
+        world.do(FORGERIES[why](offer))
+
+
+@pytest.mark.parametrize(
+    ("fields", "why"),
+    [
+        ({"origins": ("c9",)}, "the origin is 'c9'"),
+        ({"max_steps": 3}, "no limit on steps"),
+        ({"max_delay": -1}, "max_delay is -1"),
+        ({"n": 7}, "has 8 nodes"),
+        ({"installed": (api.InstalledPlan("nonsense", LOCAL),)}, "the installed plan from a1"),
+        ({"installed": (api.InstalledPlan(GOOD, LOCAL),) * 2}, "one plan at most"),
+        ({"installed": (api.InstalledPlan(GOOD, ()),)}, "expected ranks"),
+    ],
+)
+def test_bad_input(fields, why):
+    with pytest.raises(InputError, match=why):
+        submission("r", "ada", api.Question(faults=FAULTS, network=PAIR, **fields))
