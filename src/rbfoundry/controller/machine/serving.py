@@ -19,6 +19,7 @@ from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Receiv
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
+_SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
@@ -33,7 +34,7 @@ class _Flow:
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self.frames: dict[int, tuple[int, float]] = {}  # in flight, by nonce: its bytes, and when it was sent
         self.round_trip = _LONGEST_TRIP  # the shortest
-        self.cut_at = -math.inf
+        self.late_since = math.inf
 
     @property
     def portion(self) -> int:
@@ -47,10 +48,14 @@ class _Flow:
             self.in_flight -= size
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
-            if delay > _TARGET and sent_at >= self.cut_at:
-                self.window, self.cut_at = max(_LEAST_WINDOW, self.window // 2), now
-            elif delay < _TARGET / 2 and filled:
-                self.window = min(_MOST_WINDOW, self.window + size)
+            if delay <= _TARGET:
+                self.late_since = math.inf
+                if delay < _TARGET / 2 and filled:
+                    self.window = min(_MOST_WINDOW, self.window + size)
+            elif sent_at >= self.late_since:  # one late round trip may be a hiccup, but two are a queue
+                self.window, self.late_since = max(_LEAST_WINDOW, self.window // 2), now
+            else:
+                self.late_since = min(self.late_since, now)
 
 
 class Serving:
@@ -70,8 +75,13 @@ class Serving:
         return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
-        flow = self._flows[link]
-        if (lane.id, ref) not in flow.queues[lane.urgent]:
+        """A few alarms together need not wait for the window, which a lost packet may have closed."""
+        flow, record = self._flows[link], self._chains.record(lane, ref)
+        clear = not (flow.queues[lane.urgent] or link.congested or link.queued_bytes > _SMALL_BYTES)
+        if clear and record and record.weight <= min(_SMALL_BYTES, self._context.limits.piece_bytes):
+            body = self._chains.body(lane, ref) or b""
+            link.say(Batch(record.header, len(body), 0, body))
+        elif (lane.id, ref) not in flow.queues[lane.urgent]:
             self._add(link, lane, ref, self._pushed(flow, lane, ref))
 
     def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
