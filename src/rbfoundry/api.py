@@ -11,15 +11,20 @@ from functools import lru_cache
 from operator import add, sub
 from typing import Any, Literal
 
-from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import astuple, replace
 
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
+from rbfoundry.language.tariff import Limits
 
 MAX_MODELS = 4
 MAX_BUDGET = 1_000_000
+MAX_PRICE = 1_000_000_000
 MAX_SECONDS = 7 * 24 * 3600
 MAX_OPEN_REQUESTS = 10_000
 MAX_OPEN_REQUESTS_EACH = 2_000
@@ -27,6 +32,8 @@ MAX_WAIT = 3600
 MAX_SHARDS = 1024
 MAX_LABEL = 200
 MAX_FAULT = 64
+MAX_NETWORK_MODELS = 64
+MAX_NETWORK_FAULT = 1024
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
@@ -37,7 +44,15 @@ Standing = Literal["verified", "failed", "inconclusive", "unconfirmed", "dispute
 """What a key is worth now. "unconfirmed" is a pass that no re-check backs yet: never call it verified."""
 TaskKind = Literal["request", "check", "audit", "atlas", "live-run", "repeated-proof"]
 Activity = Literal[
-    "searching", "proving", "resizing", "shortening", "running live", "checking", "auditing", "holding shards"
+    "searching",
+    "proving",
+    "resizing",
+    "pricing",
+    "shortening",
+    "running live",
+    "checking",
+    "auditing",
+    "holding shards",
 ]
 
 
@@ -72,36 +87,94 @@ class Engineer(Struct, frozen=True):
     operator: bool = False
 
 
-class Question(Struct, frozen=True, forbid_unknown_fields=True):
-    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone."""
+class InstalledPlan(Struct, frozen=True):
+    """A plan that a group runs today. `ranks` are the nodes' names, the origin first."""
 
-    n: int
-    faults: tuple[str, ...]
-    budget: int
+    source: str
+    ranks: tuple[str, ...]
+
+
+class Question(Struct, frozen=True, forbid_unknown_fields=True):
+    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone.
+
+    With the text of a `network` file, it asks for a plan from each of `origins`, by default all the nodes.
+    Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
+    """
+
+    n: int = 0
+    faults: tuple[str, ...] = ()
+    budget: int | None = None
     max_steps: int | None = None
     first: bool = False
     seconds: float | None = None
     seed: int | None = None
     label: str = ""
+    network: str | UnsetType = UNSET
+    origins: tuple[str, ...] | UnsetType = UNSET
+    max_delay: int | UnsetType | None = UNSET
+    max_sends: int | UnsetType | None = UNSET
+    installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
+
+    @property
+    def is_on_network(self) -> bool:
+        return self.network is not UNSET
+
+    @property
+    def most_messages(self) -> int:
+        """The budget of a question that has no network, and so must have one."""
+        if self.budget is None:
+            raise InputError("`budget` is missing: expected the most messages in one broadcast")
+        return self.budget
+
+    @property
+    def limits(self) -> Limits:
+        """Those of a question on a network."""
+        return Limits(
+            self.budget, *(None if one is UNSET else one for one in (self.max_delay, self.max_sends))
+        )
 
     def models(self) -> tuple[Model, ...]:
-        """The distinct fault models, in the order given. Raises InputError if any field is bad."""
+        """The distinct threshold models, in the order given. Raises InputError if any field is bad."""
+        if self.is_on_network:
+            raise TypeError("a question on a network has no threshold models")
         require_within("the number of fault models", len(self.faults), 1, MAX_MODELS)
-        require_within("budget", self.budget, 0, MAX_BUDGET)
+        require_within("budget", self.most_messages, 0, MAX_BUDGET)
         require_within("max_steps", self.max_steps, 0, MAX_BUDGET)
+        self._require_search_options()
+        return _models(self.n, tuple(self.faults))
+
+    def _require_search_options(self) -> None:
         require_within("seconds", self.seconds, 0, MAX_SECONDS)
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
-        return _models(self.n, tuple(self.faults))
+
+    def problem(self) -> Problem:
+        """All questions with one problem share one search and one front, whatever their limits.
+
+        On a network it has the nodes in the file's order, and is too slow for an event loop.
+        """
+        if self.network is UNSET:
+            return Problem.of_models(self.models())
+        return _on_network(self.network, self.n or None, tuple(self.faults), None)
 
     def admits(self, messages: int, steps: int) -> bool:
-        return messages <= self.budget and self.in_time(steps)
+        return messages <= self.most_messages and self.in_time(steps)
 
     def in_time(self, steps: int) -> bool:
         return self.max_steps is None or steps <= self.max_steps
 
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""
+        if self.is_on_network:
+            if self.max_steps is not None:
+                raise InputError("a request on a network has no limit on steps: limit its delay instead")
+            require_within("budget", self.budget, 0, MAX_PRICE)
+            require_within("max_delay", self.limits.max_delay, 0, MAX_PRICE)
+            require_within("max_sends", self.limits.max_sends, 0, MAX_BUDGET)
+            require_within("the number of installed plans", len(self.installed or ()), 0, MAX_NETWORK_NODES)
+            return self._require_search_options()
+        if self.origins or self.installed or self.limits[1:] != (None, None):
+            raise InputError("origins, installed plans and limits on delay or sends need a network")
         for fault in self.faults:
             require_within("the fault model's length", len(fault), 0, MAX_FAULT)
         uniform = [model for model in self.models() if model.uniform]
@@ -118,6 +191,16 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 @lru_cache(maxsize=4096, typed=True)
 def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
     return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
+
+
+def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[str, ...] | None) -> Problem:
+    require_within("the number of fault models", len(faults), 1, MAX_NETWORK_MODELS)
+    for fault in faults:
+        require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
+    problem = Problem.on_network(text, faults, ranks)
+    if n not in (None, problem.n):
+        raise InputError(f"n is {n}, but the network has {problem.n} nodes: leave n out")
+    return problem
 
 
 class Effort(Struct, frozen=True):
@@ -172,6 +255,26 @@ class Found(Struct, frozen=True):
     optimal: bool = False
 
 
+class Plan(Struct, frozen=True):
+    """One origin's proven plan, with its costs on the request's network. `ranks` start with the origin.
+
+    It is `optimal` if its price is the origin's lower bound, and `kept` if it is the installed one.
+    """
+
+    origin: str
+    ranks: tuple[str, ...]
+    source: str
+    key: str
+    price: int
+    delay: int
+    most_sends: int
+    messages: int
+    steps: int
+    optimal: bool
+    kept: bool
+    proof: Proof
+
+
 class Answer(Struct, frozen=True):
     """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
 
@@ -180,6 +283,7 @@ class Answer(Struct, frozen=True):
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
     `simplest` is the protocol within the request's limits that has the fewest lines.
     `searched` is all that had been spent on its group size and models, for anyone.
+    On a network the plans are in the `Request`, and `origin` is the one that a theorem rules out.
     """
 
     outcome: Outcome
@@ -190,6 +294,7 @@ class Answer(Struct, frozen=True):
     lower_bound: int | None = None
     simplest: Found | None = None
     searched: Effort = Effort()
+    origin: str | None = None
 
 
 class Unproven(Struct, frozen=True):
@@ -210,6 +315,7 @@ class Request(Struct, frozen=True):
     within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
     `unproven` is a find within that limit that would be cheaper still, if its proof passed.
     `delay` says what holds up an open request, if that is a fault or a long proof.
+    On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
     """
 
     id: str
@@ -227,6 +333,10 @@ class Request(Struct, frozen=True):
     cheaper: Found | None = None
     delay: str | None = None
     unproven: Unproven | None = None
+    plans: tuple[Plan, ...] = ()
+    unserved: tuple[str, ...] = ()
+    lower_bounds: dict[str, int | None] = {}
+    warnings: tuple[str, ...] = ()
 
     @property
     def closed(self) -> bool:
@@ -272,19 +382,44 @@ class Atlas(Struct, frozen=True):
 
 
 class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
-    """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker."""
+    """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker.
+
+    With the text of a `network` file it is a plan. Then `fault` may be several models, `n` may be left out,
+    and `ranks` are the nodes in the plan's order, which by default is the file's.
+    """
 
     source: str
-    n: int
-    fault: str
+    n: int | None = None
+    fault: str | tuple[str, ...] = ()
     reduce: str | None = None
     max_states: int | None = None
     shards: int | None = None
+    network: str | UnsetType = UNSET
+    ranks: tuple[str, ...] | UnsetType = UNSET
+
+    @property
+    def faults(self) -> tuple[str, ...]:
+        return (self.fault,) if isinstance(self.fault, str) else tuple(self.fault)
+
+    def problem(self) -> Problem:
+        """Raises InputError. On a network this lists the placements, so keep it off an event loop."""
+        if self.network is not UNSET:
+            return _on_network(self.network, self.n, self.faults, None if self.ranks is UNSET else self.ranks)
+        if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
+            raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")
+        return Problem.of_size(self.n, self.faults)
+
+    def about(self, problem: Problem) -> "CheckQuestion":
+        """The same text and limits for a problem on a network, in the spelling that the ledger keeps."""
+        return replace(
+            self, n=problem.n, fault=problem.faults, network=problem.network_text, ranks=problem.ranks
+        )
 
 
 class Check(Struct, frozen=True):
     """A check on the cluster. Once done, `verdict` is `Verdict.to_json()` in the caller's terms.
 
+    A plan's also has its `origin`, `ranks`, `price`, `delay`, `most_sends` and `warnings`.
     Before, `progress` has its `phase` ("checking", "sharded" or "re-checking"), `states` and `seconds`.
     """
 
@@ -315,6 +450,8 @@ class ListedCheck(Struct, frozen=True):
     state: CheckState
     outcome: Literal["verified", "failed", "inconclusive"] | None = None
     key: str | None = None
+    origin: str | None = None
+    """Of a plan on a network."""
 
 
 class SavedRecheck(Struct, frozen=True):
@@ -327,7 +464,7 @@ class SavedRecheck(Struct, frozen=True):
 
 
 class SavedVerdict(Struct, frozen=True):
-    """`verdict` is `Verdict.to_json()`; its trace speaks of the key's canonical text."""
+    """`verdict` is `Verdict.to_json()`; its trace speaks of the key's canonical text, or a plan's own."""
 
     build: str
     worker: str
@@ -335,6 +472,8 @@ class SavedVerdict(Struct, frozen=True):
     withdrawn: bool = False
     source: str | None = None
     """The spelling that was checked. A pass's accounts balance for that text."""
+    problem: Problem | None = None
+    """For a plan, the network and the ranks in which it was checked."""
 
     def result(self) -> Verdict:
         return Verdict.from_json(self.verdict)
@@ -353,7 +492,11 @@ class Alarm(Struct, frozen=True):
 
 
 class KeyReport(Struct, frozen=True):
-    """Everything saved under a key. `source` is the canonical text."""
+    """Everything saved under a key. `source` is the canonical text.
+
+    A plan's `source` is a text that was checked, and its `problem` has the network and the ranks of that
+    check. The key holds on any network with the same placements, whatever its links.
+    """
 
     key: str
     n: int
@@ -364,6 +507,10 @@ class KeyReport(Struct, frozen=True):
     rechecks: tuple[SavedRecheck, ...] = ()
     live: tuple[LiveRun, ...] = ()
     disputes: tuple[Alarm, ...] = ()
+    problem: Problem | None = None
+
+    def faults(self) -> Faults:
+        return self.problem.adversary if self.problem else Model.parse(self.n, self.fault)
 
 
 class Audit(Struct, frozen=True):

@@ -1,239 +1,267 @@
-"""Liars that collude and control every byte that they send.
+"""A member that lies. It runs no machine, knows all that crosses any link, and writes its own frames.
 
-Each runs the real machine as a mask, so that it can behave until the worst moment. Its *mood* says which of
-the mask's sections each peer gets, which are falsified, and how payloads are served. `tricks` adds the rest.
+By itself it only mirrors: it agrees with what a peer says, to the peers that its `Manners` name. So it can
+help one member to decide, or to see a quorum, and leave the rest in the dark. Its own moves are methods.
 """
 
-import random
-from collections import deque
-from typing import NamedTuple
+from dataclasses import dataclass
+from hashlib import sha256
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.machine import wire
-from rbfoundry.controller.machine.wire import TAG, StreamName, Value, encode
-from testbed.controller.world import Node
-
-HUGE = (1 << 62) - 1
-SECTIONS = wire.Section.__args__
-SERVICES = "serve", "refuse", "ignore", "trickle", "corrupt", "overrun"
+from rbfoundry.controller.machine import batches, wire
+from testbed.controller.member import TRUE_TIME
+from testbed.controller.signing import Key
 
 
-class Mood(NamedTuple):
-    withheld: frozenset = frozenset()  # types of section
-    falsified: frozenset = frozenset()
-    service: str = "serve"
-    flatters: bool = False  # it reports back whatever the peer reports, and so is in every quorum
-    pong_delay: float = 0.0
-
-
-HONEST, SILENT = Mood(), Mood(withheld=frozenset(SECTIONS), service="ignore")
-FLATTERER = Mood(withheld=frozenset({wire.Votes, wire.Witness, wire.Recall}), service="ignore", flatters=True)
-
-
-def draw_mood(rng):
-    if rng.random() < 0.5:
-        return rng.choice((HONEST, SILENT, FLATTERER))
-    return Mood(
-        frozenset(rng.sample(SECTIONS, rng.randrange(5))),
-        frozenset(rng.sample(SECTIONS, rng.randrange(len(SECTIONS)))),
-        rng.choice(SERVICES),
-        rng.random() < 0.3,
-        rng.choice((0, 0, 0.15)),
-    )
-
-
-class Coalition:
-    """What the liars know between them."""
-
-    def __init__(self, seed):
-        self.random = random.Random(f"{seed} liars")
-        self.liars = []
-        self.payloads = {}  # by digest: the large ones that they have made up
-        self.heard = deque(maxlen=200)  # sections
-        self.marks, self.lives = {}, {}  # by correct member: all that it has shown
-        self.taken = {}  # by stream: the most that a correct member has reported
-        self.voted = {}  # by stream and slot: the values that correct members have voted for
-        self.next_slot = {}  # by a liar's stream
-        self.said = []  # (value, payload) that a liar has broadcast
-        self.unfinished = []  # (stream, slot, value) that only some members have heard of
-        self.claims = {}  # by stream and slot: the value that every liar will witness
-        self.creeps = False
-        self._number = 0
-
-    def number(self):
-        self._number += 1
-        return self._number
-
-    def value(self, payload, time, tag=None):
-        value = Value.of(tag or TAG.pack(time, b"liarlife", self.number()), time, payload)
-        if value.size:
-            self.payloads[value.body] = payload
-        return value
-
-    def forgery(self, slot):
-        """Every liar tells the same lie about a slot."""
-        return encode(Value.of(TAG.pack(1, b"forgery!", slot), 1, b"k0=forged"))
-
-    def hear(self, sender, section):
-        self.heard.append(section)
-        match section:
-            case wire.Status():
-                self.marks.setdefault(sender, []).append(section.mark)
-            case wire.Hello():
-                self.lives.setdefault(sender, []).append(section.life)
-            case wire.Votes():
-                for slot, _, raw, _ in section.items:
-                    self.voted.setdefault((section.stream, slot), {})[bytes(raw)] = None
-            case wire.Report():
-                for stream, _, taken in section.items:
-                    self.taken[stream] = max(self.taken.get(stream, 0), taken)
-
-
-class Liar(Node):
-    def __init__(self, world, name, coalition):
-        super().__init__(world, name)
-        self._join(coalition)
-
-    @classmethod
-    def turn(cls, node, coalition):
-        """A member begins to lie, with the disk and the keys that it has."""
-        node.__class__ = cls
-        node._join(coalition)
-
-    def _join(self, coalition):
-        self.coalition, self.moods = coalition, {}  # by peer; the default is honest
-        self.shows = HUGE  # the latest epoch whose keys it will use
-        coalition.liars.append(self)
-
-    def seal(self, stream, slot, value):
-        """Encodes a value, with its origin's signature if the liars have that key."""
-        name, epochs = StreamName.read(stream), self.world.epochs
-        has_key = 0 < name.epoch <= len(epochs) and name.origin in epochs[name.epoch - 1][1].signers
-        if has_key and isinstance(self.world[name.origin], Liar):
-            return self.world.signed(stream, slot, value)
-        return encode(value)
-
-    def tell(self, peer, *sections):
-        for section in sections:
-            self.world.send(self.name, peer, encode([section]))
-
-    def admits(self, peer, epoch):
-        """It keeps every key that it was ever given."""
-        return epoch <= min(self.epoch, self.shows)
-
-    def on_frame(self, peer, frame):
-        if isinstance(self.world[peer], Liar):
-            return
-        mood, for_mask = self.moods.get(peer, HONEST), []
-        for section in wire.read_frame(frame):
-            self.coalition.hear(peer, section)
-            if isinstance(section, wire.Report) and mood.flatters:
-                self.tell(peer, section)
-            if isinstance(section, wire.Ask) and wire.Witness in mood.falsified:
-                slots = range(section.start, min(section.stop, section.start + 8))
-                lies = [self.coalition.forgery(slot) for slot in slots]
-                self.tell(peer, wire.Witness(section.stream, section.start, lies, HUGE))
-                self.tell(peer, wire.Vouch(section.stream, section.start, [*map(wire.digest, lies)]))
-            if isinstance(section, wire.Ask) and (
-                claim := self.coalition.claims.get((section.stream, section.start))
-            ):
-                self.tell(peer, wire.Witness(section.stream, section.start, [claim]))
-            if isinstance(section, wire.Ping) and mood.pong_delay:
-                self.world.at(self.world.now + mood.pong_delay, self.tell, peer, wire.Pong(section.token))
-            elif not (isinstance(section, wire.Want) and self._serve(peer, section, mood.service)):
-                for_mask.append(section)
-        super().on_frame(peer, encode(for_mask))
-
-    def _serve(self, peer, want, service):
-        """Returns False if the mask should answer."""
-        payload = self.coalition.payloads.get(want.digest)
-        if service == "serve" and payload is None:
-            return False
-        if service == "refuse":
-            self.tell(peer, wire.Chunk(want.request, b""))
-        elif service == "trickle":
-            data = payload or bytes(60_000)
-            for second, start in enumerate(range(0, len(data), 1100), 1):
-                chunk = wire.Chunk(want.request, data[start : start + 1100])
-                self.world.at(self.world.now + second, self.tell, peer, chunk)
-        elif service != "ignore":
-            data = {"serve": payload, "corrupt": bytes(len(payload or bytes(600)))}.get(service)
-            data = data or (payload or b"") + bytes(9000)
-            self.tell(
-                peer, *(wire.Chunk(want.request, data[at : at + 8000]) for at in range(0, len(data), 8000))
-            )
+class _Everyone:
+    def __contains__(self, label):
         return True
 
-    def _carry_out(self, effects, sync_at_once=False):
-        for peer, frames in effects.frames.items():
-            mood = self.moods.get(peer, HONEST)
-            if mood.withheld or mood.falsified:
-                distorted = ([*self._distort(peer, frame, mood)] for frame in frames)
-                frames[:] = [encode(sections) for sections in distorted if sections]
-        super()._carry_out(effects, sync_at_once)
+    def __repr__(self):
+        return "all"
 
-    def _distort(self, peer, frame, mood):
-        for section in wire.read_frame(frame):
-            if type(section) not in mood.withheld:
-                yield self._falsify(peer, section) if type(section) in mood.falsified else section
 
-    def _falsify(self, peer, section):
-        coalition, rng = self.coalition, self.coalition.random
-        match section:
-            case wire.Votes() | wire.Recall():
-                lies = [
-                    rng.choice(
-                        (
-                            (slot, kind, coalition.forgery(slot), receipt),
-                            (slot + 1, kind, raw, receipt),
-                            (slot, 0, raw, rng.randbytes(len(receipt))),
-                        )
-                    )
-                    for slot, kind, raw, receipt in section.items
-                ]
-                return replace(section, items=lies)
-            case wire.Report():
-                counts = [rng.choice((0, taken + 1, taken + 3, HUGE)) for *_, taken in section.items]
-                pairs = zip(section.items, counts, strict=True)
-                return wire.Report([(item[0], rng.choice((0, count)), count) for item, count in pairs])
-            case wire.Status():
-                names = [name for name in self.world.parties if rng.random() < 0.5]
-                return replace(self.boast(rng), unreachable=names, mark=rng.randbytes(32))
-            case wire.Witness() if rng.random() < 0.5:
-                return replace(section, pruned=rng.choice((section.start + 1, HUGE)))
-            case wire.Witness() | wire.Vouch():
-                return replace(section, start=section.start + 1)
-            case wire.Chunk():
-                return replace(section, data=section.data[::-1])
-            case wire.Pong():
-                return wire.Pong(rng.randbytes(8))
-            case wire.Hello():
-                return wire.Hello(rng.choice((rng.randbytes(8), *coalition.lives.get(peer, ()))), True)
-            case wire.Sent():
-                return wire.Sent([(stream, rng.choice((0, HUGE))) for stream, _ in section.items])
-            case wire.Past():
-                life, mark = (
-                    rng.choice(shown.get(peer, [b""])) for shown in (coalition.lives, coalition.marks)
-                )
-                return wire.Past(life, mark, True)
-            case wire.Again() | wire.Ask():
-                return replace(section, start=0, stop=HUGE)
-        return section
+EVERYONE = _Everyone()
 
-    def boast(self, rng):
-        """Any claim about which epochs it runs, has sealed, is ready to seal and has handed over."""
-        newest = len(self.world.epochs)
-        sealed, oldest, ready, handed_over = rng.choices((0, 1, newest - 1, newest, newest, HUGE), k=4)
-        return wire.Status(sealed, rng.random() < 0.2, [], b"", oldest, ready, handed_over)
 
-    def stream(self, rng, generation=None):
-        """One of its own, mostly in the last two epochs."""
-        epochs = [number for number, epoch in enumerate(self.world.epochs, 1) if self.name in epoch[1].names]
-        generation = rng.randrange(wire.GENERATIONS) if generation is None else generation
-        return StreamName(
-            rng.choice(epochs if len(epochs) > 2 and rng.random() < 0.2 else epochs[-2:]),
-            generation,
-            rng.choice(wire.LANES),
-            self.name,
-        ).id
+@dataclass
+class Manners:
+    """To which peers it does each thing."""
+
+    greets: object = EVERYONE
+    votes: object = EVERYONE  # it sends every type of vote for any batch that it hears of
+    vouches: object = EVERYONE  # it vouches for whatever that peer does
+    signs_ready: object = EVERYONE
+    serves: object = EVERYONE
+    refuses: object = EVERYONE  # where it does not serve, it says that it lacks the batch
+    acknowledges: object = EVERYONE  # pieces, so that more are sent
+    spoils: bool = False  # what it serves has wrong bytes
+    piece_bytes: int = 1 << 14
+    piece_seconds: float = 0  # between two pieces
+
+
+def silent():
+    return Manners(votes=(), vouches=(), signs_ready=(), serves=(), refuses=())
+
+
+class Liar:
+    def __init__(self, label, world):
+        self.label, self.key, self.links = label, Key(label), {}
+        self.manners = Manners()
+        self.epochs = {}  # by peer, as it last said
+        self._world, self._tap = world, world.tap
+        self._group = world.operator.chain.first.group
+        self.dialled = set()
+        self._voted = set()
+
+    # What the network calls. It hides every certificate, and lets everyone in.
+
+    def dials(self, peer):
+        """Once, even if the peer knows of its removal. The others dial it."""
+        if isinstance(peer, Liar) or peer.label in self.dialled:
+            return False
+        self.dialled.add(peer.label)
+        return True
+
+    def admits(self, peer):
+        return True
+
+    def newest_certificate(self):
+        return self._world.terms.number
+
+    def certificates_after(self, number):
+        return ()
+
+    def take_certificates(self, certificates):
+        pass
+
+    def connected(self, peer, known):
+        self.epochs.pop(peer.label, None)
+
+    def disconnected(self, peer):
+        pass
+
+    def congested(self, peer, congested):
+        pass
+
+    def receive(self, peer, frame, messages):
+        label, manners = peer.label, self.manners
+        for message in messages:
+            match message:
+                case wire.Hello():
+                    self.epochs[label] = message.certificate, message.round
+                    if label in manners.greets:
+                        self.greet(label)
+                case wire.Vote():
+                    self._echo(message)
+                case wire.Status() if label in manners.vouches:
+                    self.say([label], wire.Status(message.tips, True, True, 0))
+                case wire.Handover() if label in manners.vouches:
+                    self.say([label], wire.Handover(message.headers, [], message.complete))
+                case wire.Probe() if label in manners.vouches:
+                    self.say([label], wire.Covered(message.lane, message.ref))
+                case wire.Ready() if label in manners.signs_ready:
+                    self.ready([label], (message.certificate, message.round))
+                case wire.Fetch():
+                    self._serve(label, message)
+                case wire.Ping() if label in manners.acknowledges:
+                    self.say([label], wire.Received(message.nonce))
+
+    def _echo(self, vote):
+        hash = self._tap.hash_of(vote.batch)
+        if hash in self._tap.headers and hash not in self._voted:
+            self._voted.add(hash)
+            self.vote([peer for peer in self.links if peer in self.manners.votes], self.batch(hash))
+
+    def _serve(self, peer, fetch):
+        manners, pieces = self.manners, []
+        ref, offset = fetch.ref, fetch.offset
+        known = self._tap.bodies if fetch.bodies else self._tap.headers
+        while peer in manners.serves and ref and ref.hash in known:
+            batch = self.batch(ref.hash)
+            pieces += self._pieces(batch, offset) if fetch.bodies else [wire.Batch(batch.header, 0, 0, b"")]
+            ref, offset = self._tap.headers[ref.hash].parent, 0
+            if ref and ref.place <= fetch.above:
+                break
+        if pieces or peer in manners.refuses:
+            pipe = self.links[peer]
+            for index, message in enumerate([*pieces, wire.Served(fetch.lane, fetch.ref)]):
+                self._world.timeline.after(index * manners.piece_seconds, self._say_on, pipe, message)
+
+    def _pieces(self, batch, offset=0):
+        body = bytes(len(batch.body)) if self.manners.spoils else batch.body
+        step = self.manners.piece_bytes
+        return [
+            wire.Batch(batch.header, len(body), at, body[at : at + step])
+            for at in range(offset, len(body), step)
+        ]
+
+    def _say_on(self, pipe, message):
+        if self.links.get(pipe.receiver.label) is pipe:
+            self.say([pipe.receiver.label], message)
+
+    # Moves.
+
+    def say(self, peers, *messages):
+        self.send_bytes(peers, wire.encode(messages))
+
+    def send_bytes(self, peers, frame):
+        for peer in peers:
+            if pipe := self.links.get(peer):
+                self._world.network.send(pipe, frame)
+
+    def greet(self, peer, highest=(), epoch=None):
+        """Claim to be in the peer's own epoch, or in any that has begun somewhere."""
+        proof = self._tap.hellos.get(epoch or self.epochs.get(peer))
+        begun = (proof.certificate, proof.round, proof.bundle, proof.signatures) if proof else (0, 0, b"", [])
+        folder = wire.Folder(bytes(16), self.key.sign(batches.FOLDER, bytes(16)))
+        self.say([peer], wire.Hello(*begun, list(highest), folder, None))
+        self.say([peer], *(wire.CaughtUp(urgent, wire.NOWHERE) for urgent in (False, True)))
+
+    def batch(self, hash):
+        """Any that has been signed. Its body is None if no liar has seen it."""
+        header = self._tap.headers[hash]
+        return batches.Signed(self._tap.refs[header.signature], header, self._tap.bodies.get(hash))
+
+    def own(self, urgent=False):
+        """The batches of its lane, lowest first."""
+        lane = self._world.record.lane((self.label, urgent))
+        return [self.batch(each.hash) for each in sorted(lane, key=lambda each: each.place)]
+
+    def sign(
+        self,
+        parent=None,
+        epoch=None,
+        *,
+        size=0,
+        urgent=False,
+        payloads=None,
+        lane=None,
+        time=None,
+        false=None,
+    ):
+        """The batch after `parent`, by default in the newest epoch. `false` replaces fields of its header."""
+        world = self._world
+        payloads = tuple(payloads or [world.payload(size)])
+        time = time or round((TRUE_TIME + world.now) * 1e6) + (parent.header.lines if parent else 0)
+        lines = [batches.Line(payload, time + index) for index, payload in enumerate(payloads)]
+        if lane is None:
+            lane = parent.header.lane if parent else self._tap.lane(self.label, urgent)
+        epoch = epoch or max(self._tap.hellos, default=(world.terms.number, 0))
+        signed = batches.make_batch(self.key, self._group, lane, epoch, parent and parent.header, lines)
+        if false:
+            header = replace(signed.header, **false)
+            signed = batches.Signed(*batches.sign_header(self.key, self._group, header), signed.body)
+        self.key.signed = []
+        self._tap.signed(
+            self.label, signed.ref, signed.header, world.now, payloads, batches.weight_of(signed.body)
+        )
+        if signed.ref.hash in self._tap.headers and signed.header.body == sha256(signed.body).digest():
+            self._tap.bodies[signed.ref.hash] = signed.body
+        return signed
+
+    def chain(self, length, parent=None, epoch=None, **options):
+        signed = []
+        for _ in range(length):
+            signed.append(parent := self.sign(parent, epoch, **options))
+        return signed
+
+    def vote(self, peers, batch, types=None):
+        """Send votes, by default of every type that the plan lets it send to that peer."""
+        header, body = batch.header, batch.body
+        small = body is not None and len(body) <= self._world.limits.inline_bytes
+        for peer in peers:
+            if self.epochs.get(peer) != batch.ref.epoch:
+                continue
+            carried = batches.inline(header, body) if small else batch.ref.hash
+            kinds = self.vote_types(peer, header) if types is None else types
+            if votes := [wire.Vote(header.lane, header.slot, kind, carried) for kind in kinds]:
+                self.say([peer], *votes)
+
+    def vote_types(self, peer, header):
+        terms = self._world.record.certificates.get(header.certificate)
+        protocol, ranks = (terms.plans if terms else {}).get(self._tap.labels[header.lane >> 1], (None, ()))
+        if self.label not in ranks or peer not in ranks:
+            return []
+        rank, to = ranks.index(self.label), ranks.index(peer)
+        return sorted(
+            {rule.type for rule in protocol.rules if rule.at >> rank & 1 and rule.targets(rank) >> to & 1}
+        )
+
+    def broadcast(self, peers, *signed, types=None):
+        """As an origin does, but to these peers only."""
+        for batch in signed:
+            self._voted.add(batch.ref.hash)
+            self.vote(peers, batch, types)
+            if len(batch.body) > self._world.limits.inline_bytes:
+                for piece in self._pieces(batch):
+                    self.say([peer for peer in peers if peer in self.manners.serves], piece)
+
+    def vouch(self, peers, *signed):
+        """For batches of the peers' current epoch."""
+        tips = {}
+        for batch in signed:
+            tips.setdefault(batch.header.lane, []).append((batch.ref.slot, batch.ref.hash))
+        self.say(
+            peers, wire.Status([(lane, each[: wire.MAX_TIPS]) for lane, each in tips.items()], True, True, 0)
+        )
+
+    def name(self, peers, *signed):
+        """Hand over batches of earlier epochs."""
+        for at in range(0, len(signed), wire.MAX_HEADERS):
+            self.say(
+                peers, wire.Handover([each.header for each in signed[at : at + wire.MAX_HEADERS]], [], True)
+            )
+
+    def ask(self, peers):
+        for peer in peers:
+            if (epoch := self.epochs.get(peer, (0, 0)))[0]:
+                self.say([peer], wire.Ask(epoch[0], epoch[1] + 1))
+                self.ready([peer], (epoch[0], epoch[1] + 1))
+
+    def ready(self, peers, epoch):
+        certificate, bundle = self._world.operator.chain.get(epoch[0]), self._world.bundles[epoch[0]].digest
+        if self.key.public in certificate.index:
+            signature = self.key.sign(batches.READY, batches.ready_text(certificate, epoch[1], bundle))
+            self.say(peers, wire.Ready(*epoch, bundle, signature))

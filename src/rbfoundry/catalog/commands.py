@@ -11,19 +11,25 @@ from msgspec import Struct
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
-    CellRecord,
     CheckJob,
     Evidence,
     Indexed,
+    IndexedPlan,
     Leader,
+    Order,
+    Origins,
     RecheckRecord,
     Record,
     RequestRecord,
+    SearchRecord,
     Staff,
     Stamp,
     VerdictRecord,
 )
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.language.tariff import Charges
 
 R = TypeVar("R")
 
@@ -99,6 +105,24 @@ class Offer(Write, frozen=True):
     savings: tuple[int, ...] | None = None
 
 
+class OfferPlan(Write, frozen=True):
+    """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
+
+    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff. `family_order`
+    is its order by the family's canonical one, and only a hint for where else to try it.
+    """
+
+    problem_id: ProblemId
+    problem: Problem
+    source: str
+    order: Order
+    family_order: Order
+    key: str
+    charges: Charges
+    evidence: Evidence | None
+    job: str | None = None
+
+
 class SaveLive(Write, frozen=True):
     key: str
     attempt: int
@@ -118,7 +142,7 @@ class Finding(Record, frozen=True):
 
     position: int
     recheck: RecheckRecord | None = None
-    problem: str | None = None
+    flaw: str | None = None
 
 
 class SaveAudit(Write, frozen=True):
@@ -151,7 +175,7 @@ class Report(Command[int], frozen=True):
 
     epoch: int
     expired: tuple[Stamp, ...] = ()
-    cells: dict[str, CellRecord] = {}
+    searches: dict[ProblemId, SearchRecord] = {}
     decided: tuple[str, ...] = ()
     all_answers: bool = False
     staff: Staff | None = None
@@ -164,6 +188,7 @@ class Submit(Command[api.Request], frozen=True):
     engineer: str
     question: api.Question
     impossible: str | None
+    origins: Origins | None = None
 
 
 class Submitted(Record, frozen=True):
@@ -230,7 +255,7 @@ class Restored(Command[None], frozen=True):
     origin: str
 
 
-AnyWrite = SaveVerdicts | Offer | SaveLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
 CoordinatorCommand = (
     TakeLead
@@ -274,6 +299,28 @@ class ListRequests(Query[Listing], frozen=True):
 
 class GetText(Query[str], frozen=True):
     digest: str
+
+
+class IsProven(Query[bool], frozen=True):
+    """Whether a proof stands of the plan with this `plan_digest`."""
+
+    digest: str
+
+
+class Starts(Record, frozen=True):
+    """Proven texts: plans, each with its order by its family's, and protocols, each with its model."""
+
+    plans: list[tuple[str, Order]]
+    protocols: list[tuple[str, Model]]
+    next: str | None
+
+
+class GetStarts(Query[Starts], frozen=True):
+    """A page of what may serve a problem on a network of `n` nodes. `after` is the last page's `next`."""
+
+    family: FamilyId
+    n: int
+    after: str = ""
 
 
 class GetAtlas(Query[api.Atlas], frozen=True):
@@ -365,19 +412,26 @@ class ReadVerdicts(Query[Page], frozen=True):
 
 
 class Proven(Record, frozen=True):
-    """A protocol on a cell's front, with its key under each of the models, in the order of their names."""
+    """A protocol on a problem's front, with its key under each of the models, in the order of their names."""
 
     entry: Indexed
     source: str
     keys: tuple[str, ...]
 
 
-class CellState(Record, frozen=True):
+class ProblemState(Record, frozen=True):
     """`reserve` are its other undisputed texts, which are beaten or await new proofs."""
 
-    record: CellRecord
+    record: SearchRecord
     front: tuple[Proven, ...]
     reserve: tuple[Indexed, ...] = ()
+
+
+class PlanState(Record, frozen=True):
+    """A problem on a network, with the plans that stand and that no other beats, each with its text."""
+
+    record: SearchRecord
+    front: tuple[tuple[IndexedPlan, str], ...]
 
 
 class Cursor(Record, frozen=True):
@@ -395,8 +449,8 @@ class Changes(Struct):
     """The present state of some of what changed after a cursor. The next page starts at `cursor`.
 
     If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
-    `families` have had all their cells sent, and `recent` ones are worth asking for. `attempts` gives, by
-    key, the number of the next live run, or 0 if none is needed. A check comes without its text.
+    `families` have had all their problems sent, and `recent` ones are worth asking for. `attempts` gives, by
+    key, the number of the next live run, or 0 if none is needed. A check comes without its texts.
     `ledger` tells this ledger from any other. `staff` is as it was last reported.
     `cancelled` says, by the id of background work, whether that is cancelled now.
     """
@@ -413,31 +467,36 @@ class Changes(Struct):
     jobs: dict[str, AnyJob | None] = {}
     audits: dict[str, api.Audit] = {}
     leases: list[Stamp] = []
-    cells: dict[str, CellState] = {}
+    problems: dict[ProblemId, ProblemState] = {}
     attempts: dict[str, int] = {}
-    families: list[str] = []
-    recent: list[str] = []
+    families: list[FamilyId] = []
+    recent: list[FamilyId] = []
     ledger: str = ""
     staff: Staff = Staff()
     expired: list[Stamp] = []
     cancelled: dict[str, bool] = {}
+    plans: dict[ProblemId, PlanState] = {}
 
 
 class GetChanges(Query[Changes], frozen=True):
-    """Waits while nothing has changed. Without a cursor, it starts afresh. It also asks for whole `families`.
+    """Waits while nothing has changed. Without a cursor, it starts afresh.
 
-    A standby is not `leading`. It gets no items, and only what concerns the whole cluster.
+    It also asks for whole `families`, and for some problems `on_networks`. A standby is not `leading`. It
+    gets no items, and only what concerns the whole cluster.
     """
 
     cursor: Cursor | None
-    families: tuple[str, ...] = ()
+    families: tuple[FamilyId, ...] = ()
     leading: bool = True
+    on_networks: tuple[ProblemId, ...] = ()
 
 
 AnyQuery = (
     GetRequest
     | ListRequests
     | GetText
+    | IsProven
+    | GetStarts
     | GetAtlas
     | GetCheck
     | ListChecks

@@ -39,6 +39,7 @@ WEIGHTS_A_SECOND = 100
 _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
+    m.OldPoll2: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,
@@ -117,7 +118,8 @@ class Coordinator:
                 cursor, self._won = None, None
             asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
-            query = GetChanges(cursor, families, leading=self.scheduler is not None)
+            on_networks = self.scheduler.searches.networks.wanted() if self.scheduler else ()
+            query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
             changes = await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0)
             now, cursor = time.monotonic(), changes.cursor
             self._succession.saw(changes.leader, asked, now)
@@ -150,8 +152,8 @@ class Coordinator:
         if self.scheduler is not None:
             self.scheduler.update(changes, now)
             self._leading.set()
-            work = changes.requests, changes.jobs, changes.cells, changes.attempts, changes.families
-            if changes.fresh or changes.cancelled or any(work):
+            work = changes.requests, changes.jobs, changes.problems, changes.attempts, changes.families
+            if changes.fresh or changes.cancelled or changes.plans or any(work):
                 self._plan_soon()
 
     def _hear_of(self, lead: m.Lead) -> None:

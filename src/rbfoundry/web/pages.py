@@ -1,22 +1,31 @@
 """Renders each console page from the API's own types. No I/O but reading templates."""
 
+from collections.abc import Sequence
 from functools import cache
 from itertools import groupby
 from typing import TYPE_CHECKING, NamedTuple, get_args
 
+import msgspec
+
 from rbfoundry import api
+from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.answers import live_result
+from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
+from rbfoundry.explain.plans import flows
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
     counterexample_of,
+    ranks_in_words,
     records,
     saved_counterexample,
+    subject,
 )
+from rbfoundry.explain.sites import site_map
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
@@ -37,6 +46,7 @@ _EXAMPLE = api.CheckQuestion(
 
 _ENDINGS = get_args(api.Ending)
 _FIRST_QUESTION = api.Question(7, ("byzantine:2",), 90)
+_FIRST_ON_NETWORK = api.Question(faults=("byzantine:1",), network="")
 
 
 class Listing(NamedTuple):
@@ -83,7 +93,23 @@ def _form(question: api.Question) -> dict[str, object]:
 
 
 def ask_again(earlier: api.Request) -> str:
+    if earlier.question.is_on_network:
+        return _render("ask_plans", earlier=earlier.id, **_plans_form(earlier.question))
     return _render("ask", earlier=earlier.id, **_form(earlier.question))
+
+
+def ask_plans(_: None) -> str:
+    return _render("ask_plans", earlier=None, **_plans_form(_FIRST_ON_NETWORK))
+
+
+def _plans_form(question: api.Question) -> dict[str, object]:
+    installed = msgspec.json.encode({"plans": question.installed}).decode() if question.installed else ""
+    return {
+        "question": question,
+        "installed": installed,
+        "max_price": api.MAX_PRICE,
+        "max_seconds": api.MAX_SECONDS,
+    }
 
 
 def atlas(shown: AtlasPage) -> str:
@@ -115,25 +141,42 @@ def requests(listing: Listing) -> str:
 def request(shown: api.Request | api.Check) -> str:
     if isinstance(shown, api.Check):
         return check(shown)
+    if shown.question.is_on_network:
+        return _plans(shown)
     winners = shown.answer.protocols[:1] if shown.answer else ()
     awaits_live_run = any(live_result(winner) == "not run" for winner in winners)
     is_proving = bool(shown.unproven and shown.unproven.task)
     return _render("request", request=shown, unsettled=not shown.closed or awaits_live_run or is_proving)
 
 
+def _plans(shown: api.Request) -> str:
+    problem = shown.question.problem()
+    flowing = [flows(plan, problem) for plan in shown.plans]
+    return _render(
+        "plans",
+        request=shown,
+        drawn=[
+            (plan, own, site_map(plan, problem, own)) for plan, own in zip(shown.plans, flowing, strict=True)
+        ],
+        claims=review_plan(problem.adversary),
+    )
+
+
 def key(report: api.KeyReport) -> str:
-    model = Model.parse(report.n, report.fault)
+    model = report.faults()
     protocol = parse(report.source, model)
     return _protocol_page(
         protocol,
         model,
+        report.problem.ranks if report.problem else (),
         report.standing,
         saved_counterexample(report, protocol, model),
-        title=f"Protocol {report.key[:12]}",
+        title=f"{'Plan' if report.problem else 'Protocol'} {report.key[:12]}",
         source=report.source,
         key=report.key,
         records=records(report, protocol, model),
         check=None,
+        warnings=report.problem.warnings if report.problem else [],
     )
 
 
@@ -146,18 +189,26 @@ def check_again(earlier: api.Check) -> str:
 
 
 def check(shown: api.Check) -> str:
-    model = Model.parse(shown.question.n, shown.question.fault)
+    problem = shown.question.problem()
+    (model,) = problem.models
     protocol = parse(shown.question.source, model)
     verdict = shown.result()
     notes = [verdict and verdict.detail, *slips(protocol, model)]
     if verdict and verdict.steps is not None:
         notes.append(f"Messages in a broadcast with no faults: {verdict.messages}. Steps: {verdict.steps}.")
+    if (fields := shown.verdict or {}).get("delay") is not None:
+        notes.append(
+            f"Price on this network: {fields['price']:,}. Delay: {fields['delay']:,} ms. "
+            f"Most messages that one node sends: {fields['most_sends']}."
+        )
     return _protocol_page(
         protocol,
         model,
+        problem.ranks,
         verdict.outcome.value if verdict else shown.state,
         counterexample_of(verdict, protocol, model) if verdict else None,
-        title=f"Protocol {protocol.name}",
+        title=f"{'Protocol' if problem.is_threshold else 'Plan'} {protocol.name}",
+        warnings=problem.warnings,
         source=shown.question.source,
         key=verdict and verdict.key,
         records=[note for note in notes if note],
@@ -178,16 +229,24 @@ def withdrawal(shown: api.Withdrawal) -> str:
 
 
 def _protocol_page(
-    protocol: Protocol, model: Model, standing: str, broken: Counterexample | None, **context: object
+    protocol: Protocol,
+    model: Faults,
+    ranks: Sequence[str],
+    standing: str,
+    broken: Counterexample | None,
+    **context: object,
 ) -> str:
+    is_verified = standing == "verified"
     return _render(
         "protocol",
         model=model,
+        subject=subject(model, ranks),
+        claims=review_plan(model) if is_verified and isinstance(model, Adversary) else None,
         standing=standing,
         meaning=STANDINGS.get(standing, ""),
-        words=protocol_in_words(protocol),
-        facts=facts(protocol, [model]) if standing == "verified" else [],
-        diagram=diagram(protocol, model, *broken) if broken else None,
+        words=ranks_in_words(ranks) + protocol_in_words(protocol),
+        facts=facts(protocol, [model]) if is_verified and isinstance(model, Model) else [],
+        diagram=diagram(protocol, model, *broken, ranks) if broken else None,
         **context,
     )
 

@@ -25,18 +25,22 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Evidence,
     LiveJob,
+    PlanJob,
     PolishJob,
+    PriceJob,
     ProveJob,
     ReproveJob,
     ResizeJob,
     VerdictRecord,
     is_background,
     pack_body,
+    size_of,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
@@ -45,6 +49,7 @@ from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
+from rbfoundry.worker import plans
 from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
@@ -72,6 +77,11 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case ProveJob():
                 version, decided = await _prove(job, nice, session, prover)
                 return structs.replace(done, version=version, undecided=not decided)
+            case PlanJob():
+                version, decided = await plans.index(job, nice, session, prover)
+                return structs.replace(done, version=version, undecided=not decided)
+            case PriceJob():
+                return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
                 stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
                 write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
@@ -106,7 +116,8 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
         quick = await prover.quick_evidence(job.source, model) if job.quick else None
         return quick or await prover.evidence(job.source, model, b"", nice=nice, local=job.local)
 
-    proofs = [asyncio.ensure_future(prove(model)) for model in job.models]
+    models = job.problem.thresholds
+    proofs = [asyncio.ensure_future(prove(model)) for model in models]
     evidence = []
     try:
         for proof in asyncio.as_completed(proofs):
@@ -117,18 +128,23 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     finally:
         for proof in proofs:
             proof.cancel()
-    offer = c.Offer(
-        session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, job.models[0]))
-    )
+    offer = c.Offer(session.stamp, tuple(evidence), None, job.grown, savings(parse(job.source, models[0])))
     return (await session.write(offer)).version, all(map(is_decided, evidence))
 
 
 async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
     """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
-    evidence = [await prover.evidence(job.source, model, b"", recheck_seconds=None) for model in job.models]
+    under: tuple[Model | Problem, ...] = (job.plan,) if job.plan else job.models
+    evidence = [await prover.evidence(job.source, one, b"", recheck_seconds=None) for one in under]
     if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
         raise Unable(f"it was not decided: {_why_open(open_piece)}")
-    await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
+    if job.plan:
+        listed = await prover.offload.in_child(
+            "pricing", partial(plans.relisting, job.source, job.plan), plans.Listing
+        )
+        await session.write(plans.offer_of(session, job.source, listed, evidence[0], job.id))
+    else:
+        await session.write(c.Offer(session.stamp, tuple(evidence), job.id))
 
 
 def _why_open(evidence: Evidence) -> str | None:
@@ -136,13 +152,13 @@ def _why_open(evidence: Evidence) -> str | None:
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:
-    size = job.models[0].n
-    ways = ((way, n) for source, n in job.sources for way in resized(source, n, job.models))
+    size, models = job.problem.n, job.problem.thresholds
+    ways = ((way, n) for source, n in job.sources for way in resized(source, n, models))
     return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
 
 
 def _polish(job: PolishJob) -> tuple[Find, ...]:
-    text = shortened(job.source, job.models, job.seconds, secrets.randbits(32))
+    text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
     return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
@@ -180,7 +196,9 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
 
 async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:
     question = (await session.query(c.GetCheck(job.id))).question  # An order comes without the text.
-    source, model = question.source, Model.parse(question.n, question.fault)
+    source = question.source
+    problem = await prover.offload.on_thread(question.problem) if question.network else question.problem()
+    (model,) = problem.models
     reduce = Reduction(question.reduce or Reduction.FULL)
     if give_up:
         nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
@@ -188,7 +206,8 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
         return
     limits = reduce, question.max_states, question.shards
     seconds = None if job.redone else RECHECK_SECONDS
-    evidence = await prover.evidence(source, model, None, *limits, recheck_seconds=seconds)
+    under = model if isinstance(model, Model) else problem
+    evidence = await prover.evidence(source, under, None, *limits, recheck_seconds=seconds)
     if job.redone and not is_decided(evidence) and evidence.verdict.result().reason is not Reason.STATE_LIMIT:
         raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
@@ -199,12 +218,12 @@ def _for_caller(source: str, evidence: Evidence) -> bytes:
     """The verdict with the re-checker's word on it, or with its trace replayed in the terms of `source`."""
     verdict, second = evidence.verdict.result(), evidence.recheck
     if second is not None:
-        verdict = judge(
-            verdict,
-            Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build),
-        )
+        said = Recheck(second.outcome, None, second.messages, second.steps, second.detail or "", second.build)
+        if second.plan and second.plan.charges:
+            said = said._replace(**second.plan.charges._asdict())
+        verdict = judge(verdict, said, evidence.verdict.plan.charges if evidence.verdict.plan else None)
     elif verdict.trace is not None:
-        protocol = parse(source, verdict.model)
+        protocol = parse(source, verdict.faults)
         if evidence.verdict.source != source:
             verdict = replace(verdict, trace=canonical(protocol).trace_from_canonical(verdict.trace))
         if flaw := verdict.flaw(protocol):
@@ -219,7 +238,7 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
     start, nice = job.start, SPARE_NICENESS if is_background(job) else 0
     while start < job.end:
         page = await session.query(c.ReadVerdicts(start, job.end - start, "trusted"))
-        sizes = accumulate(len(record.source.encode()) for _, record in page.verdicts)
+        sizes = accumulate(size_of(record.source, record.plan) for _, record in page.verdicts)
         count = max(1, sum(size <= AUDIT_BYTES for size in sizes))
         end = page.verdicts[count][0] if count < len(page.verdicts) else page.next
         examined = partial(examine, page.verdicts[:count])
@@ -230,8 +249,8 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
 
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
     """Replay a failure, or decide a pass again. None for a failure that is as it says."""
-    if problem := admission.problem_in_depth(record):
-        return c.Finding(position, problem=problem)
+    if flaw := admission.flaw_in_depth(record):
+        return c.Finding(position, flaw=flaw)
     return (
         c.Finding(position, recheck_within(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
     )

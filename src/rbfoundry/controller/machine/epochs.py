@@ -1,337 +1,287 @@
-"""The epochs that a member runs, and whose word counts about each. A new one starts beside the old.
+"""Rules 7 and 11: certificates, `Ready` signatures, requests for a round, and the moment to change epoch.
 
-An epoch is *open* until it is *sealed*, which `sealing` decides. It then ends at once: its keys are erased,
-nobody votes in it, and its members and thresholds count for nothing. `handover` spreads what it has left.
+An epoch begins wherever a quorum of its members' signatures is seen. Those signatures are its *proof*, and
+every `Hello` carries them, so a member that has slept goes straight to the newest epoch.
 """
 
-from collections import Counter
-from collections.abc import Callable
-from functools import cached_property
-from itertools import pairwise
+import msgspec
 
-from msgspec import Struct
-
-from rbfoundry.controller.config import Config
-from rbfoundry.controller.group import Group, Keys, Roster
-from rbfoundry.controller.machine import store as tables
-from rbfoundry.controller.machine.peers import Peer, Peers
-from rbfoundry.controller.machine.store import Store, read_note, write_note
-from rbfoundry.controller.machine.wire import GENERATIONS, StreamName, epoch_prefix
+from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificate import Certificate, Chain, Conflict
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import READY, ready_text
+from rbfoundry.controller.machine.bundles import Bundles
+from rbfoundry.controller.machine.context import Context, Epoch
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.wire import Ask, EpochId, Hello, Malformed, Ready
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import MAX_NODES
-from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, ranks
-from rbfoundry.core.step import Program
+
+_EARNINGS = 1000  # how often the accounts are saved while one round is earned
 
 
-class Identity(Struct, array_like=True, frozen=True):
-    """Whose folder it is, and the newest epoch that it has run."""
-
-    group: str
-    member: str
-    epoch: int
-    digest: bytes
+class Proof(msgspec.Struct, frozen=True, array_like=True):
+    epoch: EpochId = (0, 0)
+    bundle: bytes = b""
+    signatures: list[tuple[int, bytes]] = []
 
 
-class _Saved(Struct, array_like=True, frozen=True):
-    group: Group
-    keys: Keys
-    types: tuple[str, ...]
-    rules: tuple[Rule, ...]
-    sealed: bool = False  # only 0.4.0 and earlier kept such epochs
-    handed_over: dict[str, int] = {}
+class _Rounds(msgspec.Struct, array_like=True):
+    """Rule 11's accounts."""
+
+    granted: EpochId = (0, 0)  # the last round that this member has agreed to
+    asked: EpochId = (0, 0)
+    used: dict[bytes, float] = {}  # by key, this member's too: the rounds that it has yet to earn back
 
 
-class Seals(Struct, array_like=True):
-    open_from: int  # every epoch before this one is sealed; 0 until a member that has joined is told
-    stale_before: int = 0  # and those before this one were sealed long ago
-    recount: bool = False  # what was stable before a seal may have too few holders now
-    level_before: int = 0  # every member has had the same of the unsigned epochs before this one
-    recent: list[tuple[int, int]] = []  # `open_from` and the clock at each seal that is not stale yet
-    paused_before: int = 0  # like `level_before`, but for members that have yet to show new keys
-
-
-class Jury:
-    """Peers whose word counts once they have shown the keys of epoch `number`, or later ones."""
-
-    def __init__(self, roster: Roster, peers: list[Peer], number: int, quorum: int) -> None:
-        self.roster, self.peers, self.number, self.quorum = roster, peers, number, quorum
-        # In a pair, a peer that lies leaves nobody to disagree with, and signatures keep it from forging.
-        self.liars = 0 if len(roster.names) == 2 and roster.signers else roster.liars
-
-    def members(self) -> list[Peer]:
-        return [peer for peer in self.peers if peer.epoch >= self.number]
-
-    def present(self) -> list[Peer]:
-        """The members that are connected now, and have said what they have."""
-        return [peer for peer in self.members() if peer.outbox is not None and peer.listed and peer.status]
-
-    def vouched(self, claim: Callable[[Peer], int]) -> int:
-        """The highest claim that some correct member has made."""
-        said = sorted(map(claim, self.members()))
-        return said[-1 - self.liars] if len(said) > self.liars else 0
-
-    def held(self, stream: bytes, own: int) -> int:
-        """How many of a stream's values n - f members have, if this one has `own`."""
-        counts = sorted([own, *(peer.taken(stream) for peer in self.members())])
-        return counts[-self.quorum] if len(counts) >= self.quorum else 0
-
-
-class Epoch(Jury):
-    def __init__(self, config: Config, peers: Peers) -> None:
-        others = [peers.setdefault(name, Peer(name)) for name in config.names if name != config.name]
-        super().__init__(config.group.roster, others, config.group.epoch, config.quorum)
-        self.config = config
-        self.key = config.keys.pairs[config.name]  # nobody else has it
-        self.signing_key = config.keys.signing_key if self.roster.signers else None
-        # Without signatures nothing can be handed over, so what needs more than one holder must be stable.
-        self.delivers_at_once = bool(self.roster.signers) or not config.saves_votes
-        self.programs = [Program(config.protocol, rank) for rank in range(config.n)]
-        self.landed = 0  # how many parcels have, in this epoch
-        self.handed_over: dict[str, int] = {}  # by member: after how many it last had nothing left to carry
-        self.brought: Counter[str] = Counter()  # by carrier: those that landed in this life and answered none
-        self._tests: dict[int, list[list[list[tuple[int, int]]]]] = {}
-
-    def ignores_parcels(self, origin: str) -> bool:
-        return bool(self.liars) and (self.number == 1 or self.handed_over.get(origin, -1) >= self.landed)
-
-    @cached_property
-    def repeats_hearsay(self) -> bool:
-        """Whether liars alone can make a correct member vote in a correct origin's stream."""
-        liars, rules = self.config.liars, self.config.protocol.rules
-        sending = (rule for rule in rules if rule.tests and rule.action is not Action.DELIVER)
-        return any(
-            all(test.count <= min(liars, (test.senders & ~ORIGIN).bit_count()) for test in rule.tests)
-            for rule in sending
-        )
-
-    def tests(self, rank: int) -> list[list[list[tuple[int, int]]]]:
-        """By sender and type: the count and the senders of each of that rank's tests that counts it."""
-        if rank not in self._tests:
-            program = self.programs[rank]
-            table = self._tests.setdefault(rank, [[[] for _ in range(program.types)] for _ in self.programs])
-            for kind, count, senders in {test for rule in program.rules for test in rule.tests}:
-                for sender in ranks(senders):
-                    table[sender][kind].append((count, senders))
-        return self._tests[rank]
-
-    @property
-    def most_values(self) -> int:
-        """That a correct member can send in one instance: each is some correct member's lock."""
-        protocol = self.config.protocol
-        relays = any(rule.action is Action.RELAY for rule in protocol.rules)
-        return len(protocol.types) * (protocol.n if relays else 1) + 2
+def stored_chain(store: Store, given: Chain) -> Chain:
+    """The certificates on disk and those given. Raises `InputError` if they are not one group's."""
+    stored = [Certificate.from_bytes(data) for _, data in store.scan(rows.CERTIFICATE)]
+    return Chain(stored).extended(given) if stored else given
 
 
 class Epochs:
-    def __init__(self, config: Config, store: Store, peers: Peers) -> None:
-        self._store, self._peers = store, peers
-        saved = read_note(store, "epochs", list[_Saved], [])
-        known = read_note(store, "rosters", list[Roster], []) or [each.group.roster for each in saved]
-        self.rosters = {roster.epoch: roster for roster in known}  # of every epoch that it has heard of
-        self.open: list[Epoch] = []  # oldest first; the member broadcasts in the oldest
-        self._bridges: list[Jury] = []
-        self.arrived: set[str] = set()  # the members of unsigned epochs that are known to have new keys
-        for each in saved:
-            if not each.sealed:
-                protocol = Protocol("", len(each.group.members), each.types, (), each.rules)
-                self.open.append(
-                    epoch := Epoch(Config(protocol, each.group, each.keys, config.limits), peers)
-                )
-                epoch.handed_over = each.handed_over
-        first = self.open[0].number if self.open else int(config.group.epoch == 1)
-        self.seals = read_note(store, "seals", Seals, Seals(first, first))
-        self.unchanged = self.check(config)  # the disk last ran this very epoch
-        self.add(config)
+    def __init__(self, context: Context, bundles: Bundles) -> None:
+        self._context, self._store, self.bundles = context, context.store, bundles
+        self.proof = rows.read_note(self._store, "epoch", Proof, Proof())  # of the epoch that it has entered
+        if self.proof.epoch[0] < context.joined:  # the folder was an earlier key's
+            self.proof = Proof()
+        removal = rows.read_note(self._store, "removal", Proof, Proof())
+        self.coming = (
+            removal if removal.epoch > self.proof.epoch else self.proof
+        )  # the newest that it has seen
+        self.out_of_rounds = False
+        self._rounds = rows.read_note(self._store, "rounds", _Rounds, _Rounds())
+        self._earned_at = self._grant_at = context.now
+        self._given: dict[int, bytes] = {}  # by certificate: the bundle that came with it
+        self._ready: dict[EpochId, dict[bytes, Ready]] = {}  # by key, this member's too
+        self._quorums: dict[int, Quorums] = {}
+        self._save_certificates(0)
+
+    # Certificates.
+
+    def give(self, chain: Chain, bundle: Bundle) -> None:
+        """The operator's files."""
+        extended = self._context.chain.extended(chain)
+        self.bundles.add(bundle)
+        self._given[chain.latest.number] = bundle.digest
+        self._extend(extended)
+
+    def take_certificate(self, data: bytes) -> int:
+        """Returns its number, or 0 if it does not follow the chain."""
+        context = self._context
+        if data == self._latest:
+            return context.chain.latest.number
+        try:
+            certificate = Certificate.from_bytes(data)
+            self._extend(context.chain.extended([certificate]))
+        except Conflict as conflict:
+            if str(conflict) not in context.alarms:
+                context.alarm(str(conflict))
+        except InputError:
+            pass
+        else:
+            return certificate.number
+        return 0
+
+    def _extend(self, chain: Chain) -> None:
+        context = self._context
+        if chain is not context.chain:
+            known = context.chain.latest.number
+            context.set_chain(chain)
+            self._save_certificates(known)
+            for link in context.links:
+                link.wake()
+
+    def _save_certificates(self, known: int) -> None:
+        self._latest = self._context.chain.latest.to_bytes()  # every peer sends it
+        for certificate in self._context.chain.after(known):
+            key = rows.CERTIFICATE + certificate.number.to_bytes(4)
+            if self._store.get(key) is None:
+                self._store.put(key, certificate.to_bytes())
+
+    def certificate(self, number: int) -> Certificate:
+        """A correct peer sends a certificate before it names it."""
+        if (certificate := self._context.chain.get(number)) is None:
+            raise Malformed("an epoch of an unknown certificate")
+        return certificate
+
+    def _is_quorum(self, certificate: Certificate, signers: int) -> bool:
+        if certificate.number not in self._quorums:
+            self._quorums[certificate.number] = Quorums(certificate)
+        return self._quorums[certificate.number].is_quorum(signers)
+
+    # Signatures.
 
     @property
-    def newest(self) -> Epoch:
-        return self.open[-1]
+    def next_round(self) -> EpochId:
+        return self.proof.epoch[0], self.proof.epoch[1] + 1
 
-    def find(self, number: int) -> Epoch | None:
-        return next((epoch for epoch in self.open if epoch.number == number), None)
+    def _is_coming(self, epoch: EpochId) -> bool:
+        return epoch == self.next_round or (epoch[0] > self.proof.epoch[0] and not epoch[1])
 
-    def judges(self, number: int) -> list[Jury]:
-        """Who may vouch for a stream of epoch `number`, and how many it takes."""
-        juries = (*self.open, *self._bridges)
-        return [jury for jury in juries if jury.roster.epoch >= number] or [self.newest]
+    def _check(self, certificate: Certificate, key: bytes, ready: Ready) -> None:
+        text = ready_text(certificate, ready.round, ready.bundle)
+        if certificate.bundle not in (None, ready.bundle):
+            raise Malformed("an epoch with another bundle than its certificate's")
+        if key not in certificate.index or not self._context.world.verify(key, READY, text, ready.signature):
+            raise Malformed("a false signature on an epoch")
 
-    def may_exist(self, name: StreamName) -> bool:
-        """Whether a value may wait for the stream. One of an epoch whose files are lacking waits for those.
-
-        Members close an unsigned epoch at different times. Where it had liars, all that a correct origin can
-        name was taken before, so that must not decide whether a liar's value is delivered.
-        """
-        return self._fits_roster(name) and (self.had_liars(name.epoch) or not self.is_closed(name.epoch))
-
-    def had_liars(self, number: int) -> bool:
-        return bool((self.rosters.get(number) or self.rosters[min(self.rosters)]).liars)
-
-    def may_be_unsigned(self, name: StreamName) -> bool:
-        return self._fits_roster(name) and not self.is_signed(name.epoch)
-
-    def _fits_roster(self, name: StreamName) -> bool:
-        if (roster := self.rosters.get(name.epoch)) is not None:
-            return name.origin in roster.names
-        began_signed = not name.epoch and self.is_signed(1)
-        return name.epoch < self.newest.number and not began_signed
-
-    def is_closed(self, number: int) -> bool:
-        """Whether the epoch has no signers, and the witnesses' word can add nothing to it any more."""
-        return not self.is_signed(number) and number < max(self.seals.level_before, self.seals.paused_before)
-
-    def is_closed_at(self, peer: Peer, number: int) -> bool:
-        """The same, by a peer's word. Its reports of that epoch are then complete."""
-        status = peer.status if peer.listed else None
-        before = max(status.level_before, status.paused_before) if status else 0
-        return number < before and not self.is_signed(number)
-
-    def closed_before(self, peer: Peer) -> int:
-        """By a peer's word. Its pause is about to end if it has yet to hear of an arrival."""
-        if (status := peer.status) is None:
-            return 0
-        paused_before = status.paused_before if self.arrived <= peer.arrived else 0
-        return min(max(status.level_before, paused_before), peer.epoch)
-
-    def refused(self, name: StreamName, count: int, any_pause: bool = True) -> int:
-        """How many of a stream's first slots a correct peer lacks that has closed their epoch."""
-
-        def lacks(peer: Peer) -> int:
-            lacking = count - peer.taken(name.id)
-            is_final = any_pause or name.epoch < self.closed_before(peer)
-            return lacking if lacking > 0 and is_final and self.is_closed_at(peer, name.epoch) else 0
-
-        return 0 if self.is_signed(name.epoch) else self.open[0].vouched(lacks)
-
-    def is_signed(self, number: int) -> bool:
-        return number in self.rosters and bool(self.rosters[number].signers)
-
-    def may_gain(self, name: StreamName) -> bool:
-        """Also where void keys vouch for it, so that a sleeper takes nothing that it could not hand over."""
-        roster = self.rosters.get(name.epoch)
-        is_surplus = roster is not None and roster.liars and name.generation >= GENERATIONS
-        return self.may_exist(name) and not (is_surplus or self.is_closed(name.epoch))
-
-    def is_stale(self, name: StreamName) -> bool:
-        """Whether the stream's origin was removed long ago."""
-        return name.epoch < self.seals.stale_before and self.is_removed(name.origin)
-
-    def is_removed(self, member: str) -> bool:
-        return not any(member in epoch.roster.names for epoch in self.open)
-
-    def build_bridges(self) -> bool:
-        """Let the members of a weaker epoch, which this one never ran, vouch for it while it is open.
-
-        That is how a group that grows into more liars gets its history. Returns whether any jury is new.
-        """
-        known = [jury.roster for jury in (*self.open, *self._bridges)]
-        for epoch in self.open:
-            said = [(peer, peer.status) for peer in epoch.present() if peer.status]
-            for number, roster in self.rosters.items():
-                weaker = self.seals.open_from <= number < epoch.number and roster.liars < epoch.liars
-                if weaker and roster not in known:
-                    peers = [peer for peer in epoch.peers if peer.name in roster.names]
-                    unsealed = [(peer, status) for peer, status in said if status.oldest_open <= number]
-                    running = sum(peer in peers and status.oldest <= number for peer, status in unsealed)
-                    if 1 + len(unsealed) >= epoch.quorum and running > roster.liars:
-                        self._bridges.append(Jury(roster, peers, epoch.number, MAX_NODES + 1))
-                        return True
-        return False
-
-    def check(self, config: Config) -> bool:
-        """Refuse a configuration that is stale or someone else's. Returns whether it is the one last run."""
-        group = config.group
-        last = read_note(self._store, "epoch", Identity, Identity(group.name, config.name, 0, b""))
-        if (last.group, last.member) != (group.name, config.name):
-            raise InputError(
-                f"the data folder belongs to {last.member} of group {last.group}: "
-                f"expected the one of {config.name} of group {group.name}"
-            )
-        if group.epoch < last.epoch:
-            raise InputError(f"the group file is for epoch {group.epoch}: expected {last.epoch} or later")
-        if (group.epoch, config.digest) == (last.epoch, last.digest):
-            return True
-        # Files that were read while they were being replaced may be put right, until something rests on them.
-        settled = self.seals.open_from >= last.epoch or self._has(last.epoch)
-        if group.epoch == last.epoch and (settled or self.rosters.get(last.epoch) != group.roster):
-            raise InputError(
-                f"epoch {group.epoch} has run here with another protocol, roster or keys: "
-                "a change needs a new epoch (`rbfoundry keys --after`)"
-            )
-        if used := [number for number in self._abandoned(group) if self._has(number)]:
-            raise InputError(
-                f"the data folder holds broadcasts of another epoch {used[0]} than the group has had: "
-                "expected files that were made with `--after` from this member's own, or an empty folder"
-            )
-        return False
-
-    def _abandoned(self, group: Group) -> list[int]:
-        """The epochs that this member knows, and in whose place the group has had others."""
-        return [
-            each.epoch for each in group.earlier if self.rosters.get(each.epoch, each).key_set != each.key_set
-        ]
-
-    def _has(self, number: int) -> bool:
-        return bool(self._store.scan(tables.VALUE + epoch_prefix(number), limit=1))
-
-    def add(self, config: Config) -> None:
-        """Only after `check`."""
-        group, epoch = config.group, Epoch(config, self._peers)
-        earlier = self.find(group.epoch)
-        replaced = earlier is not None and earlier.config.digest != config.digest
-        if earlier is not None and not replaced:
-            epoch.handed_over = earlier.handed_over
-        void = [*self._abandoned(group), *([group.epoch] if replaced else [])]
-        for number in void:
-            for prefix in (
-                table + epoch_prefix(number) for table in (tables.STREAM, tables.OPEN, tables.PART)
-            ):
-                for key, _ in self._store.scan(prefix):
-                    self._store.put(prefix + key, None)
-        self.open = [*(each for each in self.open if each.number not in (*void, group.epoch)), epoch]
-        self.rosters |= {roster.epoch: roster for roster in (*group.earlier, group.roster)}
-        self._bridges = [] if void else self._bridges
-        write_note(self._store, "rosters", list(self.rosters.values()))
-        write_note(self._store, "epoch", Identity(group.name, config.name, group.epoch, config.digest))
-        self.save()
-
-    def may_prune_alone(self, peer: Peer, name: StreamName, slot: int, is_lost: bool) -> bool:
-        """A member may have pruned what too few others ever had. It is believed about its own broadcasts.
-
-        It is also about those that their origin has lost, as a removed one has, if none of n - f members has
-        the slot: what was stable since the seal is with one of those.
-        """
-        epoch = self.open[0]
-        if name.epoch >= self.seals.open_from or peer not in epoch.members():
-            return False
-        if peer.name != name.origin and (
-            not (is_lost or self.is_removed(name.origin))
-            or 1 + len(epoch.present()) < epoch.quorum
-            or any(each.floor(name.id) <= slot < each.taken(name.id) for each in epoch.members())
+    def on_ready(self, link: Link, ready: Ready) -> None:
+        epoch, key = (ready.certificate, ready.round), link.peer.key
+        if (
+            self._is_coming(epoch)
+            and epoch > self.coming.epoch
+            and self._ready.get(epoch, {}).get(key) != ready
         ):
+            self._check(self.certificate(ready.certificate), key, ready)
+            self._add(key, ready)
+
+    def on_hello(self, hello: Hello) -> None:
+        epoch = hello.certificate, hello.round
+        if epoch <= self.coming.epoch:
+            return
+        certificate, signatures = self.certificate(hello.certificate), dict(hello.signatures)
+        if any(index >= certificate.n for index in signatures) or len(hello.bundle) != 32:
+            raise Malformed("a false proof of an epoch")
+        if not self._is_quorum(certificate, sum(1 << index for index in signatures)):
+            raise Malformed("an epoch that too few have signed")
+        for index, signature in signatures.items():
+            ready, key = Ready(*epoch, hello.bundle, signature), certificate.keys[index]
+            if self._ready.get(epoch, {}).get(key) != ready:
+                self._check(certificate, key, ready)
+        self.coming = Proof(epoch, hello.bundle, sorted(signatures.items()))
+
+    def _add(self, key: bytes, ready: Ready) -> None:
+        epoch, certificate = (ready.certificate, ready.round), self.certificate(ready.certificate)
+        signed = self._ready.setdefault(epoch, {})
+        signed[key] = ready
+        agreeing = {
+            certificate.index[signer]: each.signature
+            for signer, each in signed.items()
+            if each.bundle == ready.bundle
+        }
+        if epoch > self.coming.epoch and self._is_quorum(certificate, sum(1 << index for index in agreeing)):
+            self.coming = Proof(epoch, ready.bundle, sorted(agreeing.items()))
+
+    def _sign(self, epoch: EpochId, bundle: bytes) -> None:
+        context, certificate = self._context, self.certificate(epoch[0])
+        mine = self._ready.get(epoch, {}).get(context.keys.public)
+        if (mine is None or mine.bundle != bundle) and self.bundles.plans(certificate, bundle):
+            ready = Ready(*epoch, bundle, context.keys.sign(READY, ready_text(certificate, epoch[1], bundle)))
+            self._add(context.keys.public, ready)
+            for link in context.links:
+                link.say(ready)
+
+    def repeat(self, link: Link) -> None:
+        """To a peer that has connected or changed epoch, and may have lacked or dropped these."""
+        for signed in self._ready.values():
+            if ready := signed.get(self._context.keys.public):
+                link.say(ready)
+        if link.common and self._rounds.asked == self.next_round:
+            link.say(Ask(*self.next_round))
+
+    def advance(self, may_sign: bool) -> None:
+        """`may_sign` is false while a member that is in no epoch is still fetching its peers' heads."""
+        context, running = self._context, self.proof
+        later = [each for each in context.chain.after(running.epoch[0]) if context.keys.public in each.index]
+        wanted = [self.coming.bundle] if self.coming.epoch > running.epoch else []
+        self.bundles.want(wanted + [each.bundle for each in later[-1:] if each.bundle])
+        for certificate in reversed(later) if may_sign else ():
+            bundle = certificate.bundle or self._given.get(certificate.number)
+            if bundle and self.bundles.has(bundle):
+                self._sign((certificate.number, 0), bundle)
+                break
+        if context.epoch:
+            self._grant()
+            if self._rounds.granted == self.next_round:
+                self._sign(self.next_round, running.bundle)
+            elif (given := self._given.get(running.epoch[0], running.bundle)) != running.bundle:
+                self._sign(self.next_round, given)  # a quorum may correct a bundle that no certificate names
+
+    # Rule 11.
+
+    def on_ask(self, link: Link, ask: Ask) -> None:
+        if (ask.certificate, ask.round) == self.next_round:
+            link.asks = True
+
+    def ask(self, stuck: list[Lane]) -> None:
+        """Half of a member's rounds are saved for its own lanes."""
+        context, rounds, own = self._context, self._rounds, any(lane.own for lane in stuck)
+        if not stuck:
+            self.out_of_rounds = False
+        if not stuck or rounds.asked == self.next_round:
+            return
+        paid = self._spend(context.keys.public, 0 if own else context.limits.rounds // 2)
+        self.out_of_rounds = not paid
+        if paid or own:  # the peers keep their own accounts, and grant the round when it has been earned
+            rounds.asked = rounds.granted = self.next_round
+            rows.write_note(self._store, "rounds", rounds)
+            for link in context.common_links():
+                link.say(Ask(*self.next_round))
+
+    def _grant(self) -> None:
+        """No correct member is stuck soon after a round has begun, so rounds need not follow at once."""
+        context = self._context
+        if context.now < self._grant_at:
+            if any(link.asks for link in context.links):
+                context.wake(self._grant_at)
+            return
+        for link in context.links:
+            if link.asks and self._rounds.granted != self.next_round and self._spend(link.peer.key, 0):
+                self._rounds.granted = self.next_round
+                rows.write_note(self._store, "rounds", self._rounds)
+
+    def _spend(self, key: bytes, saved: int) -> bool:
+        context = self._context
+        if not context.running.quorums.has_liars:
+            return True
+        used = self._rounds.used.get(key, 0.0)
+        if used + 1 + saved > context.limits.rounds:
             return False
-        return bool(self.is_signed(name.epoch) and epoch.liars) and not epoch.ignores_parcels(peer.name)
+        self._rounds.used[key] = used + 1
+        return True
 
-    def keeps_holders(self, first: int, last: int) -> bool:
-        """Whether what was stable in the one epoch is sure to have enough witnesses in the other."""
-        return all(
-            old and new and set(old.names) <= set(new.names) and new.liars <= old.liars
-            for old, new in pairwise(map(self.rosters.get, range(first, last + 1)))
-        )
+    def earn(self) -> None:
+        """Only the time for which this member has run counts, so no clock can be set to earn rounds."""
+        context, rounds = self._context, self._rounds
+        earned = (context.now - self._earned_at) / context.timing.grant
+        if earned >= 1 / _EARNINGS:
+            self._earned_at = context.now
+            if rounds.used:
+                rounds.used = {key: used - earned for key, used in rounds.used.items() if used > earned}
+                rows.write_note(self._store, "rounds", rounds)
 
-    def seal(self, open_from: int) -> None:
-        """End every epoch before that one."""
-        first, self.open = self.open[0], [epoch for epoch in self.open if epoch.number >= open_from]
-        self.seals.recount |= not self.keeps_holders(first.number, self.open[0].number)
-        self.seals.open_from = open_from
-        self._bridges = [jury for jury in self._bridges if jury.roster.epoch >= open_from]
-        self.save()
+    # Changing.
 
-    def save(self) -> None:
-        self.smallest_quorum = min(epoch.quorum for epoch in self.open)
-        write_note(self._store, "epochs", [_saved(epoch) for epoch in self.open])
-        write_note(self._store, "seals", self.seals)
+    @property
+    def removed(self) -> bool:
+        number, context = self.coming.epoch[0], self._context
+        return number > context.joined and context.keys.public not in self.certificate(number).index
 
+    def open(self, proof: Proof) -> Epoch | None:
+        """None unless this member is in that epoch and has its bundle."""
+        context = self._context
+        certificate = context.chain.get(proof.epoch[0])
+        if certificate is None or (me := certificate.index.get(context.keys.public)) is None:
+            return None
+        plans = self.bundles.plans(certificate, proof.bundle)
+        return Epoch(certificate, proof.epoch[1], proof.bundle, plans, me) if plans else None
 
-def _saved(epoch: Epoch) -> _Saved:
-    config, protocol = epoch.config, epoch.config.protocol
-    return _Saved(config.group, config.keys, protocol.types, protocol.rules, False, epoch.handed_over)
+    def save_removal(self) -> None:
+        rows.write_note(self._store, "removal", self.coming)
+
+    def commit(self) -> None:
+        """The coming epoch has begun."""
+        context, self.proof = self._context, self.coming
+        rows.write_note(self._store, "epoch", self.proof)
+        number, round = self.proof.epoch
+        self._grant_at = context.now + (context.timing.stuck / 4 if round else 0)
+        self._ready = {epoch: signed for epoch, signed in self._ready.items() if self._is_coming(epoch)}
+        self._given = {each: digest for each, digest in self._given.items() if each >= number}
+        self._quorums.clear()
+        self.out_of_rounds = False
+        later = [each.bundle for each in context.chain.after(number)]
+        self.bundles.keep_only({self.proof.bundle, *self._given.values(), *later})

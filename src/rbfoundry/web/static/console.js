@@ -175,7 +175,7 @@ function saveDraft(form) {
 }
 
 function restoreDraft(path) {
-  const form = find("[data-form=request], [data-form=check]", page);
+  const form = find("[data-form=request], [data-form=plans], [data-form=check]", page);
   if (!form) return;
   form.dataset.draft = `draft ${path}`;
   const draft = JSON.parse(sessionStorage[form.dataset.draft] ?? null);
@@ -183,10 +183,13 @@ function restoreDraft(path) {
     if (field.type === "checkbox") field.checked = field.name in draft;
     else field.value = draft[field.name] ?? field.value;
   }
-  showBoth(form);
+  showRelevant(form);
 }
 
-function showBoth(form) {
+function showRelevant(form) {
+  const hasNetwork = Boolean(form.elements.network?.value.trim());
+  for (const field of form.querySelectorAll("[data-without-network]")) field.disabled = hasNetwork;
+  if (hasNetwork) find("[data-network]", form).open = true;
   const both = find("[data-when-both]", form);
   if (both) both.hidden = !(Number(form.elements.liars.value) && Number(form.elements.crashes.value));
 }
@@ -317,6 +320,14 @@ const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(s
 
 const optional = (text) => (text === "" ? null : Number(text));
 
+function installedPlans(text) {
+  try {
+    return text.trim() ? JSON.parse(text).plans.map(({ source, ranks }) => ({ source, ranks })) : [];
+  } catch {
+    throw new Error("The installed plans cannot be read: expected what `search --network --json` printed.");
+  }
+}
+
 const forms = {
   signIn: ({ token }) => signIn(token),
   key: ({ key }) => {
@@ -327,7 +338,24 @@ const forms = {
     const tidy = { ...values, n: values.n && String(Number(values.n)), text: values.text.trim() };
     location.hash = `#/${form.dataset.page}?${new URLSearchParams(Object.entries(tidy).filter(([, value]) => value))}`;
   },
-  check: ({ source, n, fault }, form) => create(form, "checks", JSON.stringify({ source, n: Number(n), fault })),
+  check: ({ source, n, fault, network, ranks }, form) => {
+    const plan = { source, fault: fault.split(/\s+or\s+/), network, ranks: ranks.match(/[^\s,]+/g) ?? undefined };
+    if (ranks.trim() && !network.trim()) throw new Error("Ranks name the nodes of a network: add its file, or clear the ranks.");
+    return create(form, "checks", JSON.stringify(network.trim() ? plan : { source, n: Number(n), fault }));
+  },
+  plans: (values, form) => {
+    const limits = ["budget", "max_delay", "max_sends", "seconds"].map((name) => [name, optional(values[name])]);
+    const question = {
+      network: values.network,
+      faults: faultModels(values),
+      ...Object.fromEntries(limits),
+      origins: values.origins.match(/[^\s,]+/g) ?? [],
+      installed: installedPlans(values.installed),
+      first: "first" in values,
+      label: values.label,
+    };
+    return create(form, "requests", withSeed(JSON.stringify(question), values.seed));
+  },
   request: (values, form) => {
     const question = {
       n: Number(values.n),
@@ -357,9 +385,17 @@ document.addEventListener("submit", async (event) => {
   }
 });
 
-document.addEventListener("input", ({ target: { form } }) => {
+// A browser's own reader takes every file for UTF-8, and Windows often saves UTF-16.
+async function textOf(file) {
+  const bytes = new Uint8Array(await file.slice(0, MAX_BODY).arrayBuffer());
+  const encoding = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.slice(0, 2).join()] ?? "utf-8";
+  return new TextDecoder(encoding).decode(bytes);
+}
+
+document.addEventListener("input", async ({ target, target: { form } }) => {
+  if (target.files?.length) form.elements[target.dataset.fills].value = await textOf(target.files[0]);
   if (form.dataset.draft) saveDraft(form);
-  showBoth(form);
+  showRelevant(form);
 });
 
 document.addEventListener("click", ({ target }) => {

@@ -1,0 +1,241 @@
+"""Rule 12's last sentence: turning the log into events, and marking those that may be repeats as `Replayed`.
+
+No member can tell an old copy of its folder from a restart. So a program that gives no position is in *doubt*
+of every batch that it may have had in any earlier run: all up to the highest that its origin had signed when
+it first said `CaughtUp` in this one. The doubt is saved with the program's positions, because the program may
+come back with one from the middle of the replay.
+"""
+
+from weakref import WeakKeyDictionary
+
+import msgspec
+
+from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import Line, line_id, read_body, version
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.log import Lines, Log
+from rbfoundry.controller.machine.positions import Doubt, Positions, Run
+from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
+from rbfoundry.core.errors import InputError
+
+_MOST_BYTES = 1 << 20  # of payloads in one read
+
+
+class Readers:
+    def __init__(self, context: Context, chains: Chains, log: Log, first_start: bool) -> None:
+        self.context, self.chains, self.log = context, chains, log
+        self.positions = Positions(context.store)
+        self.positions.start(log.last, first_start, context.world.random_bytes(8))
+        self.first_start = first_start  # until a peer shows that it is not
+        self.bounds: dict[int, Place] = {}  # of this start
+        self.offered = log.last  # the last event that the program with the bookmark may have had
+        self.given = log.last  # the same for any program
+        self.at_start = log.last
+        self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
+        self._covered = 0  # every reader has positions for more than so many events
+        self._seen: dict[int, Place] = {}
+        self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
+        self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
+        self._save_at: float | None = None
+        for id in (2 * context.number, 2 * context.number + 1):
+            self.bounds[id] = self.seen(id)
+
+    def open(self, after: int | None, from_oldest: bool) -> "Reader":
+        log, positions, blind = self.log, self.positions, after is None
+        doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
+        if after is None and doubt != Doubt():
+            done = 0 if from_oldest else self._handled
+            after = done + positions.begin(done, log.last, doubt).offset
+        position = after or 0
+        run = positions.find(position)
+        if run is None or position - run.offset > min(run.last, log.last):
+            raise InputError(
+                f"the position is {after}: expected one that this disk can have given out. "
+                "If the disk is new or an old copy, start without a position"
+            )
+        reader = Reader(self, run, position - run.offset, blind, visits=from_oldest)
+        self._readers[reader] = None
+        self._covered = 0
+        self._update(reader)
+        reader.opened = positions.writes
+        return reader
+
+    def save(self) -> None:
+        """An event is committed together with every open reader's position for it."""
+        if self.log.last >= self._covered:
+            for reader in self._readers:
+                self._update(reader)
+            self._covered = min((reader.tail.last for reader in self._readers), default=1 << 62)
+
+    def _update(self, reader: "Reader") -> None:
+        context = self.context
+        run = reader.tail = self.positions.cover(reader.tail, self.log.last)
+        doubt = run.doubt
+        if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
+            doubt.bounds = self.bounds | doubt.bounds
+            numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
+            if doubt.keys is None and all(
+                {2 * each, 2 * each + 1} <= doubt.bounds.keys() for each in numbers
+            ):
+                doubt.keys = len(context.numbered)
+            self.positions.save(run)
+
+    def is_settled(self, lane: int) -> bool:
+        return lane in self.bounds
+
+    def see(self, lane: int, ref: Ref) -> None:
+        """A `Hello` holds this header."""
+        self._seen[lane] = max(self._seen.get(lane, NOWHERE), ref.place)
+
+    def seen(self, id: int) -> Place:
+        lane = self.context.lanes.get(id)
+        return max(
+            self._seen.get(id, NOWHERE), max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
+        )
+
+    def on_caught_up(self, id: int, place: Place) -> None:
+        """An origin knows of no batch after this place. If it has lost its folder, other peers may."""
+        if not self.is_settled(id) and id not in self._told:
+            self._seen[id] = max(self.seen(id), place)
+            self._told.add(id)
+            if self.context.heard:
+                self.on_heard()
+
+    def on_heard(self) -> None:
+        for id in sorted(self._told):
+            self.bounds[id] = self._seen[id]
+        self._told.clear()
+        for reader in self._readers:
+            self._update(reader)
+
+    def deny_first_start(self) -> None:
+        """The positions that count up from 0 were the lost folder's too, so no more are given out."""
+        self.first_start, positions = False, self.positions
+        if root := positions.find(0):
+            root.last = min(root.last, self.given)
+            positions.save(root)
+            for run in [root, *(reader.tail for reader in self._readers)]:
+                tail = positions.cover(run, self.log.last)
+                tail.doubt.lanes = True
+                positions.save(tail)
+        for reader in self._readers:
+            self._update(reader)
+            reader.opened = positions.writes
+
+    def handled(self, position: int) -> float:
+        """Returns when it will be saved."""
+        if run := self.positions.find(position):
+            self._handled = min(position - run.offset, run.last, self.log.last)
+        if self._save_at is None:
+            self._save_at = self.context.now + self.context.timing.save
+        return self._save_at
+
+    def advance(self, closing: bool = False) -> None:
+        context = self.context
+        if self._save_at is None:
+            return
+        if not closing and context.now < self._save_at:
+            context.wake(self._save_at)
+            return
+        self._save_at = None
+        if self._handled != self._saved_handled:
+            self._saved_handled = self._handled
+            rows.write_note(context.store, "handled", self._handled)
+
+
+class Reader:
+    def __init__(self, readers: Readers, run: Run, done: int, blind: bool, visits: bool) -> None:
+        self._readers, self._log = readers, readers.log
+        self._run = self.tail = run  # the one that it is in, and the last of its series
+        self._done, self._blind = done, blind
+        self.opened = 0  # it gives out nothing until its positions are on disk
+        self._visits = visits  # it has nothing to do with the position that `handled` saves
+        self._lines: tuple[int, Lines, list[Line]] | None = None  # the entry that it is in the middle of
+        self._newest = (0, 0)
+
+    @property
+    def position(self) -> int:
+        """Of the last event that it has read."""
+        while self._done > self._run.last:
+            self._run = self._readers.positions.following(self._run)
+        return self._done + self._run.offset
+
+    def read(self, limit: int = 1024) -> list[Event]:
+        """The next events that are on disk: at most `limit`, and about 1 MiB. Expiry is judged now."""
+        readers, log = self._readers, self._log
+        if readers.positions.durable < self.opened or (readers.first_start and not readers.context.heard):
+            return []
+        events: list[Event] = []
+        size, now = 0, readers.context.world.time_ns() / 1e9
+        last, doubt = log.durable, self.tail.doubt
+        if not readers.context.heard and (self._blind or (doubt.lanes and doubt.keys is None)):
+            last = min(last, readers.at_start)
+        while self._done < last and len(events) < limit and size < _MOST_BYTES:
+            event = self._next()
+            size += 0 if isinstance(event, Missed) else len(event.payload)
+            events.append(event if isinstance(event, Missed) or not event.expires else as_of(event, now))
+        if events:
+            log.readings[self] = self._done, readers.context.world.monotonic()
+        if not self._visits:
+            readers.offered = max(readers.offered, self._done)
+        readers.given = max(readers.given, self._done)
+        return events
+
+    def _next(self) -> Event:
+        log, number = self._log, self._done + 1
+        if self._lines is None:
+            last, entry = log.find(number) or (log.durable + 1, None)
+            first = last - entry.count + 1 if entry else last
+            if entry is None or first > number:
+                return self._pruned(min(first - 1, log.durable))
+            if not isinstance(entry, Lines):
+                self._done, event = last, entry.event
+                if isinstance(event, Delivery) and last <= self.tail.doubt.through:
+                    event = Replayed(0, event.origin, event.id, event.payload, event.version, event.time)
+                return msgspec.structs.replace(event, position=self.position)
+            body = self._readers.chains.body(self._readers.context.lanes[entry.lane], entry.ref)
+            if body is None:
+                return self._pruned(last)
+            lines = read_body(body)
+            self._lines = first, entry, lines
+            times = [(entry.ref.certificate, line.time) for line in lines[: number - first]]
+            self._newest = max([entry.newest, *times])
+        first, entry, lines = self._lines
+        self._done = number
+        if number - first + 1 == len(lines):
+            self._lines = None
+        return self._event(number, entry, number - first, lines[number - first])
+
+    def _pruned(self, last: int) -> Missed:
+        count, self._done, self._log.missed = last - self._done, last, True
+        return Missed(self.position, None, count)
+
+    def _event(self, number: int, entry: Lines, index: int, line: Line) -> Delivery | Replayed:
+        position, origin = self.position, self._readers.context.lanes[entry.lane].name
+        id, stamp = line_id(entry.ref, index), (entry.ref.certificate, line.time)
+        late, self._newest = stamp < self._newest, max(stamp, self._newest)
+        clock = line.time - line.ahead
+        expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
+        its_version = version(entry.ref.place, line.time, id)
+        if number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
+            return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
+        return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
+
+    def _is_foreign(self, entry: Lines) -> bool:
+        """Whether it is from before this key joined, or from a key that has been removed."""
+        context = self._readers.context
+        certificate = context.epoch.certificate if context.epoch else context.chain.latest
+        return (
+            entry.ref.certificate < context.joined or context.lanes[entry.lane].key not in certificate.index
+        )
+
+    def _doubts(self, entry: Lines) -> bool:
+        doubt = self.tail.doubt
+        if not doubt.lanes:
+            return False
+        if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
+            return False
+        bound = doubt.bounds.get(entry.lane)
+        return bound is None or entry.stray or entry.ref.place <= bound
