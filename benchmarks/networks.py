@@ -26,7 +26,7 @@ from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Found, Limits
 from rbfoundry.search.plans.searcher import PlanSearcher
-from testbed.networks.known import FOLDER, NETWORKS, problem_of
+from testbed.networks.known import FIGURES, FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import SHAPES, drawn_network
 
 TURN = 0.25
@@ -151,13 +151,16 @@ def main() -> None:
 @click.option("--unlimited", is_flag=True, help="Leave out the limit, which is the best known plans' delay.")
 @team_options
 def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
-    print("| Network | Limit, ms | Best known | Prices | Seconds to the first plans | To within 5% |")
+    print(
+        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | Seconds to the first plans | To within 5% |"
+    )
     for name, problem, limits, goal in _cases(names):
         limits = Limits() if unlimited else limits
         results = [solve(problem, limits, workers, seconds, seed, cores) for seed in range(seeds)]
-        print(
-            f"| `{name}` | {limits.max_delay} | {goal and round(goal)} | {_row(results, goal)} |", flush=True
-        )
+        figures = FIGURES.get(name.removesuffix(".fast"), {})
+        prices = [*(figures.get(kind, {}).get("price") for kind in ("bracha", "rotating")), goal]
+        others = " | ".join(f"{price:.0f}" if price else "" for price in prices)
+        print(f"| `{name}` | {limits.max_delay or ''} | {others} | {_row(results, goal)} |", flush=True)
         if save:
             _save(save, name.removesuffix(".fast"), problem, results)
 

@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -20,12 +21,14 @@ from rbfoundry.search.nodes.starts import LEDGER, OWN, Start, Starts
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Symmetry, Walk
 from rbfoundry.search.searcher import Searcher
-from testbed.records import RECORDS
+from testbed.records import RECORDS, read_records
 from tests.search.support import CROSSED_RELAYS, first_found, gather, goal_for
 
-# These two have signals that share a lock, and a net gives each its own.
-UNFITTING = ("byzantine2-n8-76-at-2", "byzantine2-n9-50-at-3")
-FITTING = [record for record in RECORDS if record.name not in UNFITTING]
+UNFITTING = "byzantine2-n8-76-at-2"  # a node of it needs more signals than a net has room for
+SHIPPED = [
+    one for one in read_records(Path(__file__).parents[2] / "examples/records") if one.models[0].n <= 10
+]
+FITTING = [record for record in RECORDS + SHIPPED if record.name != UNFITTING]
 TWO_ROUNDS = """protocol p
 on broadcast: send A to all
 on A from origin: send B to all
@@ -58,6 +61,28 @@ def test_a_record_is_the_same_protocol_after_being_a_net(record):
     for verdict in verdicts(to_net(parse(record.source, record.models[0])), record.models):
         assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
         assert verdict.steps <= record.steps
+
+
+@pytest.mark.parametrize(
+    "name", ["byzantine1-crash1-n9-36-at-4", "byzantine2-n7-38-at-6", "byzantine2-n9-44-at-4"]
+)
+def test_a_walk_honours_a_lock_that_signals_share(name):
+    record = next(one for one in SHIPPED if one.name == name)
+    protocol, group = parse(record.source, record.models[0]), Group(record.models, record.models[0].n)
+
+    def walk_from(net):
+        walk = Walk(group, Tactics(), None, 1)
+        assert walk.start(net)
+        walk.prove()
+        while not (walk.progress.proofs or walk.progress.refutations):
+            walk.run(1)
+        return walk
+
+    assert walk_from(to_net(protocol, share_locks=False)).progress.refutations
+    walk = walk_from(to_net(protocol))
+    assert (walk.progress.refutations, walk.last().messages) == (0, record.messages)
+    for one in proved_by(walk, 100)[-5:]:
+        assert {verdict.outcome for verdict in verdicts(one.net(), record.models)} == {"verified"}
 
 
 @pytest.mark.parametrize(("extra", "limit"), [(0, None), (0, 3), (9, None)])

@@ -13,6 +13,7 @@ from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.tariff import Charges
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Limits
+from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.referee import PlanReferee
@@ -20,7 +21,7 @@ from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.plans.tactics import PlanTactics
 from testbed.networks.drawing import draw_problem
-from testbed.networks.known import known_plans, problem_of
+from testbed.networks.known import NETWORKS, known_plans, problem_of
 
 MOST_STEPS = 3000
 
@@ -167,3 +168,10 @@ def test_delays_too_long_for_the_walks_clocks_are_scaled():
     found = until(searcher, lambda _: searcher.settled)[-1]
     assert found.charges.delay <= 20_000
     assert_proven(problem, found)
+
+
+@pytest.mark.parametrize("name", sorted(set(NETWORKS) - {"hard-ring-16"}))
+def test_a_known_plan_is_the_same_plan_after_being_a_net(name):
+    for known in {plan.source: plan for plan in known_plans(name)}.values():
+        net = to_net(parse(known.source, known.problem.adversary))
+        assert PlanReferee(known.problem, patient_check).judge(net) == known.costs[:3]

@@ -21,6 +21,7 @@ from rbfoundry.search.nodes.net import (
     is_delivery,
     owned_by,
     reads,
+    renumbered,
     slots,
 )
 
@@ -39,7 +40,7 @@ def to_rules(net: Net, *, locks_matter: bool) -> list[Rule]:
     for slot, gate in net.gates.items():
         for signal in slots(reads(gate)):
             readers[signal] |= 1 << slot // WIDTH
-    types = _choose_types(net, readers, locks_matter)
+    types = _shared_types(net, readers, locks_matter)
     places: dict[Rule, int] = defaultdict(int)
     places[Rule(0, (), Action.SEND, types[0], readers[0])] = 1
     for slot, gate in net.gates.items():
@@ -82,6 +83,23 @@ def _ways(least: int, sizes: tuple[int, ...]) -> int:
     if not sizes:
         return least == 0
     return sum(_ways(least - share, sizes[1:]) for share in range(min(least, sizes[0]) + 1))
+
+
+def _shared_types(net: Net, readers: dict[int, int], locks_matter: bool) -> dict[int, int]:
+    """Signals that share a lock must have one type, so the first of them stands for the rest."""
+    firsts: dict[tuple[int, int], int] = {}
+    leader = {
+        slot: firsts.setdefault((slot // WIDTH, lock), slot)
+        if slot and (lock := net.gates[slot][0].lock)
+        else slot
+        for slot in sorted(readers)
+    }
+    all_readers: dict[int, int] = defaultdict(int)
+    for slot, first in leader.items():
+        all_readers[first] |= readers[slot]
+    joined = Net(net.size, {slot: renumbered(gate, leader.get) for slot, gate in net.gates.items()})
+    types = _choose_types(joined, all_readers, locks_matter)
+    return {slot: types[first] for slot, first in leader.items()}
 
 
 def _choose_types(net: Net, readers: dict[int, int], locks_matter: bool) -> dict[int, int]:

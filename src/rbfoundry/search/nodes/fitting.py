@@ -1,10 +1,10 @@
 """Reads any protocol as a net. The result is only a place to start: what does not fit is left out.
 
-Each signal of a net has its own lock, and a gate has few terms of at most two quorums. So the many rules that
-`export` made of one quorum are folded back, by covering the gate's truth table with larger quorums.
+A gate has few terms of at most two quorums. So the many rules that `export` made of one quorum are folded
+back, by covering the gate's truth table with larger quorums.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cache, reduce
 from itertools import pairwise, product
 from operator import and_, or_
@@ -26,8 +26,12 @@ from rbfoundry.search.nodes.net import (
 _MOST_INPUTS = 14  # of a gate whose truth table is worked out
 
 
-def to_net(protocol: Protocol) -> Net | None:
-    """None if some node could never deliver."""
+def to_net(protocol: Protocol, *, share_locks: bool = True) -> Net | None:
+    """None if some node could never deliver.
+
+    A type that a node sends to different nodes on different conditions becomes several signals. Without
+    `share_locks` each has a lock of its own, which leaves a walk freer but may make the net wrong.
+    """
     rules = protocol.rules
     causes: dict[tuple[int, int, int], list[int]] = defaultdict(
         list
@@ -70,6 +74,10 @@ def to_net(protocol: Protocol) -> Net | None:
         own = (i for i, rule in enumerate(rules) if rule.action is Action.DELIVER and rule.at >> node & 1)
         gates[delivery(node)] = gate_at(node, tuple(own))
     gates = {slot: _folded(gate) for slot, gate in Net(protocol.n, gates).pruned().gates.items()}
+    uses = Counter((sender, kind) for (sender, kind, _), slot in signals.items() if slot in gates)
+    for (sender, kind, _), slot in signals.items():
+        if share_locks and slot in gates and uses[sender, kind] > 1:
+            gates[slot] = tuple(term._replace(lock=kind + 1) for term in gates[slot])
     return without_dead_gates(Net(protocol.n, gates))
 
 

@@ -23,6 +23,9 @@ class Quorum(NamedTuple):
 class Term(NamedTuple):
     quorums: tuple[Quorum, ...]
     relay: bool = False
+    lock: int = (
+        0  # the same in all of a gate's terms; unless it is 0, the node's signals that have it share it
+    )
 
 
 Gate = tuple[Term, ...]
@@ -61,7 +64,7 @@ def renumbered(gate: Gate, new_slot: Callable[[int], int | None]) -> Gate:
     def moved(signals: int) -> int:
         return sum(1 << new for slot in slots(signals) if (new := new_slot(slot)) is not None)
 
-    terms = (Term(tuple(Quorum(q.least, moved(q.signals)) for q in t.quorums), t.relay) for t in gate)
+    terms = (Term(tuple(Quorum(q.least, moved(q.signals)) for q in t.quorums), t.relay, t.lock) for t in gate)
     return tuple(term for term in terms if all(q.least <= q.signals.bit_count() for q in term.quorums))
 
 

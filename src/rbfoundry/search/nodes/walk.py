@@ -1,6 +1,6 @@
 """The native walk, for one size of net. It releases the GIL, and returns after the work that it is given."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import accumulate, combinations
 from math import comb
 from random import Random
@@ -285,7 +285,7 @@ def _written(group: Group, net: Net) -> Any:
             ([q.signals for q in term.quorums], [q.least for q in term.quorums], term.relay)
             for term in renumbered(gate, places.get)
         ]
-        gates[places[slot]] = terms, len(terms)
+        gates[places[slot]] = terms, len(terms), gate[0].lock
     return gates
 
 
@@ -296,15 +296,18 @@ def _read(group: Group, gates: Any) -> Net:
         node, offset = divmod(slot, stride)
         return delivery(node) if offset == stride - 1 else node * WIDTH + offset
 
-    def term_of(native: Any) -> Term:
+    def term_of(lock: int, native: Any) -> Term:
         tests = zip(native.count, getattr(native, "from"), strict=True)
         quorums = (
             Quorum(least, sum(1 << place(s) for s in slots(signals))) for least, signals in tests if least
         )
-        return Term(tuple(quorums), native.relay)
+        return Term(tuple(quorums), native.relay, lock)
 
     live = (slot for slot in range(lib.SLOTS) if gates[slot].terms)
-    read = {place(slot): tuple(map(term_of, gates[slot].term[0 : gates[slot].terms])) for slot in live}
+    read = {
+        place(slot): tuple(map(partial(term_of, gates[slot].lock), gates[slot].term[0 : gates[slot].terms]))
+        for slot in live
+    }
     return Net(group.size, read).pruned()
 
 

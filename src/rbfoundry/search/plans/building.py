@@ -117,7 +117,7 @@ class Builder:
         """The origin first, and then always a node that is cheap to reach from those before it."""
         layout, random, order = self._layout, self._random, [0]
         noise = random.choice([0.1, 0.5, 1.2])
-        crowding = random.choice([1, 1.5, 4])  # a site is this much further for each of its nodes so far
+        crowding = random.choice([1, 2, 8])  # a node is this much further for each so far that fails with it
         luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
         if layout.limit and random.random() < 0.3:  # The origin's site is no nearer to the others than it is.
             luck[next(site for site in layout.sites if site & ORIGIN)] = math.inf
@@ -126,7 +126,7 @@ class Builder:
         def remoteness(node: int) -> float:
             site = next(site for site in layout.sites if site >> node & 1)
             distance = sum(layout.prices[node][other] or dearest for other in order)
-            crowded: float = crowding ** (site & mask(order)).bit_count()
+            crowded: float = crowding ** (self._counting.fellows(node) & mask(order)).bit_count()
             return distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
 
         while rest := [node for node in range(layout.n) if node not in order]:

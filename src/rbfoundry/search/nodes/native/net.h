@@ -42,6 +42,7 @@ static inline int larger(int a, int b) {
 
 typedef struct {
     Slots live;              /* the gates in use */
+    Slots sharing;           /* the signals whose `lock` is not 0 */
     Slots forced;            /* the deliveries that their nodes' messages leave no choice in */
     Slots hears[MOST_NODES]; /* a node's own signals too */
     uint8_t fan[SLOTS];      /* the other nodes that read each signal */
@@ -108,8 +109,25 @@ static inline bool is_mixed(const Gate *gate) {
     return relays && relays < gate->terms;
 }
 
+/* The signals, and all that share a lock with one of them. */
+static inline Slots with_lock_mates(const Net *net, Slots signals) {
+    EACH_SLOT (slot, signals & net->wiring.sharing)
+        EACH_SLOT (other, net->wiring.sharing & net->own[net->owner[slot]])
+            signals |= (Slots)(net->gate[other].lock == net->gate[slot].lock) << other;
+    return signals;
+}
+
+static inline bool has_mixed_lock(const Net *net, int slot) {
+    if (!(net->wiring.sharing >> slot & 1)) return is_mixed(&net->gate[slot]);
+    int ways = 0;
+    EACH_SLOT (mate, with_lock_mates(net, one_slot(slot)))
+        EACH_TERM (T, &net->gate[mate])
+            ways |= 1 << T->relay;
+    return ways == 3;
+}
+
 static inline bool same_gate(const Gate *a, const Gate *b) {
-    if (a->reads != b->reads || a->terms != b->terms) return false;
+    if (a->reads != b->reads || a->terms != b->terms || a->lock != b->lock) return false;
     for (const Term *T = a->term, *U = b->term; T < a->term + a->terms; T++, U++)
         if (T->from[0] != U->from[0] || T->from[1] != U->from[1] || T->count[0] != U->count[0] ||
             T->count[1] != U->count[1] || T->relay != U->relay)
@@ -210,7 +228,8 @@ static inline void normalize(Net *net, int slot) {
             *T = gate->term[--gate->terms];
             break;
         }
-    gate->reads = 0;
+    gate->reads = 0, gate->lock *= may_relay && gate->terms;
+    net->wiring.sharing = (net->wiring.sharing & ~one_slot(slot)) | (Slots)(gate->lock > 0) << slot;
     EACH_TERM (T, gate)
         gate->reads |= T->from[0] | T->from[1];
     gate->worth = gate->terms ? worth_of(net, slot) : 0;
@@ -291,6 +310,10 @@ static inline bool settle(Net *net) {
             edit_gate(net, slot)->terms = 0;
         if (!net->unsettled) viable &= !(read & ~wiring->live);
     }
+    EACH_SLOT (slot, wiring->sharing)
+        for (int node = 0; node < net->group.size; node++)
+            viable &= !(wiring->hears[node] >> slot & 1) ||
+                      how_many(wiring->hears[node] & with_lock_mates(net, one_slot(slot))) == 1;
     return viable;
 }
 

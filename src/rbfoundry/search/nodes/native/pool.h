@@ -132,14 +132,24 @@ static inline void fire(const Gate *gate, const Lanes *fired, const Lanes *helps
     }
 }
 
+/* The lanes in which any signal with this one's lock has its bit set. */
+static inline Lanes by_lock(const Net *net, const Lanes *lanes, int slot) {
+    Lanes any = lanes[slot];
+    if (net->wiring.sharing >> slot & 1)
+        EACH_SLOT (mate, with_lock_mates(net, one_slot(slot)))
+            any |= lanes[mate];
+    return any;
+}
+
 /* What one signal does with `value`, given the rest of the replay. For value 1 it also finds `lost`. */
 static inline void send_signal(const Block *block, const Net *net, const Replay *replay, int slot, int value,
                                Lanes *sent, Lanes *lost) {
     int node = net->owner[slot];
     Lanes any, relayed;
     fire(&net->gate[slot], replay->fired[value], value ? NULL : block->helps[node], &any, &relayed);
-    if (value) *lost = any & ~block->kept[slot];
-    *sent = block->liar[node] | relayed | (value ? *lost : any & ~*lost);
+    if (value) *lost = any & ~by_lock(net, block->kept, slot);
+    Lanes barred = net->wiring.sharing >> slot & 1 ? *lost | by_lock(net, replay->lost, slot) : *lost;
+    *sent = block->liar[node] | relayed | (value ? *lost : any & ~barred);
 }
 
 static inline void deliver_at(const Block *block, const Net *net, Replay *replay, int slot, int value) {
@@ -179,9 +189,11 @@ static inline void replay_block(const Block *block, const Net *net, const uint8_
     spread_value(block, net, order, replay, 0);
     Lanes over_zero = {0}, over_one = {0};
     for (const uint8_t *slot = order; net->group.liars && *slot; slot++) {
-        if (!is_mixed(&net->gate[*slot])) continue;
-        Lanes both = replay->fired[0][*slot] & replay->fired[1][*slot] & ~block->liar[net->owner[*slot]];
-        over_zero |= both & block->kept[*slot], over_one |= both & ~block->kept[*slot];
+        if (!has_mixed_lock(net, *slot)) continue;
+        Lanes both = by_lock(net, replay->fired[0], *slot) & by_lock(net, replay->fired[1], *slot) &
+                     ~block->liar[net->owner[*slot]];
+        Lanes kept = by_lock(net, block->kept, *slot);
+        over_zero |= both & kept, over_one |= both & ~kept;
     }
     replay->crossed = over_zero & over_one;
 }
@@ -215,9 +227,9 @@ static inline void keep_ordered(const Block *block, const Net *net, const uint8_
                 Lanes due = replay->fired[value][*slot] & ~fired[value][*slot] & open, any, relayed;
                 if (!any_lane(&due)) continue;
                 fire(gate, fired[value], value ? NULL : block->helps[net->owner[*slot]], &any, &relayed);
-                Lanes barred = value ? block->kept[*slot] : replay->lost[*slot];
-                Lanes waits =
-                    replay->fired[!value][*slot] & ~fired[!value][*slot] & -(uint64_t)is_mixed(gate);
+                Lanes barred = by_lock(net, value ? block->kept : replay->lost, *slot);
+                Lanes waits = by_lock(net, replay->fired[!value], *slot) &
+                              ~by_lock(net, fired[!value], *slot) & -(uint64_t)has_mixed_lock(net, *slot);
                 Lanes fresh = due & ((any & ~barred) | (relayed & ~waits));
                 fired[value][*slot] |= fresh, grown |= fresh;
             }

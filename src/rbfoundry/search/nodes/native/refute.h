@@ -70,9 +70,9 @@ static inline Slots close_run(const Refuter *r, Slots sent, Slots pending, const
 
 /* Works out what value 1 can do. Returns the locks that it has lost since the last call. */
 static inline Slots forge(const Refuter *r, Branch *branch) {
-    Slots before = branch->contested, kept = branch->promised[0];
+    Slots before = branch->contested, kept = with_lock_mates(r->net, branch->promised[0]);
     Slots sent = close_run(r, r->placement.liars, before | (before ? kept : 0), NULL, kept, 0);
-    branch->contested = sent & ~kept;
+    branch->contested = with_lock_mates(r->net, sent) & ~kept;
     branch->forged = branch->forged && delivered_by(r->net, r->counted, sent, NULL);
     return before & ~branch->contested;
 }
@@ -124,15 +124,17 @@ static inline bool choose_help(Refuter *r, const Branch *branch, int node, int d
 /* A relay takes an empty lock, so it must wait while that is meant for the other value. False if relays wait
    for each other before value 0 has reached all of `sent`. */
 static bool has_order(const Refuter *r, const Branch *branch, const Slots *helps, Slots sent) {
-    Slots signals = signals_of(r->net), kept = branch->promised[0], waiting = 0;
-    EACH_SLOT (slot, sent & signals)
-        waiting |= (Slots)is_mixed(&r->net->gate[slot]) << slot;
+    const Net *net = r->net;
+    Slots signals = signals_of(net), kept = with_lock_mates(net, branch->promised[0]), waiting = 0;
+    EACH_SLOT (slot, with_lock_mates(net, sent) & signals)
+        waiting |= (Slots)has_mixed_lock(net, slot) << slot;
     if (!(waiting & kept) || !(waiting & branch->contested)) return true;
     Slots one = r->placement.liars, zero = BROADCAST | one;
     for (Slots before = 0; zero != before;) {
-        one = close_run(r, one, signals, NULL, kept, waiting & kept & ~zero);
+        one = close_run(r, one, signals, NULL, kept, waiting & kept & ~with_lock_mates(net, zero));
         before = zero;
-        zero = close_run(r, zero, signals, helps, branch->contested, waiting & branch->contested & ~one);
+        zero = close_run(r, zero, signals, helps, branch->contested,
+                         waiting & branch->contested & ~with_lock_mates(net, one));
     }
     return zero == sent;
 }

@@ -15,10 +15,11 @@ typedef struct {
     bool relay;
 } Term;
 
-/* It fires when any of its terms holds. `worth` and `reads` follow from them. */
+/* It fires when any of its terms holds. `worth` and `reads` follow from them. A signal has a lock of its own,
+   unless others of its node have the same `lock` and that is not 0. No node may read two that share one. */
 typedef struct {
     Term term[TERMS];
-    int terms;
+    int16_t terms, lock;
     float worth;
     uint64_t reads;
 } Gate;
