@@ -152,7 +152,7 @@ def main() -> None:
 @team_options
 def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
     print(
-        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | Seconds to the first plans | To within 5% |"
+        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | First plans, s | Within 5%, s |"
     )
     for name, problem, limits, goal in _cases(names):
         limits = Limits() if unlimited else limits

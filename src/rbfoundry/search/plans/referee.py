@@ -18,13 +18,13 @@ from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.language.printer import render
-from rbfoundry.language.tariff import Charges, charges
+from rbfoundry.language.tariff import Charges, charges, undelayed
 from rbfoundry.search.goal import Found, Harvest, Limits
 from rbfoundry.search.nodes.export import to_rules
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
-_LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.25, 0.15, 2.0  # seconds of search, and a share of its age
+_LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.03, 0.02, 2.0  # seconds of search, and a share of its age
 _FIRST_CHECK_SECONDS, _CHECK_SECONDS = 0.6, 0.15
 _CHECK_STATES = 2_000_000
 
@@ -84,17 +84,22 @@ class PlanReferee:
         protocol, order = arranged(net.size, to_rules(net, locks_matter=any(problem.adversary.liar_sets)))
         source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
         try:
-            return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary))
+            return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary), is_new=True)
         except InputError:  # It is past a limit of the language.
             return None
 
-    def judge_plan(self, source: str, ranks: tuple[str, ...], protocol: Protocol) -> Charges | None:
+    def judge_plan(
+        self, source: str, ranks: tuple[str, ...], protocol: Protocol, *, is_new: bool = False
+    ) -> Charges | None:
         """Checks and harvests it if it is an improvement. None if it proves wrong, or cannot be served.
 
         The first plan for a target must be verified to bar others. A later one is not worth a long check,
         since the search goes on from it meanwhile, and the cluster proves the last in any case.
         """
         problem = self._problem.ranked(ranks)
+        price, _, most_sends = undelayed(protocol, problem.network)
+        if not is_new and (bars := [one for one in self.points.values() if one[::2] == (price, most_sends)]):
+            return bars[0]  # It is the plan that set this bar, and working out its delay again takes long.
         charged = charges(protocol, problem.adversary, problem.network)
         if charged.delay is None or source in self._rejected or floodable(protocol, problem.adversary):
             return None

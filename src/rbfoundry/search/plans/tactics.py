@@ -33,7 +33,7 @@ _WALK = Tactics(
         redirect=2,
         rely_on_site=4,
     ),
-    heat=0.18,
+    heat=0.25,
     focus=0.4,
     weight=1.4,
     pool=300,
@@ -69,7 +69,7 @@ class PlanTactics(Struct, frozen=True):
     toll_share: float = 0.5
     tolls: float = 1.5  # the mean number, beyond the first
     toll: float = 10
-    keep: float = 2  # how many units dearer than its line's best an excursion may end, and be gone on from
+    keep: float = 3  # how many units dearer than its line's best an excursion may end, and be gone on from
     boldness: float = 0.25  # that and the kick grow with a line's idle excursions to this power
     repair: float = 8_000  # for a start to become right
     stall: float = 8_000
