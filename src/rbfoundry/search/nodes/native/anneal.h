@@ -23,7 +23,6 @@ typedef struct {
 } Anchor;
 
 struct Walk {
-    Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
     Block mutants, hunters;
@@ -86,7 +85,7 @@ static inline float weigh(const Walk *walk, Block *block, const Lanes *lanes, fl
 WIDE static bool is_doomed(Walk *walk, float limit) {
     const Net *net = &walk->net;
     Block *block = walk->blocks;
-    Replay *replay = &walk->replays[walk->current];
+    Replay *replay = &block->replays[walk->current];
     Slots signals = net->touched & signals_of(net), fresh = signals & ~net->wiring_before.live;
     Lanes doomed = {0}, moved[2] = {{0}, {0}}, kept[2][MOST_NODES], broken;
     EACH_SLOT (slot, fresh) /* the replay has no use for these slots, so they can be filled in */
@@ -116,13 +115,12 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
 WIDE static float replay_pool(Walk *walk, const uint8_t *order, bool same_signals, float limit) {
     const Net *net = &walk->net;
     float sum = 0;
-    Replay scratch;
     walk->progress->replays++, walk->trial_late = 0;
     for (int index = 0; index < walk->block_count && sum <= limit; index++) {
         Block *block = &walk->blocks[walk->reached = index];
-        Replay *replay = index ? &scratch : &walk->replays[!walk->current];
-        if (same_signals && !index) {
-            const Replay *old = &walk->replays[walk->current];
+        Replay *replay = &block->replays[!walk->current];
+        if (same_signals) {
+            const Replay *old = &block->replays[walk->current];
             EACH_SLOT (slot, net->wiring.live)
                 replay->fired[0][slot] = old->fired[0][slot], replay->fired[1][slot] = old->fired[1][slot],
                 replay->lost[slot] = old->lost[slot];

@@ -49,7 +49,7 @@ static inline Lanes undecided(const Block *block, const Net *net, const Replay *
 WIDE static bool hunt(Walk *walk) {
     const Net *net = &walk->net;
     Block *block = &walk->hunters;
-    Replay *replay = &walk->replays[!walk->current];
+    Replay *replay = block->replays;
     int size = net->group.size, witness = 1 + roll_below(&walk->dice, size - 1);
     Lanes broken, had[SLOTS];
     if (walk->hostile > LANES) post_hunters(walk, REPOSTED);

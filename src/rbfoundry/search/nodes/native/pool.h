@@ -22,19 +22,20 @@ typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)
         EACH_SLOT (place, (lanes)[word])                                                                     \
             if (lane = 64 * word + place, 1)
 
-typedef struct {
-    Lanes used, honest; /* honest: the origin is correct */
-    Lanes liar[MOST_NODES], correct[MOST_NODES], counted[MOST_NODES], kept[SLOTS], helps[MOST_NODES][SLOTS];
-    Lanes beaten, trial; /* the scenarios that beat the walk's net, and the edit on trial */
-    float weight[LANES];
-    int64_t useful[LANES]; /* when each last made a difference */
-} Block;
-
 /* Where each gate fires with each value, and where value 1 has its lock. */
 typedef struct {
     Lanes fired[2][SLOTS], lost[SLOTS];
     Lanes crossed; /* each value is relayed where the other needs the lock, so no run may match the lane */
 } Replay;
+
+typedef struct {
+    Lanes used, honest; /* honest: the origin is correct */
+    Lanes liar[MOST_NODES], correct[MOST_NODES], counted[MOST_NODES], kept[SLOTS], helps[MOST_NODES][SLOTS];
+    Lanes beaten, trial; /* the scenarios that beat the walk's net, and the edit on trial */
+    Replay replays[2];   /* of those two, in turn */
+    float weight[LANES];
+    int64_t useful[LANES]; /* when each last made a difference */
+} Block;
 
 static inline bool any_lane(const Lanes *lanes) {
     uint64_t any = 0;

@@ -42,7 +42,7 @@ WIDE static bool probe(Walk *walk) {
             flips &= ~block->honest & block->correct[node] & ~block->correct[net->owner[slot]];
             mutants->helps[node][slot] = block->helps[node][slot] ^ flips;
         }
-    Replay *replay = &walk->replays[!walk->current];
+    Replay *replay = mutants->replays;
     replay_block(mutants, net, walk->order, replay);
     judge(mutants, net, replay, &broken);
     keep_ordered(mutants, net, walk->order, replay, &broken);
