@@ -84,4 +84,4 @@ class PlanTactics(Struct, frozen=True):
     adapted_share: float = 0.05  # and from seeds that need repair
     hasty_share: float = 0.25
     drafts: float = 6  # the most nets that are built for one start
-    thinning: float = 30
+    thinning: float = 50
