@@ -27,7 +27,7 @@ The machine passed 299 of its first 300 seeds, so the number of seeds says littl
 |---|---|---|
 | Split set | A delivery that was still fetching outlived its epoch, so the handover did not name its batch | 1 seed in 6,000 |
 | Split set | A tip at an old place needed a signed header that nobody asked for | 1 in 40,000 |
-| Silent loss | New members never believed a closed epoch that too few held, or that the others had skipped | 2 in 6,000 |
+| Silent loss | Members never believed a closed epoch that too few held, that the others had skipped, or that too many liars had added to | 2 in 6,000 |
 | Second `delivery` | An origin that had lost its folder too made old lines look new. This was a fault of rule 12 itself, and took two fixes | 2 in 4,000 |
 | Second `delivery` | A replay gave out positions that the same old copy accepted later | 3 in 6,000 |
 | False `missed` | Liars vouched for a hash that nobody had signed; a new member handed over the first batch of a closed chain; a liar named a batch whose hash was dropped; a batch was pruned in the commit that delivered it | 1 in 2,000 or so |
@@ -49,11 +49,13 @@ The machine passed 299 of its first 300 seeds, so the number of seeds says littl
 | 617 | count only the heads' windows as a flood | A member must keep all of a branch that is not old. It now counts whatever is not on every branch |
 | 8394 | demand that closing is final while a later epoch has too many liars | They are an honest set there |
 | 17024 | ignore a liar's vote whose inline batch had a false signature | A member that holds the batch need not check it again, and the vote is the liar's to cast |
+| 15031, 18846 | demand `confirmed` for a line that a restored origin had accepted at an old place, and then reported as `missed` | The design lists that loss. Nothing else excuses a line without `confirmed` |
 | 32226, 37230 | hold against health what an earlier start had delivered in the same instant | It now goes by the start, not the time |
 
 The runs changed four times after a failure. A link that has stalled for ten seconds is now closed, as the runtime closes it; before, a peer behind one stayed `up` (11690).
 One site's origins ran a committee that is not total when the origin crashes beside a faulty voter, which showed only with rounds off (2835). It is the one kind of protocol here that no test proves.
-After a closing the runs keep an honest set of members that have the history, as `keys` demands. And at the repair they
+After a closing the runs keep an honest set of members that have the history, as `keys` demands. Without that, 8 of 25,000 seeds fail: in the two that were read, a new member
+silently lacks a closed batch that only its origin still names, until that origin broadcasts again. And at the repair they
 reset a link that has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
 
 ## Scenarios that were corrected

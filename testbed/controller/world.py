@@ -52,6 +52,7 @@ class World:
         self.files = self.design = self.terms = None  # of the newest certificate
         self.bundles = {}  # by certificate
         self.unrecovered = set()  # those that have lost a folder, until all show them as `up`
+        self.level = set()  # those that are known to have all of the closed epochs
         self._payloads = 0
 
     @classmethod
@@ -181,6 +182,7 @@ class World:
         if any(self[label].health().states.get(peer) != "up" for label in honest for peer in honest):
             return False
         self.unrecovered.clear()
+        self.level.update(honest)
         return True
 
     # Programs and fate.
@@ -200,6 +202,7 @@ class World:
     def lose_folder(self, label, backup=None):
         self[label].lose_folder(backup)
         self.unrecovered.add(label)
+        self.level.discard(label)
 
     def payload(self, size=0, prefix=b"p"):
         self._payloads += 1
@@ -264,10 +267,16 @@ class World:
         return self.liars[label]
 
     def allows(self, liars=(), crashers=(), faults=None, roster=None):
-        """Whether the newest model allows these faults beside those that there are."""
+        """Whether the newest model allows these faults beside those that there are.
+
+        A closed epoch is believed only from an honest set, so one must be left of those that have it.
+        """
         roster = set(roster or self.roster)
         lying, down = {*self.liars, *liars} & roster, {*self.unrecovered, *crashers} & roster
-        return (faults or self.terms.faults).allow(lying, down)
+        faults, correct = faults or self.terms.faults, roster - lying - {*crashers}
+        witnesses = correct & self.level
+        believed = not self.terms.closed_before or witnesses == correct or not faults.allow(witnesses)
+        return faults.allow(lying, down) and (believed or not faults.has_liars)
 
     # Judging.
 
@@ -333,6 +342,7 @@ class World:
         self.judge()
         self.record.rests.append(self.now)
         self.unrecovered -= set(correct) if len(correct) == len(self.honest) else set()
+        self.level.update(correct)
         self.note("every promise holds")
         return self.now - began
 

@@ -129,12 +129,24 @@ def counts_are_true(record, correct):
                 raise Violation("missed count", text)
 
 
+def _is_missed(record, member, line):
+    account = _Account(record, member)
+    return (
+        line not in account.got and account.reports(member) and account.may_miss(record.batches[line.batch])
+    )
+
+
 def all_are_answered(record, correct):
-    """What a correct member was given since it last started is refused, or accepted and confirmed."""
+    """What a correct member was given since it last started is refused, or accepted and confirmed.
+
+    After a lost folder, a line that it has accepted at a place that was old already may be `missed` instead.
+    """
     for member in correct:
         program = record.programs[member]
         for each in program.sent:
             if each.life == len(program.lives) - 1 and not each.refused and each.confirmed_at is None:
+                if each.line and program.losses() and _is_missed(record, member, each.line):
+                    continue
                 lacking = "confirmed" if each.line else "accepted"
                 raise Violation("answered", f"{member} has not {lacking} {each.payload[:30]}")
 
