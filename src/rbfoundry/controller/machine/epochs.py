@@ -223,7 +223,7 @@ class Epochs:
                 link.say(Ask(*self.next_round))
 
     def _grant(self) -> None:
-        """No correct member is stuck soon after a round has begun, so liars cannot have theirs back to back."""
+        """No correct member is stuck soon after a round has begun, so rounds need not follow at once."""
         context = self._context
         if context.now < self._grant_at:
             if any(link.asks for link in context.links):
@@ -278,7 +278,7 @@ class Epochs:
         context, self.proof = self._context, self.coming
         rows.write_note(self._store, "epoch", self.proof)
         number, round = self.proof.epoch
-        self._grant_at = context.now + (context.timing.stuck / 2 if round else 0)
+        self._grant_at = context.now + (context.timing.stuck / 4 if round else 0)
         self._ready = {epoch: signed for epoch, signed in self._ready.items() if self._is_coming(epoch)}
         self._given = {each: digest for each, digest in self._given.items() if each >= number}
         self._quorums.clear()
