@@ -33,7 +33,7 @@ The machine passed 299 of its first 300 seeds, so the number of seeds says littl
 | False `missed` | Liars vouched for a hash that nobody had signed; a new member handed over the first batch of a closed chain; a liar named a batch whose hash was dropped; a batch was pruned in the commit that delivered it | 1 in 2,000 or so |
 | Unbounded disk | Heads in rounds that never were, and heads that had lost their slot, did not count as forks | Scripts |
 | A correct peer convicted | A late answer with only headers was taken for a body | 1 in 20,000 |
-| Busy loop | Two loops in following | 1 in 3,000, then 1 in 40,000 |
+| Busy loop | Three ways in which a lane woke itself for ever | 1 in 3,000, then 1 in 40,000 |
 | Wrong health | `behind` for ever, for what only a dead peer had, or one that had given the lane up | 1 in 450 |
 | Delay | An origin that is a quorum dropped its instance before it had sent its votes. Slow links starved, and files were sent twice | Scripts |
 
@@ -50,13 +50,16 @@ The machine passed 299 of its first 300 seeds, so the number of seeds says littl
 | 8394 | demand that closing is final while a later epoch has too many liars | They are an honest set there |
 | 17024 | ignore a liar's vote whose inline batch had a false signature | A member that holds the batch need not check it again, and the vote is the liar's to cast |
 | 15031, 18846 | demand `confirmed` for a line that a restored origin had accepted at an old place, and then reported as `missed` | The design lists that loss. Nothing else excuses a line without `confirmed` |
+| 125571 | know only the epochs that a member was in at a commit | It can pass through one within a commit, and confirm there. Any certificate from the batch's to the member's now counts |
 | 32226, 37230 | hold against health what an earlier start had delivered in the same instant | It now goes by the start, not the time |
 
-The runs changed four times after a failure. A link that has stalled for ten seconds is now closed, as the runtime closes it; before, a peer behind one stayed `up` (11690).
-One site's origins ran a committee that is not total when the origin crashes beside a faulty voter, which showed only with rounds off (2835). It is the one kind of protocol here that no test proves.
-After a closing the runs keep an honest set of members that have the history, as `keys` demands. Without that, 8 of 25,000 seeds fail: in the two that were read, a new member
-silently lacks a closed batch that only its origin still names, until that origin broadcasts again. And at the repair they
-reset a link that has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
+The runs changed four times after a failure.
+
+- A link that has stalled for ten seconds is now closed, as the runtime closes it; before, a peer behind one stayed `up` (11690).
+- One site's origins ran a committee that is not total when the origin crashes beside a faulty voter, which showed only with rounds off (2835). The protocols of that design and of the hubs are the only ones here that no test proves.
+- After a closing the runs keep an honest set of members that have the history, as `keys` demands. Without that, 8 of 25,000 seeds fail: in the two that were read, a new member
+  silently lacks a closed batch that only its origin still names, until that origin broadcasts again.
+- At the repair, a link is reset if it has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
 
 ## Scenarios that were corrected
 
@@ -73,6 +76,7 @@ These were written before the machine existed, and failed for a reason of their 
 | `a_member_that_cannot_fetch`, `members_and_links` | They had the old design's times. [The table of ports](../controller/ported-scenarios.md) lists both |
 | `batches_behind_a_hole` | Its liar never sent again what members had no room for |
 | `what_one_member_alone_decided` | It waited long enough for a round, and then demanded none. It now runs with rounds off |
+| `a_member_that_cannot_fetch`, again | It stalled the links, which are now closed after ten seconds. It slows them instead |
 | `test_bounds` | It measured while two bounded caches were still filling |
 
 The mutants showed that two more passed without reaching their situation: a new member bridged a cut, or a restored voter never heard a quorum. They now assert the way there.
@@ -83,6 +87,7 @@ Each of the model's 28 is caught by a scenario in CI. The first 600 seeds caught
 They still miss `parent-only-vouched`, `prune-early` and `voters-never-ask`, so seeds alone are weak on what only a crasher has delivered.
 
 `prune-early` breaks no promise in the real machine, because a member's vouch spreads the batch that made the others old. Its scenario asserts rule 6 itself.
+`close-early` split the set until the machine began to report such a batch as `missed`, which a closed epoch allows. Its scenario asserts that all get the line.
 `parent-only-vouched` needs a crasher that decides alone, which none of the proven protocols here allows, so its scenario adds such a rule for the member that crashes.
 
 ## What is not simulated

@@ -122,8 +122,8 @@ def confirmed_by_a_quorum(record):
             batch = record.batches[each.line.batch]
             vouchers = {peer for peer, at in covered[batch.hash].items() if at <= each.confirmed_at}
             vouchers |= record.liars | {member}
-            numbers = {epoch[0] for epoch, at in program.entered.items() if at <= each.confirmed_at}
-            possible = (record.certificates[number] for number in numbers if number >= batch.place[0])
+            latest = max(epoch[0] for epoch, at in program.entered.items() if at <= each.confirmed_at)
+            possible = (record.certificates[number] for number in range(batch.place[0], latest + 1))
             if not any(terms.faults.is_quorum(terms.roster, vouchers) for terms in possible):
                 raise Violation("confirmed", f"{member} confirmed {batch} with only {sorted(vouchers)}")
 
