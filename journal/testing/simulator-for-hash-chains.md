@@ -17,7 +17,7 @@ before the new machine existed, and imports nothing of the controller.
 | How a mutant is planted | A piece of one method's source is replaced, and the method's code swapped | A patched function for each, as before, which took 597 lines |
 | What catches a mutant in CI | A scripted scenario | A pinned seed. Its story changes with every change of the machine |
 
-A run takes about 60 ms on a busy machine.
+A run takes about 75 ms on a busy machine.
 
 ## What it found in the first machine
 
