@@ -27,6 +27,10 @@ were ported from their names and docstrings.
 | An origin sends at most 1,000 lines a second beside others | A liar's batches are passed on at most every 5 ms | Work now goes by batches |
 | A member takes 8,000 bytes and more of lent history | Nothing | No history is lent. `bounds: an_endless_flood[pester]` has the requests |
 | A trickling holder of files is given up in 15 seconds; one that keeps breaking off, in 60 | `catching_up: a_liar_that_alone_has_old_lines`, with short lines only | Transfers resume, so a broken one loses nothing |
+| The count in `missed` covers a liar's second values | Only that some `missed` names the origin | The judge cannot tell which places a member has skipped. `sleepers` has scripted counts |
+| No id is a `delivery` twice after lost disks | The same, unless reader and origin have both lost their folders and no peer shows the batch | It is a stated limit |
+| A member with an old disk never contradicts its lock | Only one with its own folder | There are no receipts. A round cures the stuck slot |
+| A confirmed line survives any change that `keys` accepts | The seeds owe it across a change of roster only if a correct member has delivered it | The seeds also make changes that `keys` refuses. `handover: a_confirmed_line_with_two_holders` is scripted |
 | A liar cannot use a false first start's peers being down (expected failure) | Nothing | It stays a stated limit |
 
 ## Test files
@@ -56,7 +60,7 @@ An expected failure of the old suite is marked *X*. Each now passes in its port,
 | `test_lost_claims` | `lost_folders: what_only_a_lost_folder_had`; `health: nobody_is_behind`; `handover: what_a_dead_origin_told` |
 | `test_lost_disks` | All of `lost_folders`; `health: nobody_is_behind`, `a_new_member_warns` |
 | `test_mishaps`, `test_simulation` | `seeds`, `mutants`, `designs` |
-| `test_missed_counts` | The judge's `counts_are_true`, which demands the exact count in every run; `catching_up: counts_of_missed_lines` |
+| `test_missed_counts` | The judge's `counts_are_true`, which demands the exact count where an origin is correct and has one chain; `catching_up: counts_of_missed_lines` |
 | `test_model` | `model`. The Spin models described lives and gaps, which are gone |
 | `test_needless_replays` | The judge's `replays` and `once`; `events: with_its_position`; `handover: lines_that_were_delivered_but_not_confirmed`. No line is sent again |
 | `test_old_disks` | `lost_folders: it_rejoins_by_itself`; `events: a_replay_that_is_interrupted`, `a_position_of_a_lost_folder`. Also runtime |

@@ -61,6 +61,10 @@ The runs changed four times after a failure.
   silently lacks a closed batch that only its origin still names, until that origin broadcasts again.
 - At the repair, a link is reset if it has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
 
+A second reader then found the judge too lenient in three places. It excused an origin's order for ever after one lost folder, which hid a wrong order; it now checks
+every pair of lines that one folder accepted. It called a correct origin flooded after one dead head and four shares of traffic; it now leaves out the highest branch. And it
+checks no count where a lane has forked, which hid a silent lack of a fork's lines. That gap is still there, and only scripted scenarios cover it.
+
 ## Scenarios that were corrected
 
 These were written before the machine existed, and failed for a reason of their own. None had passed before.

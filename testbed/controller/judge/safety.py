@@ -132,6 +132,25 @@ def accepted_in_order(record):
                     )
 
 
+def delivered_as_accepted(record):
+    """Lines that one folder accepted in a lane are never deliveries in another order, even across a fork."""
+    accepted = {each.line: each for _, program in record.honest() for each in program.sent if each.line}
+    ranks, latest = {line: rank for rank, line in enumerate(accepted)}, {}
+    for member, event, batch in record.lines():
+        if event.kind == DELIVERY and event.line in accepted:
+            later = latest.setdefault((member, batch.lane), event)
+            if ranks[event.line] >= ranks[later.line]:
+                latest[member, batch.lane] = event
+                continue
+            times = accepted[event.line].accepted_at, accepted[later.line].accepted_at
+            if not record.programs[batch.origin].lost_between(*times) and not record.programs[
+                member
+            ].lost_between(later.at, event.at):
+                raise Violation(
+                    "order", f"{member} got {record.tell(event.line)} after {record.tell(later.line)}"
+                )
+
+
 def versions_rise(record):
     """Versions rise along a chain, and with the certificate. A line carries its origin's clock."""
     versions = {event.line: event for _, event, _ in record.lines()}
@@ -265,6 +284,7 @@ CHECKS = (
     once,
     in_order,
     accepted_in_order,
+    delivered_as_accepted,
     versions_rise,
     expiry,
     prefixes,

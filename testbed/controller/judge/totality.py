@@ -3,6 +3,7 @@
 `correct` names the members of the newest certificate that run and do not lie. The rest are within its model.
 """
 
+from collections import Counter
 from functools import cache, partial
 
 from testbed.controller.judge.record import MISSED, Line, Violation
@@ -57,6 +58,13 @@ def _is_flooded(record, lane):
     heads = record.heads(lane)
     if len(heads) < 2:
         return False
+    if (
+        lane[0] not in record.liars
+    ):  # its highest branch is no fork, however long, except where another meets it
+        places = Counter(each.place for each in record.lane(lane))
+        main = {each.hash for each in record.ancestry(max(heads, key=lambda head: head.place))}
+        forks = (each for each in record.lane(lane) if each.hash not in main or places[each.place] > 1)
+        return sum(each.size for each in forks) >= FLOOD_SHARES * record.share
     trunk = set.intersection(*({each.hash for each in record.ancestry(head)} for head in heads))
     trunk -= {each.hash for head in heads for each in record.window(head)}
     return (

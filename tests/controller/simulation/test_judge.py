@@ -134,6 +134,14 @@ def an_origin_forks_on_its_own_folder(s):
     s.give("abc", s.sign("a"), s.sign("a"))
 
 
+@ends_in("order")
+def a_restored_origin_passes_its_own_line_by(s):
+    lost = s.chain("a", 2)
+    s.restart("a", kept_until=-1)
+    first, second = s.sign("a", voters="a"), s.sign("a", lost[-1])
+    s.give("bc", *lost, second, first)
+
+
 @ends_in("versions")
 def a_version_falls(s):
     first, second = s.chain("a", 2)
@@ -321,6 +329,18 @@ def a_flooded_lane_is_given_up(s):
 @ends_in("needless miss")
 def a_lane_is_given_up_too_early(s):
     a_liar_floods(s, 7)
+
+
+@ends_in("needless miss")
+def one_dead_head_of_a_correct_origin_is_no_flood(s):
+    s.sign("a")
+    s.restart("a", kept_until=-1)
+    batches = [s.sign("a", voters="a")]
+    for _ in range(12):
+        batches.append(s.sign("a", batches[-1]))
+    s.a.sent[0].confirmed_at = None
+    s.give("ab", *batches)
+    s.miss("c", "a", 13)
 
 
 @ends_in("answered")
