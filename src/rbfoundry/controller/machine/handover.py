@@ -315,19 +315,14 @@ class Handovers:
             del self.named[lane]
 
     def _report(self, lane: Lane, unconfirmed: list[Named]) -> None:
-        """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one.
-
-        An origin that is still a member carries its own with its next batch.
-        """
-        context, chains, state = self._context, self._chains, lane.state
-        epoch, origin = context.running, context.peers.get(lane.key)
+        """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
+        context, chains, state, epoch = self._context, self._chains, lane.state, self._context.running
         spoken = sum(link.peer.bit for link in context.links if link.handed_over)
         if state.doubted == epoch.id[0] or not epoch.quorums.is_quorum(spoken | epoch.bit):
             return
         for named in unconfirmed:
             ref, due = named.want.ref, max(named.since, context.quorum_since) + context.timing.overdue
-            known = chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref)
-            if known or named.vouchers == (origin and origin.bit):
+            if chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref):
                 continue
             if context.now < due:
                 lane.wake(due)
