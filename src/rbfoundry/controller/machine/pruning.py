@@ -8,7 +8,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.wire import EVERYWHERE, Place
+from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place
 
 FORK_SHARES = 4
 _HEADS_IN_A_SHARE = 1024  # a change of epoch has all heads in memory, so each counts for more than its bytes
@@ -19,9 +19,10 @@ class Pruning:
     def __init__(self, context: Context, chains: Chains, log: Log) -> None:
         self._context, self._chains, self._log = context, chains, log
         self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
-        self._checked_at = 0  # the log's last event when there was last nothing to do
+        self._checked_at = 0  # the event up to which there is nothing to do, however large each is
         # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
         self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
+        self._spare = 0  # bytes
         self._done = 0  # the last event that may be pruned
         self._full = self._freed = self._resting = False
 
@@ -56,7 +57,7 @@ class Pruning:
         Looking for old batches reads the disk, so a full history is pruned only a few times a second.
         """
         context, log = self._context, self._log
-        if self._checked_at == log.last:
+        if log.last <= self._checked_at:
             return
         if context.now >= self._next_at:
             self._read, self._next_read = self._next_read, log.durable
@@ -70,7 +71,7 @@ class Pruning:
             self._resting, self._freed = True, False
             context.wake(self._next_at)
         else:
-            self._checked_at = log.last
+            self._checked_at = log.last + self._spare // (2 * MAX_BODY_BYTES)
 
     def _free(self, room: int) -> bool:
         """Returns whether it has dropped anything."""
@@ -79,7 +80,7 @@ class Pruning:
         for lane in lanes:
             held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
         excess = sum(held.values()) + imported - room
-        self._full = excess > 0
+        self._full, self._spare = excess > 0, max(0, -excess)
         if self._full and imported:
             self._log.prune_imported(excess)
             return True

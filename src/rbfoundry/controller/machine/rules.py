@@ -317,8 +317,9 @@ class Rules:
             lane.steps = _STEPS
             if lane.due <= context.now:
                 stirred[lane] = None
-        for _ in range(_PASSES):
-            self._advance_epoch()
+        for turn in range(_PASSES):
+            if not (turn and context.heard) or self.vouching.stuck:
+                self._advance_epoch()
             if not stirred or self.removed:
                 break
             for lane in sorted(stirred, key=lambda lane: not lane.urgent):

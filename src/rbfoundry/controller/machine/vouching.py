@@ -157,8 +157,10 @@ class Vouching:
         tips = sorted([ref, *(tip for tip in saved.tips if not chains.descends(lane, ref, tip))])
         if len(tips) > MAX_TIPS and not lane.given_up:  # a status cannot list them, but a handover can
             tally.split_at = min(tally.split_at, context.now)
-        saved.tips = tips[-MAX_TIPS:]
+        saved.tips, stale = tips[-MAX_TIPS:], tally.stale
         self._note_tips(lane, tally)
+        if len(tips) == 1 and not tally.answers and max(tally.slots.values(), default=0) <= before:
+            tally.stale = stale or context.running.quorums.is_quorum(context.running.bit)  # no sum has changed
         for peer in [peer for peer, slot in tally.awaited.items() if slot <= ref.slot]:
             del tally.awaited[peer]
             if peer.link:
@@ -251,12 +253,13 @@ class Vouching:
         if (want := tally.following) and self._may_vouch(lane, want.ref):
             self.vouch(lane, want.ref)
             tally.following, tally.stale = None, True
-        if tally.stale:
+        if counts := tally.stale:
             tally.stale = False
             self._count(lane, tally)
         if tally.lacking or tally.following:
             self._follow(lane, tally)
-        self._probe(lane, tally)
+        if counts or tally.probe_at < math.inf:
+            self._probe(lane, tally)
         self._watch(lane, tally)
 
     def _follow(self, lane: Lane, tally: Tally) -> None:
