@@ -131,7 +131,7 @@ class Deliveries:
     def _fill(self, lane: Lane, last: Ref) -> Iterator[bool]:
         """Deliver what the peers still have of a gap. The member goes on voting and following meanwhile."""
         context, highest = self._context, lane.state.highest_header
-        lane.gap, lane.walks, begun = last, False, False
+        lane.gap, lane.gap_since, lane.walks, begun = last, context.now, False, False
         lane.outpaced_at = (highest.size if highest else 0) + max(
             2 * context.share, context.limits.history_bytes // 4
         )
@@ -182,7 +182,7 @@ class Deliveries:
 
     def _abandon(self, lane: Lane, ref: Ref | None, parent: Ref | None) -> None:
         """A later epoch's batch may pass a branch by without meeting it at any place. That is a fork."""
-        while ref and (parent is None or ref.place > parent.place):
+        while ref and (parent is None or ref.place > parent.place) and not lane.is_old(ref):
             if (record := self._chains.record(lane, ref)) is None or record.fork:
                 return
             self._chains.count_fork(lane, record)

@@ -380,6 +380,12 @@ class Handovers:
         if not link.handed_over:
             return False
         due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
+        for lane in self._context.lanes.values():  # a gap that a liar has made keeps the peer as busy
+            if (
+                lane.has_had_gap(self._context.now - self._context.timing.overdue)
+                and lane.id not in link.filling
+            ):
+                return False
         for reading in self._reading[link].values():
             refs = reading.rest, reading.asked, reading.put_off
             if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):

@@ -62,6 +62,7 @@ class Lane:
         self.tasks: deque[Generator[bool, None, None]] = deque()  # deliveries; each yields whether it waits
         self.tasks_done = 0
         self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
+        self.gap_since = 0.0
         self.outpaced_at = 0  # the running total of bytes past which it stops, since they wait behind it
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
@@ -77,6 +78,9 @@ class Lane:
 
     def is_old(self, ref: Ref) -> bool:
         return ref < self.state.old_before
+
+    def has_had_gap(self, since: float) -> bool:
+        return self.gap is not None and self.gap_since <= since
 
     def is_in_gap(self, ref: Ref) -> bool:
         """Whether it will be old once the present delivery is done."""

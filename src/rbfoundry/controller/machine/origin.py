@@ -46,6 +46,7 @@ class _Queue:
         self.since = math.inf  # when one was last confirmed, or the first was signed
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
+        self.last: Header | None = None  # the last that has been signed since the start
 
 
 def leave_unsent(store: Store, payload: bytes, urgent: bool) -> None:
@@ -196,10 +197,9 @@ class Origin:
 
     def _sign(self, lane: Lane, queue: _Queue) -> bool:
         context, chains, state, limits = self._context, self._chains, lane.state, self._context.limits
-        taken = self._take(lane, queue)
-        if not taken:
+        if (found := self._parent(lane, queue)) is None or not (taken := self._take(lane, queue)):
             return False
-        epoch, (parent, parent_header) = context.running.id, self._parent(lane)
+        epoch, (parent, parent_header) = context.running.id, found
         time = 0  # versions rise along a chain, until the next certificate
         if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
             time = record.time
@@ -219,7 +219,7 @@ class Origin:
         )
         record = Record(header, weight_of(body), len(lines), time, signed_here=True)
         chains.add(lane, ref, record, body)
-        state.signed = ref
+        state.signed, queue.last = ref, header
         self._await(lane, ref, record)
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
@@ -230,20 +230,23 @@ class Origin:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         return True
 
-    def _parent(self, lane: Lane) -> tuple[Ref | None, Header | None]:
-        """The highest head, unless that is a lost folder's, and passes by what this one last signed."""
+    def _parent(self, lane: Lane, queue: _Queue) -> tuple[Ref | None, Header | None] | None:
+        """The highest head, unless that is a lost folder's, and passes by what this one last signed.
+
+        Returns None if the origin must wait for the next round, because its own branch has become old.
+        """
         chains, state = self._chains, lane.state
-        mine, ref = state.signed, state.highest
-        if mine and mine != ref and not lane.is_old(mine) and chains.is_head(lane, mine):
+        mine, header = state.signed, queue.last
+        if mine is None or mine == state.highest:
+            return state.highest, state.highest_header
+        if header is None and chains.is_head(lane, mine) and (own := chains.record(lane, mine)):
+            ref = state.highest  # after a restart, the folder may be an old copy, and the head its descendant
             while ref and ref.place > mine.place and (record := chains.record(lane, ref)):
                 ref = record.header.parent
-            if (
-                (ref is None or ref.place <= mine.place)
-                and ref != mine
-                and (own := chains.record(lane, mine))
-            ):
-                return mine, own.header
-        return state.highest, state.highest_header
+            header = own.header if (ref is None or ref.place <= mine.place) and ref != mine else None
+        if header and (mine.epoch < self._context.running.id or not lane.is_old(mine)):
+            return mine, header
+        return None if header and mine in queue.unconfirmed else (state.highest, state.highest_header)
 
     def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""

@@ -68,6 +68,7 @@ class Link:
         # What its statuses and its handover say.
         self.introduced = self.handed_over = self.started = self.level = False
         self.down = 0
+        self.filling: list[int] = []
         self.told_level = False  # what this member's last status said
 
     def say(self, message: Message) -> None:

@@ -234,7 +234,7 @@ class Rules:
             case Status():
                 if link.common:
                     self.vouching.on_status(link, message)
-                    link.introduced = True
+                    link.introduced, link.filling = True, message.filling
                     self.watch.changed |= link.down != message.down
                     link.started, link.level, link.down = message.started, message.level, message.down
             case wire.Batch():
@@ -422,4 +422,5 @@ class Rules:
             return Status([], self.watch.started, False, 0)
         link.told_level = self.handovers.is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
-        return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down)
+        filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
+        return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

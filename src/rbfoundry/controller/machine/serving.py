@@ -21,6 +21,7 @@ _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
+_JITTER = 0.25  # seconds; late round trips that end sooner are no queue
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
@@ -34,7 +35,7 @@ class _Flow:
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self.frames: dict[int, tuple[int, float]] = {}  # in flight, by nonce: its bytes, and when it was sent
         self.round_trip = _LONGEST_TRIP  # the shortest
-        self.late_since = math.inf
+        self.late_since = self.least_late = math.inf  # since when all have been late, and the least of them
 
     @property
     def portion(self) -> int:
@@ -49,13 +50,21 @@ class _Flow:
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
             if delay <= _TARGET:
-                self.late_since = math.inf
+                self.late_since = self.least_late = math.inf
                 if delay < _TARGET / 2 and filled:
                     self.window = min(_MOST_WINDOW, self.window + size)
-            elif sent_at >= self.late_since:  # one late round trip may be a hiccup, but two are a queue
-                self.window, self.late_since = max(_LEAST_WINDOW, self.window // 2), now
-            else:
-                self.late_since = min(self.late_since, now)
+                continue
+            self.late_since, self.least_late = min(self.late_since, now), min(self.least_late, delay)
+            if self.window > _LEAST_WINDOW and sent_at >= self.late_since + _JITTER:
+                self.window, self.late_since, self.least_late = (
+                    max(_LEAST_WINDOW, self.window // 2),
+                    now,
+                    math.inf,
+                )
+            elif self.window == _LEAST_WINDOW and sent_at >= self.late_since + 4 * _JITTER:
+                # So little cannot be the cause. The peer is busy, or the route has changed.
+                self.round_trip = min(self.round_trip + self.least_late, _LONGEST_TRIP)
+                self.late_since = self.least_late = math.inf
 
 
 class Serving:

@@ -159,10 +159,9 @@ class Sources:
         if slow and not (answering and search.second_round):
             search.second_round, search.served = answering, {}
             return self._best(search, links, ref) or True
+        patience = 2 * timing.stall + timing.redial
         away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
-        if not answering or (
-            away and context.now < max(away) + timing.overdue and search.waited < timing.overdue
-        ):
+        if not answering or (away and context.now < max(away) + patience and search.waited < patience):
             if context.now >= search.look_at:
                 search.look_at = context.now + timing.retry
                 search.waited += timing.retry if answering else 0

@@ -160,7 +160,9 @@ class Vouching:
         saved.tips, stale = tips[-MAX_TIPS:], tally.stale
         self._note_tips(lane, tally)
         if len(tips) == 1 and not tally.answers and max(tally.slots.values(), default=0) <= before:
-            tally.stale = stale or context.running.quorums.is_quorum(context.running.bit)  # no sum has changed
+            tally.stale = stale or context.running.quorums.is_quorum(
+                context.running.bit
+            )  # no sum has changed
         for peer in [peer for peer, slot in tally.awaited.items() if slot <= ref.slot]:
             del tally.awaited[peer]
             if peer.link:

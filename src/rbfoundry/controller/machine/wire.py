@@ -111,6 +111,7 @@ class Status(_Message, frozen=True, tag=1):
     started: bool  # the sender has caught up since its start
     level: bool  # it vouches for all that the receiver has handed over
     down: Small  # the members to which it has no connection, as a mask over the roster
+    filling: Annotated[list[Small], Meta(max_length=256)] = []  # the lanes in which it is fetching a gap
 
 
 class Probe(_Message, frozen=True, tag=2):
