@@ -10,6 +10,7 @@ from pathlib import Path
 
 from rbfoundry.chaos import history as h
 from rbfoundry.chaos.judge import judge
+from rbfoundry.chaos.judge.findings import Finding
 from testbed.ports import reserved_ports
 from tests.chaos.runs import breaches, planted, rbfoundry_command
 
@@ -92,11 +93,37 @@ def test_the_judge_excuses_only_a_closed_epoch_on_an_empty_disk_and_a_removed_me
     assert "never reached b" in judged(2, closing, second, emptied, missed), "its epoch is still open"
     assert "missed" in judged(6, second, closing, missed)
     assert "missed" in judged(6, second, emptied, closing, missed)
+    assert "missed" in judged(6, second, closing, emptied, out("b", "missed", origin="a", count=2))
+    assert "missed" in judged(6, closing, second, emptied, missed)
     removal = h.Struck("remove", ["a"])
     assert not judged(6, removal, out("a", "refused", line=2))
     assert "refused" in judged(6, h.Struck("stop", ["a"]), out("a", "refused", line=2))
     assert "had refused" in judged(3, removal, out("a", "refused", line=1))
     assert "two versions" in judged(3, out("b", "replayed", **line | {"version": "v00000002"}))
+
+
+def setting(node: str, number: int) -> h.NodeOutput:
+    printed = {"origin": "liar", "id": str(number), "text": f"tap={number}", "version": f"v{number:08}"}
+    return h.NodeOutput(node, {"event": "delivery", **printed})
+
+
+def among_liars(promise: int, *events: h.Event) -> Finding:
+    starts = [h.NodeStarted(node, "new", lies=node == "liar") for node in ("a", "b", "c", "liar")]
+    both = [setting(node, number) for node in "ab" for number in (2, 1)]
+    return judge(h.History([*starts, *both, *events, h.GroupSettled()])).findings[promise - 1]
+
+
+def test_a_missed_line_of_a_correct_origin_excuses_no_line_of_a_liar() -> None:
+    for origin, is_excused in ("liar", True), ("a", False):
+        missed = h.NodeOutput("c", {"event": "missed", "origin": origin, "count": 1})
+        for promise in 9, 10:
+            assert bool(among_liars(promise, setting("c", 1), missed).breaches) != is_excused
+
+
+def test_members_that_missed_something_are_evidence_only_if_all_hold_every_setting() -> None:
+    missed = [h.NodeOutput(node, {"event": "missed", "origin": "liar", "count": 1}) for node in "abc"]
+    assert among_liars(10, *missed, setting("c", 1), setting("c", 2)).outcome == "held"
+    assert among_liars(10, *missed, setting("c", 1)).outcome == "untested"
 
 
 def has(event: h.Event, other: h.NodeOutput) -> bool:

@@ -5,6 +5,7 @@ All that it remembers comes from the history's events, so a later start can work
 
 import contextlib
 import hashlib
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
@@ -39,6 +40,9 @@ class Program:
     accepted: list[str] = field(default_factory=list)
     got: set[str] = field(default_factory=set)
     """From this disk."""
+    ids: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """By origin, from any disk."""
+    missed: Counter[str | None] = field(default_factory=Counter)
     health: dict[str, Any] = field(default_factory=dict)
     pipe: IO[bytes] | None = None
     _read: int = 0
@@ -92,7 +96,11 @@ class Program:
         elif isinstance(event, NodeOutput):
             printed = event.printed
             self.position = printed.get("position", self.position)
-            if printed["event"] == "accepted":
+            if "version" in printed:
+                self.ids[printed["origin"]].add(printed["id"])
+            if printed["event"] == "missed":
+                self.missed[printed["origin"]] += printed["count"]
+            elif printed["event"] == "accepted":
                 self.accepted.append(self.sent[printed["line"] - 1])
             elif printed["event"] == "health":
                 self.health = printed

@@ -118,6 +118,7 @@ class _Striker:
             group.programs[name].lies = True
         for attack in [attack for _ in range(rounds) for attack in random.sample(ATTACKS, len(ATTACKS))]:
             await group.kill(liars)
+            await self._lies_spread(liars)
             group.make_epoch()  # The last attack may have left the liars' lanes stuck.
             await self._reload(group.honest[:1], 0)
             await self._caught_up()
@@ -134,6 +135,16 @@ class _Striker:
             else:
                 await self._strike("new epoch" if attack in ("epochs", "fork") else random.choice(others))
             await self._caught_up()
+
+    async def _lies_spread(self, liars: list[str]) -> None:
+        """What one correct member has of theirs must reach all before the operator's change can spread it."""
+        programs = [self._group.programs[name] for name in self._group.honest]
+
+        def has_spread(liar: str) -> bool:
+            every = set().union(*(program.ids[liar] for program in programs))
+            return all(len(every - p.ids[liar]) <= p.missed[liar] + p.missed[None] for p in programs)
+
+        await self._until("the members differed in what liars had sent", lambda: all(map(has_spread, liars)))
 
     async def _outlast_history(self) -> None:
         """One member is away while the liars broadcast more than the others' history holds."""

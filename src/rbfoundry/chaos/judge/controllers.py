@@ -48,6 +48,7 @@ class GroupFacts:
         self.lies: dict[str, list[dict[str, Any]]] = {}
         """What each correct member got of origins that lie. None of it is in `got`."""
         self.missed: Counter[str] = Counter()
+        """How many of the liars' broadcasts each member may have missed, by its own reports."""
         self.confirmed: set[str] = set()
         self.refused: set[str] = set()
         self.outputs = [output for output in history.of(NodeOutput) if output.node not in self.liars]
@@ -100,17 +101,24 @@ class GroupFacts:
         elif kind == "health":
             self._epoch = max(self._epoch, printed["epoch"])
         elif kind == "missed":
-            self.missed[node] += printed["count"]
             # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
-            if not (self.liars and printed["origin"] in (None, *self.liars)):
+            if self.liars and printed["origin"] in (None, *self.liars):
+                self.missed[node] += printed["count"]
+            else:
                 self._skipped[node][printed["origin"]] += printed["count"]
-                self.complaints += [output] * (not self._emptied.get(node, (0, 0))[1])
+                self.complaints += [output] * (printed["count"] > self._closed_lines(node, printed["origin"]))
         elif printed.get("origin") in self.liars:
             self.lies[node].append(printed)
         elif kind in ("delivery", "replayed"):
             text = printed.get("text", "")
             self.got[node].append(Got(text, printed, self._starts[node], self.lost_disks[node]))
             self._certificates[text] = int(printed["version"][1:9], 16)
+
+    def _closed_lines(self, node: str, origin: str | None) -> int:
+        """How many lines of that origin were in closed epochs when the member's disk began empty."""
+        _, closed_before = self._emptied.get(node, (0, 0))
+        closed = (text for text, number in self._certificates.items() if number < closed_before)
+        return sum(text in self.sent and self.sent[text][0] == origin for text in closed)
 
     def lacking(self, node: str, texts: set[str]) -> set[str]:
         """A member that has lost everything must get everything again, or report closed epochs as missed.
@@ -314,12 +322,15 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
         node: {lie["id"] for lie in lies if "=" in lie.get("text", "")} for node, lies in facts.lies.items()
     }
     every = set().union(*ids.values())
-    whole = [node for node in ids.keys() - facts.removed if not facts.missed[node] or ids[node] == every]
+    members = ids.keys() - facts.removed
+    whole = [node for node in members if not facts.missed[node] or ids[node] == every]
     for setting, values in ends.items() if facts.settled else ():
         found = {node: values.get(node, ("", "unset"))[1] for node in sorted(whole)}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
-    finding.rests_on(len(whole), "members that missed no setting", 2)
+    # Members that were picked for holding every setting cannot differ, so they count only if none is left out.
+    witnesses = whole if len(whole) == len(members) else [node for node in whole if not facts.missed[node]]
+    finding.rests_on(len(witnesses), "members that missed no setting", 2)
     finding.rests_on(outdated, "settings that came after a higher version")
 
 
