@@ -154,6 +154,12 @@ class Fetching:
 
     def _ask(self, search: Search, ref: Ref, first: bool) -> bool:
         state = search.lane.state
+        if (
+            search.holders is None
+            and state.highest_header
+            and state.highest_header.size > search.lane.outpaced_at
+        ):
+            return False
         known = state.delivered if search.holders is None else max(state.delivered, state.reach)
         asks = self.sources.ask(search, ref, known if known < ref.place else ref.place if first else NOWHERE)
         if asks:
@@ -163,12 +169,13 @@ class Fetching:
     def _keep(self, lane: Lane, target: Ref, length: int) -> Iterator[bool]:
         chains = self._chains
         ref: Ref | None = target
+        forked = False  # what is kept only for the sake of a fork counts as one
         for _ in range(length):
-            if ref is None or (record := chains.keep(lane, ref)) is None:
+            if ref is None or (record := chains.keep(lane, ref, forked)) is None:
                 if ref is not None and not lane.is_old(ref):  # another job has cleared it away
                     return
                 break
-            ref = record.header.parent
+            ref, forked = record.header.parent, record.fork
             yield False
         if length and (record := chains.record(lane, target)) and not record.held:
             chains.hold(lane, target, record, ref)

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Generator
 
 import msgspec
 
@@ -35,6 +35,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     highest: Ref | None = None  # the highest head
     highest_header: Header | None = None
     other_heads: int = 0
+    signed: Ref | None = None  # the last batch that this folder has signed
     reach: Place = NOWHERE  # the highest place of any batch that has been kept
     delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
     lines: int = 0  # the running total there
@@ -42,6 +43,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     newest: tuple[int, int] = (0, 0)  # the certificate and time of the highest version delivered
     skipped: Place = NOWHERE  # nothing at or before it is delivered any more
     old_before: Place = NOWHERE
+    doubted: int = 0  # the certificate under which a closed batch with too few vouches was reported
     forgot_before: int = 0  # short hashes may be missing under certificates with lower numbers
     marks: int = 0  # how many short hashes there are
     kept_bytes: int = 0
@@ -57,11 +59,14 @@ class Lane:
         self.caught_up = False  # rule 12: until then the member neither signs nor votes here
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
-        self.tasks: deque[Iterator[bool]] = deque()  # deliveries; each yields whether it must now wait
-        self.fills_gap = False  # the first of those is at work on what comes before its window
+        self.tasks: deque[Generator[bool, None, None]] = deque()  # deliveries; each yields whether it waits
+        self.tasks_done = 0
+        self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
+        self.outpaced_at = 0  # the running total of bytes past which it stops, since they wait behind it
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
+        self.pushed_at = -math.inf  # when it last sent a piece of an own batch that a quorum still lacked
         self.steps = 0  # how many more rows it may work through in this tick
         self.due = math.inf
         self._agenda = agenda
@@ -72,6 +77,10 @@ class Lane:
 
     def is_old(self, ref: Ref) -> bool:
         return ref < self.state.old_before
+
+    def is_in_gap(self, ref: Ref) -> bool:
+        """Whether it will be old once the present delivery is done."""
+        return self.gap is not None and ref[:3] <= self.gap[:3]
 
     def is_skipped(self, ref: Ref) -> bool:
         return ref[:3] <= self.state.skipped

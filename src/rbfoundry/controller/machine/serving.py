@@ -7,7 +7,6 @@ to the round trip.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterator
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
@@ -15,12 +14,14 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Received, Ref, Served, pack
+from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
 
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
-_TARGET = 0.06  # seconds by which bodies may lengthen the round trip
+_SMALL_BYTES = 16 << 10
+_LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
+_TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 
@@ -28,26 +29,33 @@ _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 class _Flow:
     """The bodies on one link."""
 
-    def __init__(self, now: float) -> None:
-        """The first `Hello` counts as a piece, so that one round trip is timed while the link is empty."""
+    def __init__(self) -> None:
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
-        self.window = _LEAST_WINDOW
-        self.pieces, self.in_flight = 1, 0
-        self.frames = deque([(1, 0, now)])  # in flight: the count of pieces after each, its bytes, and when
-        self.round_trip = math.inf  # the shortest
-        self.cut_at = -math.inf
+        self.window, self.in_flight = _LEAST_WINDOW, 0
+        self.frames: dict[int, tuple[int, float]] = {}  # in flight, by nonce: its bytes, and when it was sent
+        self.round_trip = _LONGEST_TRIP  # the shortest
+        self.late_since = math.inf
 
-    def acknowledge(self, pieces: int, now: float) -> None:
+    @property
+    def portion(self) -> int:
+        """For one frame. A larger one would take so long to send that it looked like a queue."""
+        return max(_LEAST_WINDOW, self.window // 8)
+
+    def acknowledge(self, nonce: int, now: float) -> None:
         filled = 2 * self.in_flight >= self.window
-        while self.frames and self.frames[0][0] <= pieces:
-            _, size, sent_at = self.frames.popleft()
+        while nonce in self.frames:
+            size, sent_at = self.frames.pop(next(iter(self.frames)))
             self.in_flight -= size
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
-            if delay > _TARGET and sent_at >= self.cut_at:
-                self.window, self.cut_at = max(_LEAST_WINDOW, self.window // 2), now
-            elif delay < _TARGET / 2 and filled:
-                self.window = min(_MOST_WINDOW, self.window + size)
+            if delay <= _TARGET:
+                self.late_since = math.inf
+                if delay < _TARGET / 2 and filled:
+                    self.window = min(_MOST_WINDOW, self.window + size)
+            elif sent_at >= self.late_since:  # one late round trip may be a hiccup, but two are a queue
+                self.window, self.late_since = max(_LEAST_WINDOW, self.window // 2), now
+            else:
+                self.late_since = min(self.late_since, now)
 
 
 class Serving:
@@ -56,16 +64,34 @@ class Serving:
         self._flows: dict[Link, _Flow] = {}
 
     def on_connect(self, link: Link) -> None:
-        self._flows[link] = _Flow(self._context.now)
+        """One round trip is timed while the link is still empty."""
+        self._flows[link] = _Flow()
+        link.say(self._ping(self._flows[link], 0))
+
+    def _ping(self, flow: _Flow, size: int) -> Ping:
+        nonce = int.from_bytes(self._context.world.random_bytes(7))
+        flow.frames[nonce] = size, self._context.now
+        flow.in_flight += size
+        return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
-        flow = self._flows[link]
-        if (lane.id, ref) not in flow.queues[lane.urgent]:
+        """A few alarms together need not wait for the window, which a lost packet may have closed."""
+        flow, record = self._flows[link], self._chains.record(lane, ref)
+        clear = not (flow.queues[lane.urgent] or link.congested or link.queued_bytes > _SMALL_BYTES)
+        if clear and record and record.weight <= min(_SMALL_BYTES, self._context.limits.piece_bytes):
+            body = self._chains.body(lane, ref) or b""
+            link.say(Batch(record.header, len(body), 0, body))
+        elif (lane.id, ref) not in flow.queues[lane.urgent]:
             self._add(link, lane, ref, self._pushed(flow, lane, ref))
 
     def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
         for piece in self._pieces(flow, lane, ref, 0):
-            lane.note_progress(len(piece.data), self._context.limits.progress_bytes, self._context.now)
+            key, context = (lane.id, ref), self._context
+            lacking = sum(
+                link.peer.bit for link, each in self._flows.items() if key in each.queues[lane.urgent]
+            )
+            if not context.running.quorums.is_quorum(~lacking & context.running.quorums.everyone):
+                lane.pushed_at = context.now
             yield piece
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:
@@ -80,7 +106,7 @@ class Serving:
 
     def on_received(self, link: Link, received: Received) -> None:
         flow = self._flows[link]
-        flow.acknowledge(received.pieces, self._context.now)
+        flow.acknowledge(received.nonce, self._context.now)
         if any(flow.queues):
             link.wake()
 
@@ -89,20 +115,20 @@ class Serving:
 
     def fill(self, link: Link, frame: Frame) -> None:
         flow = self._flows[link]
-        before = flow.in_flight
+        size, room = 0, min(flow.portion, flow.window - flow.in_flight)
         for queue in reversed(flow.queues):
-            while queue and frame.room > 0 and flow.in_flight < flow.window:
+            while queue and frame.room > 0 and size < room:
                 key = next(iter(queue))
                 if (message := next(queue[key], None)) is None:
                     del queue[key]
-                    continue
-                data = pack(message)
-                frame.add(data, LEAST_WEIGHT)
-                if isinstance(message, Batch):
-                    flow.pieces += 1
-                    flow.in_flight += len(data)
-        if flow.in_flight > before:
-            flow.frames.append((flow.pieces, flow.in_flight - before, self._context.now))
+                else:
+                    frame.add(data := pack(message), LEAST_WEIGHT)
+                    size += len(data)
+        if size:
+            frame.add(pack(self._ping(flow, size)))
+            if any(flow.queues) and flow.in_flight < flow.window:
+                link.wake()
+                self._context.wake(self._context.now)
 
     def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
         queue = self._flows[link].queues[lane.urgent]
@@ -129,6 +155,6 @@ class Serving:
         if record and body:
             at = min(offset, len(body) - 1)
             while at < len(body):
-                size = min(self._context.limits.piece_bytes, max(_LEAST_WINDOW, flow.window - flow.in_flight))
+                size = min(self._context.limits.piece_bytes, flow.portion)
                 yield Batch(record.header, len(body), at, body[at : at + size])
                 at += size
