@@ -7,10 +7,16 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
 
 from rbfoundry.chaos import history as h
+from rbfoundry.chaos.controllers.program import Program
+from rbfoundry.chaos.controllers.trial import _Striker
 from rbfoundry.chaos.judge import judge
 from rbfoundry.chaos.judge.findings import Finding
+from rbfoundry.chaos.processes import NotRecovering
 from testbed.ports import reserved_ports
 from tests.chaos.runs import breaches, planted, rbfoundry_command
 
@@ -124,6 +130,17 @@ def test_members_that_missed_something_are_evidence_only_if_all_hold_every_setti
     missed = [h.NodeOutput(node, {"event": "missed", "origin": "liar", "count": 1}) for node in "abc"]
     assert among_liars(10, *missed, setting("c", 1), setting("c", 2)).outcome == "held"
     assert among_liars(10, *missed, setting("c", 1)).outcome == "untested"
+
+
+async def test_no_new_epoch_begins_while_members_differ_in_a_liars_lines(tmp_path: Path) -> None:
+    programs = {name: Program(name, Mock(), tmp_path, keeps_position=True) for name in "ab"}
+    striker = _Striker(Mock(programs=programs, honest="ab"), Mock(), Mock(), Mock(patience=0))
+    programs["a"].note(setting("a", 1))
+    programs["b"].note(h.NodeOutput("b", {"event": "missed", "origin": "a", "count": 1}))
+    with pytest.raises(NotRecovering, match="differed"):
+        await striker._lies_spread(["liar"])
+    programs["b"].note(setting("b", 1))
+    await striker._lies_spread(["liar"])
 
 
 def has(event: h.Event, other: h.NodeOutput) -> bool:

@@ -9,6 +9,7 @@ from tests.controller.simulation.situations import (
     INIT,
     liar_in,
     only_a_decides,
+    only_b_hears_a,
     payloads,
     short,
     vouches,
@@ -239,3 +240,92 @@ def test_a_reader_with_an_older_position_does_not_make_a_lost_folders_later_one_
     assert world.got("b")[8:] == lines
     with pytest.raises(InputError):
         world["b"].machine.open_reader(later)
+
+
+def a_gap_is_handed_over(design, roster):
+    """b has pruned the first of 60 lines that it alone has had, and returns after a change to liars."""
+    world = short("three-crashes-4")
+    world.cut("b")
+    lines = world.send("b", 60, gap=0.05)
+    world.change(design, roster, via="a")
+    return world, lines
+
+
+@pytest.mark.parametrize("moment", [0.003, 0.005, 0.007, 0.012, 0.02, 0.2, 0.22, 0.5])
+def test_a_holder_that_loses_its_folder_during_its_handover_leaves_all_with_the_same(moment):
+    world, _ = a_gap_is_handed_over("liar-4", "abcd")
+    world.mend()
+    world.run(0.01 + moment)
+    world.lose_folder("b")
+    world.rest()
+    [later] = world.send("b")
+    world.rest()
+    assert len({(accounted(world, label, "b"), *world.got(label)) for label in "acd"}) == 1
+    assert later in world.got("a")
+
+
+@pytest.mark.parametrize("named", [2, 58, 59])
+def test_liars_neither_widen_nor_hold_up_a_true_gap(named):
+    world, lines = a_gap_is_handed_over("two-liars-7", "abcdefg")
+    liars = [liar_in(world, label) for label in "fg"]
+    batch = liars[0].batch(world.record.lane(("b", False))[named].hash)
+    world.every(0.3, lambda: [liar.name("acde", batch) for liar in liars])
+    world.run(1)
+    world.rest()
+    assert [(world.missed(label), world.got(label)) for label in "acde"] == [([("b", 56)], lines[56:])] * 4
+
+
+def test_a_liar_cannot_make_its_peers_skip_the_lines_of_an_origin_that_is_only_away():
+    world = World.running("three-crashes-4")
+    lines = only_b_hears_a(world, 10)
+    world.stop("a")
+    liar = liar_in(world, "b")
+    world.mend()
+    world.change("two-liars-7", "abcdefg", via="c")
+    liar.name("cdefg", liar.batch(world.record.lane(("a", False))[-1].hash))
+    world.run(60)
+    world.rest()
+    assert [(world.got(label), world.missed(label)) for label in world.honest] == [(lines, [])] * 6
+
+
+@pytest.mark.parametrize("design", ["crash-4", "liar-4"])
+@pytest.mark.parametrize("crashes_after", [None, 0.012, 0.014, 0.018, 0.03])
+def test_an_origin_that_never_heard_of_its_lines_gets_them_in_order_though_its_peers_have_pruned(
+    design, crashes_after
+):
+    world = short(design, keepers="a", share=20_000)
+    lines = world.send("a", 60, confirm=True)
+    world.hold("bcd", "a")
+    lines += world.send("a", 30)
+    assert world.got("b") == lines
+    world.crash("a")
+    world.mend()
+    world.start("a")
+    if crashes_after:
+        world.run(crashes_after)
+        world.crash("a")
+        world.start("a")
+    lines += world.send("a", 100, gap=0.002)
+    world.rest()
+    assert [world.got(label, kind="delivery") for label in "abcd"] == [lines] * 4
+
+
+def test_lines_that_a_restored_origin_accepted_alone_arrive_in_order_however_often_it_crashes():
+    world = World.running("three-crashes-4")
+    copy, files = world["a"].backup(), world.files
+    world.change("liar-4")
+    world.rest()
+    world.lose_folder("a", copy)
+    world["a"].files = files
+    world.cut("a")
+    world.start("a")
+    world.run(3)
+    lines = world.send("a", 30, 1000)
+    world.mend()
+    for step in range(12):
+        world.run(0.01 + 0.002 * step)
+        world.crash("a")
+        world.start("a")
+    lines += world.send("a")
+    world.rest()
+    assert [world.got(label, kind="delivery") for label in "bcd"] == [lines] * 3

@@ -328,7 +328,7 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
         found = {node: values.get(node, ("", "unset"))[1] for node in sorted(whole)}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
-    # Members that were picked for holding every setting cannot differ, so they count only if none is left out.
+    # Those that were picked for holding every setting cannot differ, so they count only if none is left out.
     witnesses = whole if len(whole) == len(members) else [node for node in whole if not facts.missed[node]]
     finding.rests_on(len(witnesses), "members that missed no setting", 2)
     finding.rests_on(outdated, "settings that came after a higher version")
