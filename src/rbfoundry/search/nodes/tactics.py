@@ -15,7 +15,7 @@ from rbfoundry.core.model import Model
 class Values(Struct, frozen=True):
     """The messages that each trait adds to a net's price. `degree` is the fewest that a node can hear."""
 
-    # Of a gate. The native walk takes these first twelve in this order.
+    # Of a gate. The native walk takes these first thirteen in this order.
     signal_terms: float = 0.33
     second_tests: float = 0.14
     inputs: float = 0.14  # for every five
@@ -28,6 +28,7 @@ class Values(Struct, frozen=True):
     forwards: float = 0.23  # one that a single other signal fires
     least_count: float = 0.06
     relay_count: float = 0.24
+    easy_deliveries: float = 0  # for each doubling of the odds that half of the signals fire it
     # Of a signal, by its readers.
     broadcast_readers: float = -0.34
     broadcast_readers_squared: float = -0.12
@@ -71,6 +72,10 @@ class Odds(Struct, frozen=True):
     shortcut: float = 0.68
     detour: float = 0  # these are for networks alone
     change_places: float = 0
+    swap_nearby: float = 0
+    trade_messages: float = 0
+    redirect: float = 0
+    rely_on_site: float = 0
 
 
 class Tactics(Struct, frozen=True):
@@ -82,6 +87,7 @@ class Tactics(Struct, frozen=True):
     # The native walk; native/walk.h describes each.
     unit: float = 1
     heat: float = 0.23
+    focus: float = 0
     again: float = 0.054
     twins: float = 0.16
     weight: float = 2.4
@@ -91,6 +97,7 @@ class Tactics(Struct, frozen=True):
     probe_gap: float = 36
     anchor_gap: float = 170
     mutants: float = 5_000
+    hunts: float = 0
     patience: float = 560
     calm: float = 1_800
     proof_gap: float = 4_200

@@ -9,6 +9,8 @@ typedef uint64_t Slots;
     for (__typeof__(&(gate)->term[0]) T = (gate)->term; T < (gate)->term + (gate)->terms; T++)
 #define BROADCAST ((Slots)1)
 
+enum { MOST_INPUTS = 24 };
+
 enum {
     TESTS,
     SECOND_TESTS,
@@ -21,7 +23,8 @@ enum {
     PURE_ECHO,
     FORWARDS,
     LEAST_COUNT,
-    RELAY_COUNT
+    RELAY_COUNT,
+    EASY_DELIVERIES
 };
 
 static inline Slots one_slot(int slot) {
@@ -51,7 +54,8 @@ typedef struct {
     Slots own[MOST_NODES], firsts, deliveries, usable; /* usable: the slots that a new signal can take */
     Slots cycled, wrapping;                            /* of the nodes in cycles, and of the last of each */
     uint8_t owner[SLOTS];
-    Gate gate[SLOTS], before[SLOTS]; /* `before` holds the `touched` gates as they were */
+    float tails[MOST_INPUTS + 1][MOST_COUNT + 1]; /* of the binomial distribution */
+    Gate gate[SLOTS], before[SLOTS];              /* `before` holds the `touched` gates as they were */
     Wiring wiring, wiring_before;
     Slots touched, unsettled;
     bool shuffled; /* two nodes have changed places, so the last replay says nothing */
@@ -152,6 +156,20 @@ static inline bool normalize_term(Term *T, Slots allowed) {
            T->count[1] <= smaller(MOST_COUNT, how_many(T->from[1]));
 }
 
+/* The odds that a test holds if each of its signals comes by the toss of a coin. */
+static inline float odds_of(const Net *net, Slots from, int count) {
+    return net->tails[smaller(how_many(from), MOST_INPUTS)][count];
+}
+
+/* A delivery that is easier than it need be gains nothing, and the attacks on it are rare and slow to find.
+ */
+static inline float ease_of(const Net *net, const Gate *gate) {
+    float odds = 0;
+    EACH_TERM (T, gate)
+        odds += odds_of(net, T->from[0], T->count[0]) * odds_of(net, T->from[1], T->count[1]);
+    return odds > 0 ? log2f(2 * odds) : 0;
+}
+
 static inline float worth_of(const Net *net, int slot) {
     const Gate *gate = &net->gate[slot];
     const float *value = net->tactics->gate_value;
@@ -163,6 +181,8 @@ static inline float worth_of(const Net *net, int slot) {
     }
     float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
                   value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
+    if (net->deliveries >> slot & 1 && value[EASY_DELIVERIES])
+        worth += value[EASY_DELIVERIES] * ease_of(net, gate);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
         worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +
@@ -293,7 +313,7 @@ static inline int messages_of(const Net *net) {
 static inline float shape_value(const Net *net) {
     const Tactics *tactics = net->tactics;
     float value = tactics->fan_value[0][net->wiring.fan[0]];
-    int doubles = 0;
+    int doubles = 0, tolls = 0;
     EACH_SLOT (slot, signals_of(net) & ~BROADCAST)
         value += net->gate[slot].worth +
                  tactics->fan_value[2 - (net->gate[slot].reads & BROADCAST)][net->wiring.fan[slot]];
@@ -301,7 +321,8 @@ static inline float shape_value(const Net *net) {
         Slots heard = heard_at(net, node);
         value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];
         doubles += how_many(heard ^ one_of_each(net, heard));
+        tolls += how_many(heard & tactics->shunned[node]);
     }
-    return value + tactics->double_value * doubles +
+    return value + tactics->toll * tolls + tactics->double_value * doubles +
            tactics->sender_value * how_many(one_of_each(net, signals_of(net)));
 }

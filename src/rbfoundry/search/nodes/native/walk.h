@@ -4,7 +4,7 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 22, GATE_TRAITS = 12, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 26, GATE_TRAITS = 13, ODDS_TABLE = 256 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
@@ -66,7 +66,7 @@ typedef struct {
     float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
     int slack;                  /* savings beyond this, from the anchor, earn nothing */
     int probe_gap, anchor_gap;  /* work between single probes, and between tries at a new anchor */
-    int mutants;                /* that an anchor must survive */
+    int mutants, hunts;         /* that an anchor must survive */
     int patience;               /* more work without a new anchor, before going back to the last */
     int calm, proof_gap;        /* work before a brief proof: since the last gain, and since the last proof */
     int brief_states;           /* that such a proof may visit, for each placement */
@@ -80,6 +80,9 @@ typedef struct {
     float late_price, late_rise; /* of a node that misses it: at first, and its growth while any does */
     int drift_to;                /* if not 0, the walk seeks this many messages instead of the fewest */
     float drift_pull;
+    uint64_t shunned[MOST_NODES]; /* the signals for which each node pays a toll */
+    float toll;
+    float focus;       /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
     float gate_value[GATE_TRAITS];
@@ -100,6 +103,7 @@ typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
     Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
     int fewest, lowest; /* the least rank in this descent of a proved net, and of an anchor; or 0 */
+    bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
 
@@ -108,4 +112,6 @@ typedef struct Walk Walk;
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed);
 void walk_free(Walk *walk);
 void walk_start(Walk *walk, const Gate *gates);
+void walk_prove(Walk *walk);
+int walk_delay(const Walk *walk);
 void walk_run(Walk *walk, int work);
