@@ -52,17 +52,17 @@ def price(text, ranks=LOCAL, network=PAIR):
 
 class Networked(World):
     def __init__(self, workers=4):
-        self.proofs, self.build = 0, None
+        self.proofs, self.build, self.endless = 0, None, set()
         super().__init__(workers, quick=(PlanJob, PriceJob, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", **fields):
         self.do(submission(name, engineer, api.Question(faults=FAULTS, network=network, **fields)))
         self.run(0)
 
-    def find_plan(self, text, ranks=LOCAL, network=PAIR):
+    def find_plan(self, text, ranks=LOCAL, network=PAIR, checked=True):
         ranked = Problem.on_network(network, FAULTS, ranks)
         charged = charges(parse(text, ranked.adversary), ranked.adversary, ranked.network)
-        find = Find(text, 0, 0, True, False, tuple(map(ranked.identity.ranks.index, ranks)), charged)
+        find = Find(text, 0, 0, checked, False, tuple(map(ranked.identity.ranks.index, ranks)), charged)
         self.finds[ranked.id] = (*self.finds.get(ranked.id, ()), find)
         self.run(0)
 
@@ -75,6 +75,8 @@ class Networked(World):
 
     def report(self, name, order):
         job, version, finds = order.job, 0, ()
+        if isinstance(job, PlanJob) and job.source in self.endless:
+            return JobReport(order.handed, done=job.local, undecided=job.local)
         if not isinstance(job, self.quick):
             return super().report(name, order)
         if order not in self.done:
@@ -245,6 +247,19 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world.quick = (PriceJob, PlanJob)
     world.run(0)
     assert world.prices("r") == everywhere(price(GOOD))
+
+
+@pytest.mark.parametrize("options", [{}, {"first": True}])
+def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_plan(options):
+    world = Networked()
+    world.endless.add(GOOD)
+    world.search("r", **options)
+    world.find_plan(GOOD, checked=False)
+    world.run(3)
+    assert not world.request("r").closed and not world.job(world.holders(PlanJob)[0], PlanJob).local
+    world.find_plan(DEAR)
+    world.run(3)
+    assert world.prices("r") == everywhere(price(DEAR))
 
 
 def test_a_cancel_answers_with_what_is_proven_and_frees_the_workers():

@@ -121,11 +121,22 @@ def test_a_search_gives_plans_that_check_and_that_are_kept(cluster, tmp_path):  
         assert answer["lower_bounds"][plan["origin"]] <= plan["price"]
         assert plan["delay"] <= 60 and plan["most_sends"] <= 9
     assert "on a network" in cluster.call("requests")
+    cluster.call(
+        "export", "--request", answer["id"], answer["plans"][0]["key"], "--out", tmp_path / "out", "--time", 5
+    )
+    assert (tmp_path / "out/from-a2/protocol.rbp").read_text() == answer["plans"][1]["source"]
 
     known = FOLDER / "triangle-9.json"
     again = cluster.json("search", *on("triangle-9"), "--from", known, "--time", 0, "--origin", "c2")
     (installed,) = (plan for plan in json.loads(known.read_text())["plans"] if plan["origin"] == "c2")
     assert [(plan["source"], plan["kept"]) for plan in again["plans"]] == [(installed["source"], True)]
+
+
+def test_a_search_starts_and_stops_a_cluster_of_its_own(site):  # noqa: F811
+    answer = site.search(*on("pair-8"), "--first")
+    assert (answer["outcome"], len(answer["plans"])) == ("found", 8)
+    until(lambda: not site.processes())
+    assert site.search(*on("pair-8"), "--time", 0)["mean_price"] <= answer["mean_price"]
 
 
 def test_an_impossible_or_bad_search_starts_no_cluster(cluster, tmp_path):  # noqa: F811

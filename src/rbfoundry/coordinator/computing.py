@@ -6,11 +6,13 @@ That can take seconds of Python, and on a thread it would still hold up the loop
 import asyncio
 import multiprocessing
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import ProcessPoolExecutor
-from typing import TypeVar
+from functools import partial
+from typing import Any, TypeVar
 
 from rbfoundry import api
+from rbfoundry.system import timeouts
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
 MOST_PROCESSES = 4
@@ -23,17 +25,34 @@ class Computing:
 
     def __init__(self) -> None:
         self._pool: ProcessPoolExecutor | None = None
+        self._calls: dict[Hashable, asyncio.Future[Any]] = {}
 
-    async def run(self, compute: Callable[[], R]) -> R:
-        """Raises Unavailable if a process is lost. The next call has new ones."""
-        count, afresh, pool = (
-            min(usable_cores(), MOST_PROCESSES),
-            multiprocessing.get_context("spawn"),
-            self._pool,
-        )
+    async def run(self, call: Hashable, compute: Callable[[], R]) -> R:
+        """Raises Unavailable if a process is lost. The next try has new ones.
+
+        A client hangs up after some seconds and sends the same `call` again, which waits for the same work.
+        """
+        if call not in self._calls:
+            if len(self._calls) >= api.MAX_OPEN_REQUESTS_EACH:
+                raise api.Unavailable("the coordinator has too many networks to work on")
+            self._calls[call] = asyncio.ensure_future(self._compute(compute))
+            self._calls[call].add_done_callback(partial(self._forget, call))
+        result: R = await asyncio.shield(self._calls[call])
+        return result
+
+    def _forget(self, call: Hashable, work: "asyncio.Future[Any]") -> None:
+        """A result waits a moment for a client that is between two tries."""
+        if work.cancelled() or work.exception():
+            del self._calls[call]
+        else:
+            asyncio.get_running_loop().call_later(timeouts.FIRST_GRACE, self._calls.pop, call)
+
+    async def _compute(self, compute: Callable[[], R]) -> R:
+        count, pool = min(usable_cores(), MOST_PROCESSES), self._pool
         try:
+            afresh = multiprocessing.get_context("spawn")
             pool = self._pool = pool or ProcessPoolExecutor(count, afresh, end_with_parent, (os.getpid(),))
-            return await asyncio.shield(asyncio.wrap_future(pool.submit(compute)))
+            return await asyncio.wrap_future(pool.submit(compute))
         except (RuntimeError, OSError) as error:
             if pool is not None and pool is self._pool:
                 pool.shutdown(wait=False)

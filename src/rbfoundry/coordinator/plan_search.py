@@ -178,8 +178,12 @@ class PlanSearch(Staffed):
             return False
         self._candidates[spelling] = Candidate(*spelling, find.charges, find.checked, now)
         if len(spare := [one for one in self._candidates.values() if not one.job]) > MOST_CANDIDATES:
-            wanted = [self._cheapest(waiter.within, math.inf) for waiter in self.waiters.values()]
-            if worst := max((one for one in spare if one not in wanted), key=_rank, default=None):
+            wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter.within)[:1]]
+            if worst := max(
+                (one for one in spare if one not in wanted),
+                key=lambda one: (not one.checked, _rank(one)),
+                default=None,
+            ):
                 del self._candidates[worst.source, worst.order]
         return True
 
@@ -200,33 +204,49 @@ class PlanSearch(Staffed):
             return
         self._reviewed_at = now
         self._prune(version)
-        is_due = now >= self._proved_at + timing.SAVE
         for waiter in self.waiters.values():
-            proven = min((rank(c) for c, _ in self.front if waiter.within.admit(c)), default=None)
             if self._needs_search(waiter):
                 waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
             elif waiter.finds_until is None:
-                has_held_back = waiter.searched and not (
-                    waiter.record.question.first or self._is_optimal(waiter)
-                )
-                waiter.phase, waiter.finds_until = Phase.PROVING, now + timing.FLUSH * has_held_back
-            until = math.inf if proven is None or waiter.finds_until is None else waiter.finds_until
-            best = self._cheapest(waiter.within, until)
-            if best and proven is not None and _rank(best) >= proven:
-                best = None
-            is_proving = any(one.job for one in self._candidates.values())
+                is_content = waiter.record.question.first or self._is_optimal(waiter)
+                waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
+            is_owed = self._prove_for(waiter, now)
+            if waiter.finds_until is not None:
+                waits = is_owed or waiter.pricing or waiter.installed or now < waiter.finds_until
+                waiter.phase = Phase.PROVING if waits else Phase.READY
+
+    def _prove_for(self, waiter: PlanWaiter, now: float) -> bool:
+        """Returns whether a candidate might yet improve its answer.
+
+        A find that was too large for the search's own check may take days to prove. So the best checked one
+        is proved beside it, and it gets shards, and is waited for on them, only while there is no other plan.
+        """
+        proven = [charges for charges, _ in self.front or () if waiter.within.admit(charges)]
+        has_plan, until = any(map(waiter.limits.admit, proven)), math.inf
+        if has_plan and waiter.finds_until is not None:
+            until = -math.inf if waiter.record.question.first else waiter.finds_until
+        hopeful = [
+            one
+            for one in self._fitting(waiter.within)
+            if one.found_at <= until and all(_rank(one) < rank(charges) for charges in proven)
+            if not (has_plan and one.job and not (one.job.local or one.checked))
+        ]
+        is_due = waiter.finds_until is not None or not proven or now >= self._proved_at + timing.SAVE
+        for checked in True, False:
+            best = next((one for one in hopeful if one.checked or not checked), None)
+            is_busy = any(one.job and one.checked == checked for one in self._candidates.values())
             if (
                 best
+                and best.checked == checked
                 and not best.job
-                and (waiter.finds_until is not None or (not is_proving and (is_due or not proven)))
+                and is_due
+                and (waiter.finds_until is not None or not is_busy)
             ):
                 self._proved_at = now
-                self._start(best, local=proven is not None)
-            for one in (one for one in waiter.installed if not one.job):
-                self._start(one, local=False)
-            if waiter.finds_until is not None:
-                waits = best or waiter.pricing or waiter.installed or now < waiter.finds_until
-                waiter.phase = Phase.PROVING if waits else Phase.READY
+                self._start(best, local=has_plan)
+        for one in (one for one in waiter.installed if not one.job):
+            self._start(one, local=False)
+        return bool(hopeful)
 
     def jobs(self) -> Iterator[tuple[NetworkJob, str]]:
         """Each with the engineer whose turn it takes."""
@@ -275,15 +295,12 @@ class PlanSearch(Staffed):
     def _is_optimal(self, waiter: PlanWaiter) -> bool:
         return any(waiter.within.admit(charges) and charges.price <= self.floor for charges, _ in self.best())
 
-    def _cheapest(self, limits: Limits, until: float) -> Candidate | None:
-        """Of the candidates that had been found by then."""
-        in_time = [one for one in self._candidates.values() if one.found_at <= until]
-        return min(
-            (one for one in in_time if one.charges and limits.admit(one.charges)), key=_rank, default=None
-        )
+    def _fitting(self, limits: Limits) -> list[Candidate]:
+        """Cheapest first."""
+        fitting = (one for one in self._candidates.values() if one.charges and limits.admit(one.charges))
+        return sorted(fitting, key=lambda one: (*_rank(one), not one.checked))
 
     def _start(self, one: Candidate, local: bool) -> None:
-        """A proof that would need shards may take days, so it is `local` unless there is no other plan."""
         if self.problem:
             name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}')[:32]}"
             one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, bool(one.charges))

@@ -114,7 +114,8 @@ class Service:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         question.require_askable()
         if question.is_on_network:
-            command = await self._computing.run(partial(submission, request_id, engineer.name, question))
+            call = request_id, engineer.name, question
+            command = await self._computing.run(call, partial(submission, *call))
         else:
             reason = impossible_together(question.models(), question.most_messages, question.max_steps)
             command = c.Submit(request_id, engineer.name, question, reason)

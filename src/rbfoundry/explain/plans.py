@@ -1,6 +1,7 @@
 """The answer to a request on a network in words and JSON, shared by the command line and the console."""
 
 from collections import Counter
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import asdict
@@ -71,8 +72,9 @@ def marks_of(plan: Plan) -> list[str]:
     return ["optimal"] * plan.optimal + ["kept"] * plan.kept
 
 
+@lru_cache(maxsize=256)
 def flows(plan: Plan, problem: Problem) -> list[Flow]:
-    """Dearest first."""
+    """Dearest first. A page asks again at each refresh."""
     ranked = problem.ranked(plan.ranks)
     network, messages, prices = ranked.network, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for (sender, receiver), count in traffic(parse(plan.source, ranked.adversary)).items():

@@ -9,7 +9,7 @@ from typing import NoReturn
 import click
 import msgspec
 
-from rbfoundry.api import Found, KeyReport, Request
+from rbfoundry.api import Answer, Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import naming, read_plans, read_protocol
 from rbfoundry.cli.options import (
@@ -21,6 +21,7 @@ from rbfoundry.cli.options import (
     time_option,
 )
 from rbfoundry.cli.terminal import print_json, printable
+from rbfoundry.client import Client
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -54,7 +55,7 @@ _Result = tuple[Verdict, Evidence]
     "--request",
     "request_id",
     metavar="ID",
-    help="Export this request's winner, or its protocol with KEY, under all of its fault models.",
+    help="Export this request's winner under all of its fault models, or its plans. A KEY picks among them.",
 )
 @folder_option("--out", help="A new or empty folder.  [default: evidence-KEY]")
 @time_option(
@@ -99,11 +100,18 @@ def command(
         else:
             results = _prove_plans(what, problem, seconds, has_ranks=ranks is not None)
     elif n is None and not (faults or network or ranks) and names_a_key:
-        text, reports = _fetch((what or "").lower(), request_id, cluster, data)
-        for report in reports:
+        with consulted(cluster, data, small=True) as client:
+            request, key = client.request(request_id) if request_id else None, (what or "").lower()
+            saved = _saved(client, key, request)
+        for _, report, _ in saved:
             if report.standing != "verified":
                 _refuse(report.standing, "so says the ledger; see `rbfoundry show`", as_json)
-        results = [_confirm_saved(text, report, seconds) for report in reports]
+        results = [
+            _plan_evidence(text, ranked, prove_plan(text, ranked, seconds=seconds), report)
+            if ranked
+            else _confirm_saved(text, report, seconds)
+            for text, report, ranked in saved
+        ]
     else:
         raise InputError(
             f"{what or ''!r}: expected a FILE with --fault and either --n or --network, 8 to 64 hex digits "
@@ -193,23 +201,25 @@ def _plan_evidence(
     )
 
 
-def _fetch(
-    key: str, request_id: str | None, cluster: str | None, data: Path | None
-) -> tuple[str, list[KeyReport]]:
-    """A saved protocol's text, and the ledger's report for each of its fault models."""
-    with consulted(cluster, data, small=True) as client:
-        if request_id is None:
-            report = client.show(key)
-            return report.source, [report]
-        found = _chosen(client.request(request_id), key)
-        return found.source, [client.show(proof.key) for proof in found.proofs]
-
-
-def _chosen(request: Request, key: str) -> Found:
-    """The answer's first protocol that has a key with this prefix. The cheapest comes first."""
+def _saved(client: Client, key: str, request: Request | None) -> list[tuple[str, KeyReport, Problem | None]]:
+    """For each claim, its text and the ledger's report. A request's plan comes with its network and ranks."""
+    if request is None:
+        report = client.show(key)
+        return [(report.source, report, None)]
     if request.answer is None:
         raise InputError(f"request {request.id} has no answer yet: see `rbfoundry follow {request.id}`")
-    for found in (*request.answer.protocols, request.answer.simplest):
+    if not request.question.is_on_network:
+        found = _chosen(request, request.answer, key)
+        return [(found.source, client.show(proof.key), None) for proof in found.proofs]
+    problem, plans = request.question.problem(), [plan for plan in request.plans if plan.key.startswith(key)]
+    if not plans:
+        raise InputError(f"the answer to request {request.id} holds no plan {key}".rstrip())
+    return [(plan.source, client.show(plan.key), problem.ranked(plan.ranks)) for plan in plans]
+
+
+def _chosen(request: Request, answer: Answer, key: str) -> Found:
+    """The answer's first protocol that has a key with this prefix. The cheapest comes first."""
+    for found in (*answer.protocols, answer.simplest):
         if found is not None and any(proof.key.startswith(key) for proof in found.proofs):
             return found
     raise InputError(f"the answer to request {request.id} holds no protocol {key}".rstrip())

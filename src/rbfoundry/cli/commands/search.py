@@ -62,8 +62,11 @@ def command(
 
 def _refused(question: api.Question) -> api.Request | None:
     """The answer, if a theorem gives it, so that no cluster need start."""
-    from rbfoundry.catalog.origins import submission  # A threshold request does without the catalog.
+    from rbfoundry.catalog.origins import origins_of, submission  # A threshold request does without these.
+    from rbfoundry.language.refusal import impossible_plans
 
+    if impossible_plans(origins_of(question, question.problem()), *question.limits) is None:
+        return None
     command = submission("", "", question)
     if command.impossible is None or (origins := command.origins) is None:
         return None

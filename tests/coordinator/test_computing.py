@@ -1,0 +1,28 @@
+"""The processes in which a coordinator works on a network before it saves a request."""
+
+import asyncio
+import os
+from functools import partial
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.coordinator.computing import Computing
+from rbfoundry.core.errors import InputError
+
+
+async def test_a_client_that_hangs_up_and_asks_again_does_not_start_the_work_anew():
+    computing = Computing()
+    first = asyncio.ensure_future(computing.run("call", partial(str, "once")))
+    await asyncio.sleep(0)
+    first.cancel()
+    assert await computing.run("call", partial(str, "twice")) == "once"
+
+
+async def test_a_lost_process_costs_one_try_and_bad_input_none():
+    computing = Computing()
+    with pytest.raises(api.Unavailable):
+        await computing.run("call", partial(os._exit, 1))
+    assert await computing.run("call", partial(str, "again")) == "again"
+    with pytest.raises(InputError, match="not valid TOML"):
+        await computing.run("bad", api.Question(faults=("crash:1",), network="[sites").problem)
