@@ -151,6 +151,13 @@ class Proved:
     def gates(self) -> Any:
         return self._copy.gate
 
+    def writers(self, node: int) -> list[int]:
+        """The sender of each message to this node."""
+        stride, heard = self.group.stride, 0
+        for gate in self.gates[node * stride : (node + 1) * stride]:
+            heard |= gate.reads if gate.terms else 0
+        return [slot // stride for slot in slots(heard) if slot // stride != node]
+
     def net(self) -> Net:
         return _read(self.group, self.gates)
 
@@ -203,6 +210,21 @@ class Walk:
         native.heat = tactics.heat * length**tactics.symmetric_heat
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
+
+    def prove(self) -> None:
+        """Begins a full proof of the net, which the next run carries on."""
+        lib.walk_prove(self._walk)
+
+    @property
+    def delay(self) -> int:
+        """Of its net, on a network."""
+        return int(lib.walk_delay(self._walk))
+
+    def shun(self, senders: dict[int, int], toll: float) -> None:
+        """Each of these nodes pays the toll for each message from its mask of senders."""
+        self._tactics.toll = toll
+        for node in range(self.group.size):
+            self._tactics.shunned[node] = self.group.slots_of(slots(senders.get(node, 0)))
 
     def drift_to(self, messages: int) -> None:
         """Seek this many messages instead of the fewest. With 0, begin a new descent."""
@@ -288,6 +310,7 @@ def _read(group: Group, gates: Any) -> Net:
 
 _REAL_TACTICS = [
     "unit",
+    "focus",
     "heat",
     "again",
     "twins",
@@ -304,6 +327,7 @@ _WHOLE_TACTICS = [
     "probe_gap",
     "anchor_gap",
     "mutants",
+    "hunts",
     "patience",
     "calm",
     "proof_gap",

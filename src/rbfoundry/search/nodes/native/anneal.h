@@ -8,6 +8,7 @@ enum {
     FIRST_SCENARIOS = 128,
     ANCHORS = 12,
     ANCHOR_SPACING = 4, /* messages */
+    PRICE_SPACING = 2,  /* units, on a network */
     PROBE_WORK = WORDS - 1,
     DENSITIES = 3,
     NOISE_BYTES = 1024,
@@ -25,7 +26,7 @@ struct Walk {
     Replay replays[2];        /* on the first block: of the net, and of the edit on trial */
     Lanes critical[2][SLOTS]; /* lanes in which a change in what a signal sends was seen to break the net */
     Lanes changed[2][SLOTS];  /* by the edit on trial, at the signals that it touched */
-    Block mutants;
+    Block mutants, hunters;
     Clocks clocks; /* on a network: the silent sets that have been seen to make a net late */
     uint8_t noise[DENSITIES]
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
@@ -41,14 +42,17 @@ struct Walk {
     uint8_t order[SLOTS];     /* the signals as they fire without faults, which makes fixed points quick */
     int messages, depth;
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
+    Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
         trusted;        /* the clock counts work */
     int proving, steps; /* the next placement, and the most steps so far */
+    int posted;         /* the placements that hunters have been given so far */
     int next_clock;     /* the lane that the next such set takes */
     int doubts;         /* refutations since the last proof */
     bool brief;         /* the proof under way */
+    bool punctual;      /* on a network: an anchor has kept the limits, so all later ones must */
     bool unprobed;
     Block blocks[];
 };
@@ -157,6 +161,7 @@ static inline float price_of(const Walk *walk, int messages) {
 static inline void adopt(Walk *walk, int messages, float price, float penalty) {
     walk->messages = messages, walk->price = price, walk->penalty = penalty, walk->current ^= 1;
     walk->late = walk->trial_late;
+    if (penalty == 0) walk->suspects = 0;
     for (int index = 0; index < walk->block_count; index++)
         walk->blocks[index].beaten = walk->blocks[index].trial;
     if (--walk->trusted > 0) return;
@@ -239,7 +244,9 @@ static inline void try_move(Walk *walk) {
     Dice *dice = &walk->dice;
     const Tactics *tactics = net->tactics;
     begin_edit(net);
-    bool viable = make_move(net, dice, ~(Slots)0, roll_chance(dice, tactics->twins));
+    bool focused = tactics->focus > 0 && walk->suspects && roll_chance(dice, tactics->focus);
+    bool viable =
+        make_move(net, dice, focused ? walk->suspects : ~(Slots)0, roll_chance(dice, tactics->twins));
     while (viable && !net->shuffled && roll_chance(dice, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
         viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
@@ -273,6 +280,9 @@ static inline void try_move(Walk *walk) {
     }
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     if (net->shuffled) walk->trusted = 0;
+    if (penalty > walk->penalty)
+        EACH_SLOT (slot, net->touched)
+            walk->suspects |= net->own[net->owner[slot]];
     adopt(walk, messages, price, penalty);
     walk->unprobed = true, walk->progress->accepted++;
 }

@@ -21,6 +21,7 @@
 #include "clocks.h"
 
 #include "anneal.h"
+#include "hunt.h"
 
 /* Replays mutants of one block's scenarios, each with a few faulty messages and locks changed. If one beats
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
@@ -88,13 +89,20 @@ static bool survives(Walk *walk, int mutants) {
     int probes = mutants / LANES + 1;
     while (walk->penalty == 0 && probes-- && !probe(walk))
         ;
+    for (int hunts = walk->net.tactics->hunts; walk->penalty == 0 && hunts-- && !hunt(walk);)
+        ;
     return walk->penalty == 0;
 }
 
 /* Makes the net the newest anchor. The one before is kept too if that is the first, or has led well down. */
 static void drop_anchor(Walk *walk) {
     Anchor *top = &walk->anchors[walk->depth];
-    int spacing = ANCHOR_SPACING * walk->net.tactics->unit;
+    int spacing = walk->net.group.links ? PRICE_SPACING * walk->net.tactics->unit : ANCHOR_SPACING;
+    if (walk->net.group.links && walk->depth == ANCHORS - 1) { /* a long descent forgets every other one */
+        for (int kept = 1; 2 * kept - 1 < ANCHORS; kept++)
+            walk->anchors[walk->depth = kept] = walk->anchors[2 * kept - 1];
+        top = &walk->anchors[walk->depth];
+    }
     if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
@@ -168,6 +176,7 @@ static void try_anchor(Walk *walk) {
                        tactics->audit_states))
             return;
     drop_anchor(walk);
+    walk->punctual = walk->net.group.links && !walk->late;
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
     if (!progress->lowest || rank_of(walk) < progress->lowest)
@@ -180,6 +189,11 @@ static void try_anchor(Walk *walk) {
         walk->proving = walk->steps = 0, walk->proof_began = walk->clock, walk->brief = !full;
 }
 
+static void begin_proof(Walk *walk) {
+    index_readers(&walk->refuter);
+    walk->proving = walk->steps = walk->brief = 0, walk->proof_began = walk->clock;
+}
+
 void walk_run(Walk *walk, int work) {
     Net *net = &walk->net;
     Progress *progress = walk->progress;
@@ -188,9 +202,13 @@ void walk_run(Walk *walk, int work) {
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
-        bool hopeful = walk->unprobed && walk->penalty == 0;
+        bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
         if (walk->proving != NOT_PROVING) {
             continue_proof(walk);
+        } else if (progress->concluding) {
+            go_back(walk);
+            if (!(progress->concluding = walk->depth)) return;
+            begin_proof(walk);
         } else if (hopeful && (!progress->lowest || rank_of(walk) < progress->lowest ||
                                walk->messages < walk->anchors[walk->depth].messages ||
                                walk->clock - walk->anchored > tactics->anchor_gap)) {
@@ -214,7 +232,19 @@ void walk_start(Walk *walk, const Gate *gates) {
     walk->anchors->messages = messages_of(&walk->net), walk->proving = NOT_PROVING;
     int lanes = walk->net.group.links ? CLOCKS : walk->pinned;
     walk->late_price = fminf(walk->net.tactics->late_price / lanes, walk->net.tactics->weight);
-    walk->unprobed = true, walk->depth = walk->doubts = 0, walk->anchored = walk->clock;
+    walk->unprobed = true, walk->depth = walk->doubts = walk->punctual = walk->progress->concluding = 0,
+    walk->anchored = walk->clock;
+}
+
+int walk_delay(const Walk *walk) {
+    return slowest_run(&walk->net, walk->order).delay;
+}
+
+void walk_prove(Walk *walk) {
+    reassess(walk);
+    while (is_late_after_all(walk))
+        ;
+    begin_proof(walk);
 }
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */
@@ -240,6 +270,11 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         EACH_SLOT (slot, net->own[node])
             net->owner[slot] = node;
     }
+    for (int inputs = 0; inputs <= MOST_INPUTS; inputs++)
+        for (int count = 0; count <= MOST_COUNT; count++)
+            net->tails[inputs][count] =
+                !count || !inputs ? !count
+                                  : (net->tails[inputs - 1][count] + net->tails[inputs - 1][count - 1]) / 2;
     for (int density = 0; density < DENSITIES; density++)
         for (size_t byte = 0; byte < sizeof *walk->noise; byte++)
             walk->noise[density][byte] =
@@ -252,6 +287,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
         store(walk, walk->room + index - hostile, &scenario);
     }
     if (group->links) set_clocks(&walk->clocks, net, 0);
+    if (group->links) post_hunters(walk, LANES);
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
         Scenario scenario = silence(walk->placements[drawn % larger(hostile, 1)]);
