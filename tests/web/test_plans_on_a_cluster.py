@@ -5,9 +5,13 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from rbfoundry import api
+from rbfoundry.core.model import Model
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import undelayed
 from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import ANSWERS, COSTS, FOLDER, known_plans, load_plan, problem_of
 from tests.launch.test_local_cluster import site, until  # noqa: F401
@@ -200,3 +204,33 @@ def test_searches_on_networks_outlive_a_worker_a_coordinator_and_the_leader(site
 
         build = requests[0].plans[0].proof.rechecker_build
         assert set(names) <= set(client.withdraw(build, dry_run=True).requests)
+
+
+def test_proofs_serve_a_network_and_its_next_tariff_and_are_redone_after_a_restore(site):  # noqa: F811
+    pair = problem_of("pair-8")
+    question = api.Question(0, pair.faults, network=pair.network_text, seconds=0)
+    with site.up() as client:
+        assert client.search(question).answer.outcome == "none-found"
+        protocol = client.search(api.Question(8, pair.faults, 200, first=True)).answer.protocols[0]
+        plans = client.search(question).plans
+        for at, plan in enumerate(plans):
+            network = pair.network.ranked(pair.ranks[at:] + pair.ranks[:at])
+            assert plan.price <= undelayed(parse(protocol.source, Model(8, 1)), network).price
+        assert len(plans) == 8
+
+        cheapest = client.search(replace(question, seconds=600)).plans[0]
+        dearer = pair.network_text.replace("price = 20", "price = 30")
+        again = client.search(replace(question, network=dearer))
+        assert cheapest.optimal and again.plans[0].price > cheapest.price
+        report = client.show(key := again.plans[0].key)
+        assert report.problem.network_text == pair.network_text
+        assert len({one.text_digest for one in report.rechecks}) == len(report.rechecks), "none was repeated"
+        site.run("ledger", "backup", site.root / "backup", "--data", site.data)
+    site.run("down", "--data", site.data)
+
+    site.data = site.root / "restored"
+    site.run("ledger", "restore", site.root / "backup", "--data", site.data)
+    with site.up() as client:
+        until(lambda: client.request(again.id).answer.outcome == "found")
+        assert client.request(again.id).plans == again.plans
+        assert client.show(key).standing == "verified"
