@@ -164,7 +164,10 @@ def test_a_request_is_exported_under_all_of_its_models(tmp_path, monkeypatch):
         reports[verdict.key] = api.KeyReport(verdict.key, 5, model.fault, saved_text, "verified", (saved,))
         proofs.append(SimpleNamespace(key=verdict.key))
     answer = api.Answer("found", (api.Found(proofs[0].key, 0, 0, text, tuple(proofs)),))
-    client = SimpleNamespace(show=reports.get, request=lambda name: SimpleNamespace(id=name, answer=answer))
+    client = SimpleNamespace(
+        show=reports.get,
+        request=lambda name: api.Request(name, "ada", api.Question(5), "done", 0, answer=answer),
+    )
     monkeypatch.setattr(export_command, "consulted", lambda *_, **__: contextlib.nullcontext(client))
     assert export("--request", "r", "--out", tmp_path / "all").exit_code == 0
     files = contents(tmp_path / "all")
