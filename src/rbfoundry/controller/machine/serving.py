@@ -19,9 +19,10 @@ from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Receiv
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
+_FAST, _FAST_WINDOW = 2 << 20, 256 << 10  # a link that has once carried so much a second keeps this window
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
-_JITTER = 0.25  # seconds; late round trips that end sooner are no queue
+_JITTER = 0.1  # seconds; late round trips that end sooner are no queue
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
@@ -33,9 +34,11 @@ class _Flow:
     def __init__(self) -> None:
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
         self.window, self.in_flight = _LEAST_WINDOW, 0
-        self.frames: dict[int, tuple[int, float]] = {}  # in flight, by nonce: its bytes, and when it was sent
+        # In flight, by nonce: its bytes, all that was in flight with it, and when it was sent.
+        self.frames: dict[int, tuple[int, int, float]] = {}
         self.round_trip = _LONGEST_TRIP  # the shortest
-        self.late_since = self.least_late = math.inf  # since when all have been late, and the least of them
+        self.late_since = math.inf  # since when every round trip has been late
+        self.least = _LEAST_WINDOW
 
     @property
     def portion(self) -> int:
@@ -45,26 +48,22 @@ class _Flow:
     def acknowledge(self, nonce: int, now: float) -> None:
         filled = 2 * self.in_flight >= self.window
         while nonce in self.frames:
-            size, sent_at = self.frames.pop(next(iter(self.frames)))
+            size, flight, sent_at = self.frames.pop(next(iter(self.frames)))
             self.in_flight -= size
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
+            if size and flight >= _FAST * (
+                now - sent_at
+            ):  # on such a link, delay means a busy peer or a loss
+                self.least = _FAST_WINDOW
             if delay <= _TARGET:
-                self.late_since = self.least_late = math.inf
-                if delay < _TARGET / 2 and filled:
-                    self.window = min(_MOST_WINDOW, self.window + size)
-                continue
-            self.late_since, self.least_late = min(self.late_since, now), min(self.least_late, delay)
-            if self.window > _LEAST_WINDOW and sent_at >= self.late_since + _JITTER:
-                self.window, self.late_since, self.least_late = (
-                    max(_LEAST_WINDOW, self.window // 2),
-                    now,
-                    math.inf,
-                )
-            elif self.window == _LEAST_WINDOW and sent_at >= self.late_since + 4 * _JITTER:
-                # So little cannot be the cause. The peer is busy, or the route has changed.
-                self.round_trip = min(self.round_trip + self.least_late, _LONGEST_TRIP)
-                self.late_since = self.least_late = math.inf
+                self.late_since = math.inf
+                self.window += size if filled and delay < _TARGET / 2 else 0
+            elif sent_at >= self.late_since + _JITTER:
+                self.window, self.late_since = self.window // 2, now
+            else:
+                self.late_since = min(self.late_since, now)
+            self.window = min(max(self.window, self.least), _MOST_WINDOW)
 
 
 class Serving:
@@ -79,8 +78,8 @@ class Serving:
 
     def _ping(self, flow: _Flow, size: int) -> Ping:
         nonce = int.from_bytes(self._context.world.random_bytes(7))
-        flow.frames[nonce] = size, self._context.now
         flow.in_flight += size
+        flow.frames[nonce] = size, flow.in_flight, self._context.now
         return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
