@@ -3,6 +3,7 @@
 `correct` names the members of the newest certificate that run and do not lie. The rest are within its model.
 """
 
+from collections import Counter
 from functools import cache, partial
 
 from testbed.controller.judge.record import MISSED, Line, Violation
@@ -57,6 +58,13 @@ def _is_flooded(record, lane):
     heads = record.heads(lane)
     if len(heads) < 2:
         return False
+    if (
+        lane[0] not in record.liars
+    ):  # its highest branch is no fork, however long, except where another meets it
+        places = Counter(each.place for each in record.lane(lane))
+        main = {each.hash for each in record.ancestry(max(heads, key=lambda head: head.place))}
+        forks = (each for each in record.lane(lane) if each.hash not in main or places[each.place] > 1)
+        return sum(each.size for each in forks) >= FLOOD_SHARES * record.share
     trunk = set.intersection(*({each.hash for each in record.ancestry(head)} for head in heads))
     trunk -= {each.hash for head in heads for each in record.window(head)}
     return (
@@ -129,12 +137,24 @@ def counts_are_true(record, correct):
                 raise Violation("missed count", text)
 
 
+def _is_missed(record, member, line):
+    account = _Account(record, member)
+    return (
+        line not in account.got and account.reports(member) and account.may_miss(record.batches[line.batch])
+    )
+
+
 def all_are_answered(record, correct):
-    """What a correct member was given since it last started is refused, or accepted and confirmed."""
+    """What a correct member was given since it last started is refused, or accepted and confirmed.
+
+    After a lost folder, a line that it has accepted at a place that was old already may be `missed` instead.
+    """
     for member in correct:
         program = record.programs[member]
         for each in program.sent:
             if each.life == len(program.lives) - 1 and not each.refused and each.confirmed_at is None:
+                if each.line and program.losses() and _is_missed(record, member, each.line):
+                    continue
                 lacking = "confirmed" if each.line else "accepted"
                 raise Violation("answered", f"{member} has not {lacking} {each.payload[:30]}")
 
