@@ -9,8 +9,8 @@ A test may ask less than before only by a loss that the design states. Most do. 
 |---|---|---|
 | A member that has skipped part of a lane says nothing when its peers later deliver a fork at a skipped place | It had 12 lines and was told of 88, of 101. The old `test_parcels.py` demanded 101 | Open |
 | The count in `missed` is too low after a member has delivered a line of another branch | It lacked 56 lines and was told of 55. The manual says "up to `count`" | Open |
-| A member waits ten seconds for an absent peer before it skips, which outlasts the nine quiet seconds at the end of `chaos controllers` | Bracha, n=4, `--rate 100 --seed 31001` broke promise 9, by the judge as it was before this reading. A member lacked 68 of the liar's lines and showed itself `behind`. The cause was read from the code and the history | Open. The seed held once on a later machine, which has the same wait. The limit was not changed |
-| After a lost folder, an origin signs on a branch that passes its own accepted line by | Seed 900472, one of 4,000, with the stricter check of order below | Open, and also found on real processes |
+| A member waits ten seconds for an absent peer before it skips, which outlasts the nine quiet seconds at the end of `chaos controllers` | Bracha, n=4, `--rate 100 --seed 31001` broke promise 9, by the judge as it was before this reading. A member lacked 68 of the liar's lines and showed itself `behind`. The cause was read from the code and the history | Fixed in the machine, which now waits seven seconds. The seed then held. The test's limit was not changed |
+| After a lost folder, an origin signs on a branch that passes its own accepted line by | Seed 900472, one of 4,000, with the stricter check of order below | Also found on real processes. The seed passes since the next change to the origin |
 
 The first two fail `test_sleepers.py` when `forks_at` is 0, and the second also when it is 1. Those values belong in the two tests once the faults are fixed.
 
@@ -54,6 +54,7 @@ Every old test file and every controller script in the five folders of reports h
 | A false first start excuses any repeat, and a confirmed line is owed across a change of roster only if a correct member has delivered it | Wider than the design. Scripted scenarios cover both, and the seeds do not |
 | Closing is final only while no later epoch has too many liars | Sound. Too many liars are an honest set |
 | A restored origin may miss its own line | Sound, and a stated loss |
+| `confirmed` may rest on a quorum of any certificate up to the member's latest | Needed for an epoch that is passed within one commit. It also admits those that the member slept through |
 | `replayed` is judged by the origin's word, and health by the start that showed it | Sound |
 
 The judge was not changed in this reading. The first two corrections were tried as a patch, on seeds 900000 to 903999.
@@ -87,4 +88,4 @@ In `test_questions.py`, three expectations follow new keys and wording, and one 
 - **About half:** the old `parcels`, `stranded`, `endorsements` and `lone_pruner`.
 - **Names only, or only their row in a table:** the other old files, among them `catching_up`, `scenarios`, `greetings`, `unsigned`, `open_limits` and `liars`. The ports for certificates, upgrades, rollouts, disks, pipes and links, which the tables describe, were not compared line by line.
 - **Reports:** seventeen were read in summary. No old script was read or run.
-- **Not read:** the simulator's network, fate, tap, mutants and judge of frames, and changes to its judge after 3db32e93.
+- **Not read:** the simulator's network, fate, tap, mutants and judge of frames, and changes to its judge after fd78b1f9.
