@@ -1,8 +1,11 @@
 """The most that one liar can cost the others, and the orders and replays that must hold in odd moments."""
 
+import pytest
+
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.machine import batches, wire
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.machine.rig import Rig
 from tests.controller.simulation.situations import a_signs_a_slot_twice, is_a, liar_in
@@ -229,3 +232,53 @@ def test_a_replay_on_an_old_copy_lasts_until_the_origin_has_been_met():
     rig.connect("ab")
     rig.run(1)
     assert kinds(rig, last.position) == [(Replayed, b"2")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version has its batch's certificate")
+def test_versions_rise_across_the_lanes_though_one_is_full_when_the_certificate_changes():
+    rig = Rig("abc", "crash:1,uniform", "majority-ack", share=512)
+    rig.cut("a")
+    for payload, urgent in (b"1", False), (b"2", False), (b"3", True):
+        rig["a"].broadcast(payload, urgent)
+        rig.run(0.01)
+    rig.certify("abc", "crash:1,uniform", "majority-ack")
+    rig.give("b")
+    rig.run()
+    rig.connect("abc")
+    rig.run(5)
+    assert versions(rig) == [b"1", b"2", b"3"]
+
+
+def test_an_origin_whose_branch_has_become_old_waits_for_the_round():
+    world = World.running("liar-4", share=SHARE)
+    world.send("a", 10, size=20_000)
+    world.run(4)
+    world.lose_folder("a")
+    world.hold("bcd", "a", trap=is_a(wire.Batch))
+    world.start("a")
+    lines = world.send("a")
+    world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
+    world.mend()
+    world.run(2)
+    lines += world.send("a")
+    world.run(60)
+    assert world.got("b")[-2:] == lines
+
+
+def test_a_member_is_behind_while_it_fills_a_gap_that_its_peers_are_past():
+    world = World.running("liar-4", share=SHARE)
+    world.cut("c")
+    world.send("a", 30, size=200_000, gap=0.1)
+    world.throttle("abd", "c", Throttle(200_000))
+    world.mend()
+    world.run(20)
+    assert len(world.got("c")) < 30
+    assert (world.shows("a", "c"), world.shows("c", "c")) == ("behind", "behind")
+
+
+def test_delay_does_not_close_the_window_of_a_link_that_has_been_fast():
+    world = World.running("pair")
+    world.send("a", size=1 << 20, gap=1)
+    world.network.route("b", "a").latency = 0.1
+    lines = world.send("a", 5, 1 << 20)
+    world.run_until(lambda: world.got("b")[1:] == lines, 4)

@@ -73,14 +73,17 @@ class Deliveries:
     ) -> Generator[bool, None, None]:
         lane.walks = True
         path = yield from self._find(lane, head, header)
+        filled = None
         if path.gap and path.before and when_stable:
-            yield from self._fill(lane, path.before)
+            filled = yield from self._fill(lane, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
         lane.walks = False
         if header and lane.is_old(head) and (lane.state.highest or NOWHERE) < head:
             self._chains.add_head(lane, head, header, None)  # a later member needs an honest set for it too
+        if filled and filled != head and (path.waypoints or self._chains.is_head(lane, head)):
+            self._chains.drop_head(lane, filled)  # the headers have shown it to be an ancestor
         if when_stable:
             self._age(lane, head)
             when_stable()
@@ -128,23 +131,24 @@ class Deliveries:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, last: Ref) -> Iterator[bool]:
-        """Deliver what the peers still have of a gap. The member goes on voting and following meanwhile."""
+    def _fill(self, lane: Lane, last: Ref) -> Generator[bool, None, Ref | None]:
+        """Deliver what the peers still have of a gap, and return the last of it. Voting goes on meanwhile."""
         context, highest = self._context, lane.state.highest_header
-        lane.gap, lane.gap_since, lane.walks, begun = last, context.now, False, False
+        lane.gap, lane.gap_since, lane.walks, filled = last, context.now, False, None
         lane.outpaced_at = (highest.size if highest else 0) + max(
             2 * context.share, context.limits.history_bytes // 4
         )
         for ref, length in reversed((yield from self._fetching.trace(lane, last))):
             whole = yield from self._fetching.stretch(lane, ref, length)
-            if begun and not whole:  # the holders prune faster than they serve
+            if filled and not whole:  # the holders prune faster than they serve
                 break
             if self._chains.record(lane, ref):
-                begun = lane.walks = True
+                filled, lane.walks = ref, True
                 yield from self._follow(lane, (yield from self._find(lane, ref, None)))
                 self._age(lane, ref)
                 lane.walks = False
         lane.gap, lane.walks = None, True
+        return filled
 
     def report(self, lane: Lane, ref: Ref, lines: int) -> None:
         """Say that the broadcasts up to this batch are missed. `lines` is the running total there."""

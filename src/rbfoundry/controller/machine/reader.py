@@ -90,6 +90,9 @@ class Readers:
         self._seen[lane] = max(self._seen.get(lane, NOWHERE), ref.place)
 
     def seen(self, id: int) -> Place:
+        """The lane's bound so far. What comes onto the disk after its origin has spoken does not count."""
+        if id in self._told:
+            return self._seen[id]
         lane = self.context.lanes.get(id)
         return max(
             self._seen.get(id, NOWHERE), max(lane.state.reach, lane.state.delivered) if lane else NOWHERE

@@ -296,7 +296,9 @@ class Vouching:
         saved = tally.saved
         if ref.slot >= saved.stable_slots or ref in tally.unsettled:
             return False
-        return ref in saved.stable if ref in saved.tips else self._chains.has_delivered(lane, ref)
+        if ref in saved.tips:
+            return ref in saved.stable
+        return self.covers(lane, ref) if lane.is_skipped(ref) else self._chains.has_delivered(lane, ref)
 
     def _count(self, lane: Lane, tally: Tally) -> None:
         context, chains, saved = self._context, self._chains, tally.saved
@@ -352,7 +354,7 @@ class Vouching:
         context, chains, saved = self._context, self._chains, tally.saved
         self._confirm(lane, ref)
         tally.settling.discard(ref)
-        tally.stale |= bool(tally.lacking)  # some may now be old
+        tally.stale |= any(map(lane.is_old, tally.lacking))
         tally.owe(ref.slot + 1, context.now, context.timing.overdue)
         chains.remove_ancestors(lane, ref, tally.unsettled)
         if ref in saved.tips:
@@ -367,18 +369,10 @@ class Vouching:
     def _probe(self, lane: Lane, tally: Tally) -> None:
         """Ask about one batch at a time, in turn, and ask a peer again only after news from it."""
         context, counted = self._context, tally.counted
-        open_claims = [
-            [
-                ref
-                for ref in claims
-                if not self._chains.record(lane, ref) or ref.slot < tally.saved.stable_slots
-            ]
-            for claims in tally.claims.values()
-        ]
         mine = [tip for tip in tally.saved.tips if tip not in tally.saved.stable]
         mine += [next(iter(tally.unsettled))] if tally.unsettled else []
         questions = []
-        for refs in (mine, *open_claims):
+        for refs in (mine, *tally.claims.values()):
             for ref in refs:
                 known, asked = counted.get(ref, 0), tally.probed.get(ref, 0)
                 links = [
