@@ -17,7 +17,7 @@ before the new machine existed, and imports nothing of the controller.
 | How a mutant is planted | A piece of one method's source is replaced, and the method's code swapped | A patched function for each, as before, which took 597 lines |
 | What catches a mutant in CI | A scripted scenario | A pinned seed. Its story changes with every change of the machine |
 
-A run takes about 60 ms on a busy machine.
+A run takes about 75 ms on a busy machine.
 
 ## What it found in the first machine
 
@@ -60,6 +60,10 @@ The runs changed four times after a failure.
 - After a closing the runs keep an honest set of members that have the history, as `keys` demands. Without that, 8 of 25,000 seeds fail: in the two that were read, a new member
   silently lacks a closed batch that only its origin still names, until that origin broadcasts again.
 - At the repair, a link is reset if it has more than ten seconds queued, whose frames' times the simulator had already fixed (41267).
+
+A second reader then found the judge too lenient in three places. It excused an origin's order for ever after one lost folder, which hid a wrong order; it now checks
+every pair of lines that one folder accepted. It called a correct origin flooded after one dead head and four shares of traffic; it now leaves out the highest branch. And it
+checks no count where a lane has forked, which hid a silent lack of a fork's lines. That gap is still there, and only scripted scenarios cover it.
 
 ## Scenarios that were corrected
 
