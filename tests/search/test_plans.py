@@ -175,3 +175,12 @@ def test_a_known_plan_is_the_same_plan_after_being_a_net(name):
     for known in {plan.source: plan for plan in known_plans(name)}.values():
         net = to_net(parse(known.source, known.problem.adversary))
         assert PlanReferee(known.problem, patient_check).judge(net) == known.costs[:3]
+
+
+def test_a_group_too_small_for_a_vote_gets_a_plan():
+    problem = Problem.on_network(
+        'lan = { price = 3, delay = 1 }\n[sites]\na = ["a1", "a2"]\n', ["byzantine:1"]
+    )
+    [found] = until(patient_searcher(problem, 1), bool)
+    assert found.charges.price == 3
+    assert_proven(problem, found)

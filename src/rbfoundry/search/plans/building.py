@@ -14,6 +14,7 @@ from random import Random
 from typing import NamedTuple
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
+from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery
 from rbfoundry.search.nodes.tactics import Tactics
@@ -99,7 +100,24 @@ class Builder:
         yield from self._thin(
             tellers, lambda some: self._flaws(draft, some) <= flaws, _TELLER_TRIES * thinning
         )
-        return Built(flaws, self._net(draft, self._word(tellers)))
+        net = self._net(draft, self._word(tellers))
+        return Built(flaws, self._patched(net) if flaws[0] else net)
+
+    def _patched(self, net: Net) -> Net:
+        """A net with flaws may have a node that can never deliver, from which no walk can start.
+
+        So each node also passes on the first echo that it hears, and delivers then if it has no other way.
+        """
+        gates, linked = dict(net.gates), self._layout.linked
+        for node in range(1, self._layout.n):
+            heard = ORIGIN if linked[0] >> node & 1 else linked[node] & ~(1 << node)
+            gates[WIDTH * node + ECHO] = _terms([Count(1, heard)], ECHO, relay=False)
+        for node in range(self._layout.n):
+            gates[delivery(node)] = _terms([Count(1, linked[node])], ECHO)
+        hopeful = without_dead_gates(
+            Net(net.size, gates | {slot: gate for slot, gate in net.gates.items() if slot % WIDTH})
+        )
+        return hopeful or Net(net.size, gates).pruned()
 
     def _flaws(self, draft: _Draft, tellers: Senders) -> tuple[int, int]:
         told = self._word(tellers)
