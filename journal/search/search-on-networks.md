@@ -28,7 +28,7 @@ Repairing a wrong start was the prototype's weak point. On a ring with outages, 
 from "the origin's site crashed and my neighbour lies", and only in the first will the others follow it. A third signal, "I am sure that all will be ready", gets round that.
 
 Every count can then be worked out. A set of ready nodes is *stuck* if it makes no further node ready. With a family of sets as one integer, all the stuck sets of a placement take 16 ANDs of 8 KB, and the least
-safe count over any senders follows. A build takes 5 to 40 ms before thinning, and the checker verified every flawless one that it was given.
+safe count over any senders follows. A build takes 5 to 40 ms before thinning, and the checker has failed no flawless one.
 
 | Change | Gain by itself |
 |---|---|
@@ -36,7 +36,7 @@ safe count over any senders follows. A build takes 5 to 40 ms before thinning, a
 | Drawing a floor for the quorums | `ring-15` from no right net to one in every run. The first node to choose had taken quorums so small that the others could have none |
 | Thinning the start | After 6 s, `hard-ring-16` from 5.25 to 2.25, and `ring-15` from 2.50 to 1.80 |
 | As few voters as will do | After 2.5 s, `mesh-12-outage` from 1.64 to 1.39, and `mesh-12` from 2.02 to 1.46 |
-| The origin's broadcast counts as its word that it is ready, and its own site may stay out of the core | The meshes within 34 ms, from one run of eight to all eight. I made both changes at once |
+| The origin's broadcast counts as its word that it is ready, and its own site may stay out of the core | The meshes within 34 ms, from one run of eight to all eight. I made those at once with retrying late builds and cheaper messages for late lines |
 | The core's order, its size, and whether outsiders overhear it | Nothing, in 240 runs. Picking voters at random was worse: 1.45 against 1.28 |
 
 The outline of that start is Bracha's, with a round added. I tried to do without it: one signal a node, with just the messages that Theorem N3 asks for, which is what the best plans look like. In 24 runs the walk
@@ -68,7 +68,7 @@ the exact search. A flaw that it finds in 500 to 1,000 states often takes 100 hu
 - **Tuning.** A regression over 70 constants in 300 runs from stored nets had no effect over 2.6 standard errors. Heat, unit, weights, kicks, tolls and the focus of repairs each moved the result by under 2% in 1.2 s.
   So I have no evidence for the six edits for networks, or for the tolls, one by one. They are kept because nothing spoke against them.
 - **Sharing sooner.** Holding finds for 0.03 s in place of 0.25 s gave 1.29 against 1.26, for teams of eight.
-- **A high price on lateness from the first.** It froze the walk. A late line now counts messages at a tenth until it is timely, and never anchors on a late net again.
+- **A price on lateness, alone.** From starts that were late, 12 runs of 12 found nothing on the three tightest limits, so starts are now built within the limit where they can be. A late line now counts messages at a tenth until it is timely, and never anchors on a late net again.
 
 ## The roofline
 
@@ -79,8 +79,8 @@ the exact search. A flaw that it finds in 500 to 1,000 states often takes 100 hu
 | A state of the exact search | About ten gates of ten instructions: 0.01 µs | 0.3 to 0.5 µs |
 
 The floors are estimates from instruction counts. In the first seconds the time goes to the exact search (34%), replays (23%), hunts (9%), rewiring (4%) and Python (under 10%). Keeping every block's last replay,
-so that an edit of a delivery replays no signal, gave the same walk in 14% less time. I stopped there, 10 to 30 times above the floor, because prices fall only with the logarithm of time: halving the proofs' share gave less than
-any one change to the start.
+so that an edit of a delivery replays no signal, gave the same walk in 14% less time. I stopped there, 10 to 30 times above the floor, because prices fall slowly with time, and the changes to the start gave
+more than a walk twice as fast would have.
 
 ## Records that came back wrong
 

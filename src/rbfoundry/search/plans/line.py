@@ -44,6 +44,7 @@ class PlanLine:
         if not self.walk.start(net):
             return False
         self.best, self.idle, self.dropped = None, 0, False
+        self.walk.shun({}, 0)  # It may have been stopped in a drift.
         if is_right:
             self.walk.prove()
         return True

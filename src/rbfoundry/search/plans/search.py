@@ -54,7 +54,7 @@ class PlanSearch:
     def _run(self) -> Iterator[None]:
         tactics, slices = self._tactics, self._slices
         while True:
-            if self._leader:
+            if self._leader and self._leader[0] < self._bar:
                 yield from self._take_up(self._leader[1])
             elif self._guesses and slices[_ADAPTED] <= tactics.adapted_share * slices.total():
                 yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
