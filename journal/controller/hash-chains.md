@@ -52,7 +52,7 @@ We considered counting all that a lane must keep, against one limit. A liar coul
 
 **Trusting the socket's back-pressure.** The queue of a slow uplink lies outside the member, and with frames of 64 KiB a source below 25 kB/s seemed to send nothing. Bodies now keep a window that follows the round trip. Counting pieces in the acknowledgement let a liar open the window, so it echoes a nonce.
 Halving on every late round trip made alarms back up for seconds on starved processors, so small batches now pass the window. On links that stalled for 80 ms in every 160, a member that had fallen behind got only half the traffic.
-Cutting only after longer delays did not help, since the window never grew. Letting the base round trip drift upward did not help either, and held alarms up on slow uplinks. What worked is a floor of 256 KiB for a link that has once been fast.
+Cutting only after longer delays did not help, since the window never grew. Letting the base round trip drift upward did not help either, and held alarms up on slow uplinks. What worked is a floor of 256 KiB for a link that has once been fast. A new connection has never been fast, so the delay of a frame that travels alone, with nothing in flight on any link, is also discounted.
 
 **Any progress is good enough.** A liar that served just over 64 KiB a second kept a member behind for good. Sources are now timed, and one that is twice as fast takes over.
 

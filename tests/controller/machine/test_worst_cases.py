@@ -282,3 +282,10 @@ def test_delay_does_not_close_the_window_of_a_link_that_has_been_fast():
     world.network.route("b", "a").latency = 0.1
     lines = world.send("a", 5, 1 << 20)
     world.run_until(lambda: world.got("b")[1:] == lines, 4)
+
+
+def test_delay_that_even_a_lone_frame_meets_does_not_keep_the_window_closed():
+    world = World.running("pair")
+    world.network.route("b", "a").latency = 0.1
+    lines = world.send("a", 2, 1 << 20)
+    world.run_until(lambda: world.got("b") == lines, 4)

@@ -7,7 +7,9 @@ to the round trip.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
@@ -23,9 +25,17 @@ _FAST, _FAST_WINDOW = 2 << 20, 256 << 10  # a link that has once carried so much
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
+_JITTER_MEMORY = 10  # seconds
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
+
+
+class _Sent(NamedTuple):
+    size: int
+    flight: int  # all that was in flight on its link with it
+    at: float
+    alone: bool  # hardly anything was in flight on any link, so a delay is not this member's doing
 
 
 class _Flow:
@@ -34,9 +44,9 @@ class _Flow:
     def __init__(self) -> None:
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
         self.window, self.in_flight = _LEAST_WINDOW, 0
-        # In flight, by nonce: its bytes, all that was in flight with it, and when it was sent.
-        self.frames: dict[int, tuple[int, int, float]] = {}
+        self.frames: dict[int, _Sent] = {}  # in flight, by nonce
         self.round_trip = _LONGEST_TRIP  # the shortest
+        self.jitter: deque[tuple[float, float]] = deque(maxlen=4)  # lone frames' delays, and when
         self.late_since = math.inf  # since when every round trip has been late
         self.least = _LEAST_WINDOW
 
@@ -48,10 +58,13 @@ class _Flow:
     def acknowledge(self, nonce: int, now: float) -> None:
         filled = 2 * self.in_flight >= self.window
         while nonce in self.frames:
-            size, flight, sent_at = self.frames.pop(next(iter(self.frames)))
+            size, flight, sent_at, alone = self.frames.pop(next(iter(self.frames)))
             self.in_flight -= size
             self.round_trip = min(self.round_trip, now - sent_at)
             delay = now - sent_at - self.round_trip
+            if alone and delay >= _TARGET / 2:  # less is the time that the frame itself takes
+                self.jitter.append((min(delay, _LONGEST_TRIP - self.round_trip), now))
+            delay -= max((each for each, at in self.jitter if now < at + _JITTER_MEMORY), default=0)
             if size and flight >= _FAST * (
                 now - sent_at
             ):  # on such a link, delay means a busy peer or a loss
@@ -79,7 +92,8 @@ class Serving:
     def _ping(self, flow: _Flow, size: int) -> Ping:
         nonce = int.from_bytes(self._context.world.random_bytes(7))
         flow.in_flight += size
-        flow.frames[nonce] = size, flow.in_flight, self._context.now
+        alone = size > 0 and sum(each.in_flight for each in self._flows.values()) <= 5 * _LEAST_WINDOW // 2
+        flow.frames[nonce] = _Sent(size, flow.in_flight, self._context.now, alone)
         return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
