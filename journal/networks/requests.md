@@ -60,7 +60,8 @@ would be told at once that nothing was found. The best plan is now saved whateve
 The first draft also proved one candidate at a time. A cheap find that was too large for the search's own check could hold that place for days, while a checked
 plan waited behind it. The best checked find is now proved beside it.
 
-The default effort is 7 s at 16 nodes, and goes by the square of the size. That was set to fit a target of 10 s, and has not been tuned.
+The default effort is 8 s from 12 nodes up, to fit a target of 10 s, and below that goes by the square of the size. It was first 7 s at 16 nodes and 3.9 s at 12,
+as in the table below, but prices at 12 nodes still fall by 10 to 20% between 4 and 8 s.
 
 ## A new tariff
 

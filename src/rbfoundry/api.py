@@ -154,7 +154,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         On a network it has the nodes in the file's order, and is too slow for an event loop.
         """
         if self.network is UNSET:
-            return Problem.of_models(self.models())
+            return _of_size(self.n, tuple(self.faults))
         return _on_network(self.network, self.n or None, tuple(self.faults), None)
 
     def admits(self, messages: int, steps: int) -> bool:
@@ -191,6 +191,11 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 @lru_cache(maxsize=4096, typed=True)
 def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
     return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
+
+
+@lru_cache(maxsize=4096, typed=True)
+def _of_size(n: int, faults: tuple[str, ...]) -> Problem:
+    return Problem.of_size(n, faults)
 
 
 def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[str, ...] | None) -> Problem:

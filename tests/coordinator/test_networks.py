@@ -98,7 +98,7 @@ class Networked(World):
     def solved(self, text=GOOD):
         self.search("first")
         self.find_plan(text)
-        self.run(4)
+        self.run(5)
         return self.request("first")
 
 
@@ -159,7 +159,7 @@ def test_a_wrong_find_is_never_served_and_bars_no_other():
         not o.search.advice.bars and o.search.advice.rejected for o in world.orders.values() if o.search
     )
     world.find_plan(GOOD)
-    world.run(4)
+    world.run(5)
     assert world.prices("r") == everywhere(price(GOOD))
 
 
@@ -190,7 +190,7 @@ def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
     world, uneven = Networked(), PAIR.replace('"a4"]', '"a4", "a5"]')
     world.search("r", uneven, origins=("b1", "a1"))
     world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
-    world.run(4)
+    world.run(5)
     orders = {
         orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
     }
@@ -214,7 +214,7 @@ def test_an_installed_plan_is_kept_unless_another_is_5_percent_cheaper(line, is_
         "r", network, origins=LOCAL[:3], installed=(*installed, api.InstalledPlan(GOOD, ("a2", "gone")))
     )
     world.find_plan(GOOD, LOCAL, network)
-    world.run(4)
+    world.run(5)
     request, cheap, old = world.request("r"), price(GOOD, LOCAL, network), price(GOOD, SPREAD, network)
     assert cheap < old and world.prices("r") == {"a1": old if is_kept else cheap, "a2": cheap, "a3": cheap}
     assert [plan.origin for plan in request.plans if plan.kept] == ["a1"] * is_kept
@@ -256,6 +256,7 @@ def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_pla
     world.search("r", **options)
     world.find_plan(GOOD, checked=False)
     world.run(3)
+    assert all(o.search.advice.seeds and not o.search.advice.bars for o in world.orders.values() if o.search)
     assert not world.request("r").closed and not world.job(world.holders(PlanJob)[0], PlanJob).local
     world.find_plan(DEAR)
     world.run(3)
@@ -292,7 +293,7 @@ def test_a_dispute_reopens_the_search_and_a_stale_word_closes_nothing():
     world.run(0)
     assert world.request("first").answer.retracted == (key,) and world.sizes()
     world.find_plan(DEAR)
-    world.run(4)
+    world.run(5)
     assert world.prices("r") == everywhere(price(DEAR))
 
 

@@ -76,6 +76,19 @@ def test_a_cancelled_proof_stays_stopped_until_a_request_needs_it(takeover):
     assert world.sizes()
 
 
+def test_background_work_that_has_given_way_to_a_request_is_still_cancelled():
+    world = asked(seconds=1)
+    world.find(FAIR)
+    world.run(1 + 3 * timing.CALM)
+    name = task_for(world, "searching").id
+    world.submit("other", "bob", ("byzantine:2",), 40, 9, seconds=2)
+    world.run(1)
+    assert name not in [task.id for task in overview(world).tasks]
+    assert cancel(world, name, BOB) == api.Cancellation(name, "atlas", True)
+    world.run(timing.OVERDUE)
+    assert list(world.sizes()) == [9]
+
+
 def test_one_cancel_ends_the_resizing_to_all_other_sizes():
     world = asked(seconds=1)
     world.find(FAIR)

@@ -84,7 +84,8 @@ class Requests:
             return earlier
         if question.is_on_network != bool(command.origins and command.origins.each):
             raise InputError("expected origins for a question on a network, and for no other")
-        problem, number = None if command.origins else question.problem(), tables.counts.requests + 1
+        problem = None if command.origins else Problem.of_models(question.models())  # That tests its fields.
+        number = tables.counts.requests + 1
         record = RequestRecord(command.id, number, command.engineer, question, "searching", tables.now)
         if command.origins:
             record = replace(record, origins=plan_requests.begun(tables, command.origins))

@@ -33,7 +33,7 @@ seconds_option = click.option(
     help=(
         "Search this long, unless the answer is optimal sooner; 0 answers from the atlas alone.  "
         "[default: 0.5 to 3.5 s, or about 24 s if nothing fits, once for each size and set of models. "
-        "On a network, 1 to 7 s]"
+        "On a network, 1 to 8 s]"
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")

@@ -10,10 +10,10 @@ from itertools import islice
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import NetworkJob, Origins, RequestRecord, SearchRecord, encode, text_digest
+from rbfoundry.coordinator.family import ADVICE_A_SECOND
 from rbfoundry.coordinator.plan_search import Phase, PlanSearch, PlanWaiter, Spelling
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import ProblemId
-from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, PlanAdvice, SearchOrder, Work
 
 MOST_WANTED = 64
@@ -124,7 +124,7 @@ class Networks:
         seed = next((w.record.question.seed for w in waiters if w.record.question.seed is not None), None)
         identity = encode((problem_id, search.opened_by, seed, self._generation))
         targets = tuple(dict.fromkeys(waiter.limits for waiter in waiters))
-        if now >= search.advised_at + timing.ADVISE or targets != search.advice.targets:
+        if now >= search.advised_at + search.workers / ADVICE_A_SECOND or targets != search.advice.targets:
             best = search.best()
             seeds = [
                 *(spelling for _, spelling in best),
@@ -144,8 +144,9 @@ class Networks:
         return SearchOrder(search_id, search.problem, seed, 0, search.advice)
 
     def _seeds(self, search: PlanSearch, waiter: PlanWaiter) -> Iterator[Spelling]:
-        """The request's installed plans, and the best from its other origins, in this search's order."""
+        """Besides its best: the request's installed plans, and the best from its other origins."""
         nodes, within = waiter.origins[0].nodes, waiter.within
+        yield from search.unchecked(within)
         for plan in waiter.record.question.installed or ():
             if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
                 yield plan.source, tuple(map(nodes.index, plan.ranks))

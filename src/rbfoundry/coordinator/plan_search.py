@@ -28,7 +28,6 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.coordinator.staffing import Staffed
-from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net import timing
@@ -268,6 +267,10 @@ class PlanSearch(Staffed):
                 best.append((charges, spelling))
         return best
 
+    def unchecked(self, limits: Limits) -> list[Spelling]:
+        """The cheapest candidate, if the search's own check did not decide it. It is a start, but no bar."""
+        return [(one.source, one.order) for one in self._fitting(limits)[:1] if not one.checked]
+
     def used(self, waiter: PlanWaiter) -> float:
         """The CPU time that has gone into what a request waits for."""
         if waiter.record.question.seconds is None:
@@ -288,7 +291,7 @@ class PlanSearch(Staffed):
         aim = self.record.aims.get(aim_of(question), Aim())
         if not met:
             return aim.seconds < timing.PATIENCE or aim.cpu_seconds < timing.PATIENCE_CPU
-        stretch = max(timing.STRETCH, timing.PLAN_STRETCH * (question.n / MAX_NETWORK_NODES) ** 2)
+        stretch = max(timing.STRETCH, timing.PLAN_STRETCH * min(1, question.n / timing.PLAN_NODES) ** 2)
         is_new = aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH
         return is_new or min(aim.seconds, aim.cpu_seconds) < stretch
 

@@ -284,6 +284,13 @@ class Searches:
         wanted = (run for run in runs if task_id(run.id) not in self._cancelled)
         return [] if self._is_cancelled(search) else [*wanted, *search.to_polish()]
 
+    def subjects(self) -> Iterator[str]:
+        """Of all background work that is under way or may yet be taken up, whether or not it has a worker."""
+        for family in self._families.values():
+            for search in family.searches.values():
+                if search.id in self.active or not search.is_optimal:
+                    yield search.subject
+
     def may_prove(self, job_id: str) -> bool:
         """Whether that proof is still wanted, even if it is put off for now."""
         searches = filterfalse(self._is_cancelled, self.active.values())

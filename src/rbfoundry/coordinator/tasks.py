@@ -6,6 +6,7 @@ The list is made from the workers' orders and not from the queue, so no work can
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any, get_args
 
 from rbfoundry import api
@@ -17,6 +18,8 @@ from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.core.problem import Problem, ProblemId, is_on_network
 
+MOST_QUEUED = 1000
+"""Live runs and repeated proofs that can be cancelled before they start. They start in this order."""
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
@@ -51,8 +54,17 @@ class Tasks:
         }
         self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
         self._by_problem: dict[ProblemId, _Entry] = {}
-        self.subjects: dict[str, str] = {}
-        """By the id of background work, what the ledger must be told to cancel it."""
+        queued = (
+            job.id
+            for job in (*backlog.derived.values(), *backlog.jobs.values())
+            if isinstance(job, r.LiveJob | r.ReproveJob)
+        )
+        waiting = r.BACKGROUND_AUDIT, *searches.subjects(), *islice(queued, MOST_QUEUED)
+        self.subjects = {r.task_id(subject): subject for subject in waiting}
+        """By the id of background work, what the ledger must be told to cancel it.
+
+        Work that was listed a moment ago may have given way to a request, so it need not have a worker.
+        """
         self.jobs: dict[str, r.AnyJob] = {}
         """All that the workers hold."""
         self._progress: dict[str, dict[str, Any]] = {}

@@ -71,12 +71,10 @@ SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_STRETCH = 7.0
-"""How long each origin of 16 nodes is searched, in seconds and CPU-seconds. It goes by the square of n."""
+PLAN_STRETCH, PLAN_NODES = 8.0, 12
+"""How long each origin is searched, in seconds and CPU-seconds. With fewer nodes, it goes by their square."""
 FLUSH = 0.4
 """Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
-ADVISE = 0.1
-"""How often the workers of a problem on a network are told of new plans."""
 
 # Work that nobody waits for
 CALM = 1.0
