@@ -23,7 +23,7 @@ The second is the smallest, but "Model" can hold "Ethernet Switch". The third is
 The last was chosen. The lists were written with these files in view, so new files will ask more often. The three ordinary files that ask most ask two questions.
 
 The four clear files that ask hold the names "Retired Mill", "(New) East" and "SS1-C6/SS1-C7". No shape admits them and keeps out "Eastgate (demolished)".
-Their labels stand, and the corpus test lists them as known misses.
+They were relabelled afterwards as files that may ask, so by the earlier labels 4 of the 413 clear files ask.
 
 ## Size
 
