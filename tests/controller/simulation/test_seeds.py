@@ -43,6 +43,20 @@ def test_every_promise_holds_and_the_runs_reach_useful_states(first):
     assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in get_args(wire.Message)}) - set(reached)
 
 
+# A change of `fate.py` or of the machine may give these seeds other stories.
+ONCE_FAILED = {
+    "a batch that never settled kept a lane busy": 114670,
+    "a member that had no room for a tip never asked about a lower slot": 124221,
+    "a head before a skip was named after its hash was dropped": 113373,
+    "a peer's header did not raise the bound on replays": 138526,
+}
+
+
+@pytest.mark.parametrize("fault", ONCE_FAILED)
+def test_a_seed_that_once_failed(fault):
+    assert simulate(ONCE_FAILED[fault])["delivery"]
+
+
 def test_a_seed_tells_the_same_story_again():
     stories = [], []
     for story in stories:
