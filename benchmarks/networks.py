@@ -123,7 +123,8 @@ def _row(results: Sequence[Result], goal: float | None) -> str:
 def _save(folder: Path, name: str, problem: Problem, results: Sequence[Result]) -> None:
     for plan in (plan for result in results for plan in result.plans if plan):
         options = "".join(f" --fault {fault}" for fault in problem.faults)
-        command = f"# rbfoundry check FILE --network {name}.toml{options} --ranks {','.join(plan.ranks)}\n"
+        network = f"testbed/data/networks/{name}.toml"
+        command = f"# rbfoundry check FILE --network {network}{options} --ranks {','.join(plan.ranks)}\n"
         folder.mkdir(parents=True, exist_ok=True)
         path = folder / f"{name}-{plan.ranks[0]}-{plan.charges.price}-at-{plan.charges.delay}.rbp"
         path.write_text(command + plan.source)
