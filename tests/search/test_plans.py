@@ -184,3 +184,15 @@ def test_a_group_too_small_for_a_vote_gets_a_plan():
     [found] = until(patient_searcher(problem, 1), bool)
     assert found.charges.price == 3
     assert_proven(problem, found)
+
+
+def test_another_origins_plan_is_a_start():
+    """The sites are alike but for a price, so no other start could reach this one so soon."""
+    known = next(plan for plan in known_plans("mesh-12-outage") if plan.costs[0] == 522)
+    text = known.problem.network_text.replace('["c", "d"], price = 10', '["c", "d"], price = 11')
+    problem = Problem.on_network(text, known.problem.faults).from_origin("b2")
+    searcher = patient_searcher(problem, 1)
+    searcher.aim([Limits(budget=640)])
+    searcher.add_seed(known.source, known.problem.ranks)
+    found = until(searcher, lambda found: found and found[-1].charges.price <= 640, steps=100)
+    assert_proven(problem, found[-1])

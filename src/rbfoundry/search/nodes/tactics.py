@@ -48,7 +48,7 @@ class Values(Struct, frozen=True):
 
 
 class Odds(Struct, frozen=True):
-    """Of the edits, in the order of native/moves.h."""
+    """Of the edits, in the order of native/editing.h."""
 
     drop_message: float = 3.5
     add_message: float = 0.96

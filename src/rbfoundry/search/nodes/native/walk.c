@@ -15,6 +15,10 @@
 #include "net.h"
 
 #include "moves.h"
+
+#include "link_moves.h"
+
+#include "editing.h"
 #include "pool.h"
 #include "refute.h"
 
