@@ -4,20 +4,68 @@
 
 A request can now describe sites, links and faults that take a whole site. A prototype had patched the per-node walk for that, with Bracha's protocol in a
 committee as its start. It needed 28 CPU seconds to come within 5% of the best known price on `mesh-12-outage`, over 90 on `mesh-12`, 6 for any plan on `ring-15`, and
-found one on `hard-ring-16` in one run of three. The aim was 5% on every example in 10 s on 32 cores, and a plan for the ring every time. **The second aim is met, and the first only
-on the smaller networks.**
+found one on `hard-ring-16` in one run of three. The aim was 5% on every example in 10 s on 32 cores, and a plan for the ring every time. **The second aim is met, and the first for
+eight of the eleven known answers.**
 
 Figures below are geometric means of price over the best known, for one searcher, unless they say otherwise. Each has 4 to 8 seeds, on a machine whose load ran from 20 to 140, so
 differences of under 10% mean little.
 
 ## Results
 
-RESULTS
+`python -m benchmarks.networks known --seeds 1`: 32 searchers that share their finds four times a second, each with 9 CPU seconds. Prices are means over the origins, and the limit is the best known plans' worst
+delay. *Threshold* is the best known protocol for the smallest threshold model that covers the faults. On the ring and the hubs, it and Bracha's need missing links, and are charged the cheapest route. Both checkers proved every plan.
+
+| Network | Limit, ms | Bracha | Threshold | Best known | Found | First plans, s | Within 5%, s |
+|---|---|---|---|---|---|---|---|
+| `mesh-12-outage` | 47 | 4175 | 1718 | 522 | 563 | 0.25 | none |
+| `mesh-12` | 66 | 4175 | 1718 | 666 | 777 | 0.25 | none |
+| `mesh-12.fast` | 34 | 4175 | 1718 | 2324 | 981 | 0.25 | 0.25 |
+| `ring-15` | 37 | 5642 | 1674 | 501 | 687 | 0.5 | none |
+| `dual-hub-16` | 74 | 12606 | 2030 | 798 | 817 | 0.25 | 5 |
+| `dual-hub-16.fast` | 50 | 12606 | 2030 | 814 | 841 | 1.75 | 2.5 |
+| `mesh-12-outage.fast` | 34 | 4175 | 1718 | 599 | 622 | 0.25 | 4.5 |
+| `hard-ring-16` |  |  |  |  | 493 | 0.25 | |
+| `triangle-9` | 61 | 2508 | 573 | 284 | 284 | 0.25 | 0.5 |
+| `triangle-9.fast` | 50 | 2508 | 573 | 285 | 285.7 | 0.25 | 0.75 |
+| `pair-8` | 14 | 1411 | 249 | 78 | 78 | 0.25 | 0.25 |
+| `vendors-12` | 16 | 2742 | 1122 | 87 | 87 | 0.25 | 0.25 |
+
+`mesh-12-outage`, `mesh-12` and `ring-15` miss, by 8%, 17% and 37%. From the origin `d1`, `hard-ring-16` got 766, where 523 is known. With one searcher for each of its four distinct origins, all had a plan within 0.5 s in six runs of six.
+
+Drawn networks have no best known price, and the bound is weak where sites fail: the best known plans for the examples are 1.4 to 1.6 times theirs. I ran numbers 0 to 11 once while I worked, with 16 searchers of 2 s, and made one change for them: nodes that fail together
+now count as far apart when the core grows. Numbers 12 to 23 were held out, and had 16 searchers of 8 s. Every origin of all 24 had a plan within 0.5 s. Vendor faults with a crash are the weakest case, partly because they have up to 16 distinct origins.
+
+| Network | Sites | Faults | Bound | Found | First plans, s |
+|---|---|---|---|---|---|
+| 0, mesh | 3+2+4+3 | `byzantine:1,outage:1@site` | 325 | 609.2 | 0.25 |
+| 1, ring | 4+4+4+3 | `byzantine:1,outage:1@site` | 420 | 955.9 | 0.25 |
+| 2, hubs | 3+3+2+2 | `byzantine:2` | 364 | 472.9 | 0.25 |
+| 3, vendors | 3+4+4 | `byzantine:1@vendor` | 116 | 127.1 | 0.25 |
+| 4, mesh | 3+4+2+5 | `byzantine:1,crash:1` | 253 | 327.1 | 0.25 |
+| 5, ring | 4+3+3+3 | `byzantine:1,outage:1@site` | 420 | 1387 | 0.25 |
+| 6, hubs | 4+3+2+2 | `byzantine:1,crash:1` | 362 | 451.1 | 0.25 |
+| 7, vendors | 3+5+4+2 | `byzantine:1@vendor,crash:1` | 211 | 1122 | 0.25 |
+| 8, mesh | 3+3+4+3 | `byzantine:2` | 432 | 619 | 0.25 |
+| 9, ring | 4+3+3+3+3 | `byzantine:1,crash:1` | 407 | 536.4 | 0.25 |
+| 10, hubs | 4+4+4+2 | `byzantine:1` | 161 | 193.4 | 0.25 |
+| 11, vendors | 4+4+4+4 | `byzantine:1,crash:1@vendor` | 296 | 650.4 | 0.25 |
+| 12, mesh | 2+3+4+4 | `byzantine:1,crash:1@site` | 627 | 1027 | 0.25 |
+| 13, ring | 5+5+3+3 | `byzantine:1` | 184 | 209.6 | 0.25 |
+| 14, hubs | 5+3+3+3 | `outage:1@site,uniform` | 101 | 129.3 | 0.25 |
+| 15, vendors | 4+5+2 | `byzantine:1@vendor` | 108 | 133.6 | 0.25 |
+| 16, mesh | 5+2+3+3 | `byzantine:1,outage:1@site` | 350 | 582.5 | 0.25 |
+| 17, ring | 5+3+3+3 | `byzantine:1,outage:1@site` | 650 | 1459 | 0.25 |
+| 18, hubs | 5+4+3+2 | `byzantine:2` | 377 | 510 | 0.25 |
+| 19, vendors | 2+2+4+3+4 | `byzantine:1@vendor,crash:1` | 465 | 1600 | 0.5 |
+| 20, mesh | 3+2+5+5 | `byzantine:1,crash:1` | 202 | 300.3 | 0.25 |
+| 21, ring | 3+5+4+3 | `byzantine:1,outage:1@site` | 517 | 1109 | 0.25 |
+| 22, hubs | 4+4+3+2 | `byzantine:1,crash:1` | 271 | 342.7 | 0.25 |
+| 23, vendors | 2+3+2+4 | `byzantine:1,crash:1@vendor` | 326 | 658.9 | 0.25 |
 
 ## One walk for both kinds of request
 
-The walk takes a table of links, or none. With none it draws the same random numbers as before, and four searches of 900 steps gave the same finds at the same steps as release 0.5.0. Their CPU
-times were 2.7, 2.5, 3.1 and 2.4 s, against 3.1, 2.8, 3.2 and 2.4. The exception is a seed whose signals share a lock, which is described below.
+The walk takes a table of links, or none. With none it draws the same random numbers as before, and four searches of 900 steps gave the same finds at the same steps as release 0.5.0. In eight runs of each, side
+by side, they took 12.3 to 13.8 CPU seconds, against 12.0 to 13.5. `benchmarks.search early` gave the same medians for all 11 requests. The exception is a seed whose signals share a lock, which is described below.
 
 The prototype timed every edit that passed the pool under every set of silent nodes, and fined missing links. Here a gate simply cannot read over a missing link, and only 32 silent sets are timed for an edit.
 The rest are timed for each anchor, and one that makes it late takes a lane, as an attack does.

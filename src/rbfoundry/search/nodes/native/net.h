@@ -344,8 +344,9 @@ static inline float shape_value(const Net *net) {
         Slots heard = heard_at(net, node);
         value += net->gate[delivery_of(net, node)].worth + tactics->heard_value[node > 0][how_many(heard)];
         doubles += how_many(heard ^ one_of_each(net, heard));
-        tolls += how_many(heard & tactics->shunned[node]);
     }
+    for (int node = 0; tactics->toll && node < net->group.size; node++)
+        tolls += how_many(heard_at(net, node) & tactics->shunned[node]);
     return value + tactics->toll * tolls + tactics->double_value * doubles +
            tactics->sender_value * how_many(one_of_each(net, signals_of(net)));
 }
