@@ -56,6 +56,20 @@ Cutting only after longer delays did not help, since the window never grew. Lett
 
 **Any progress is good enough.** A liar that served just over 64 KiB a second kept a member behind for good. Sources are now timed, and one that is twice as fast takes over.
 
+## Processor time
+
+Sixteen machines ran in one process, with 500 alarms a second and no signature checks. A delivery took about 280 microseconds of the machine's time. The host was too busy to time small changes, so the table counts
+Python's function calls for 24,000 deliveries. Each row takes one change out of all three.
+
+| Variant | Calls, millions | Kept |
+|---|---|---|
+| All three | 20.1 | |
+| Without: look for something to probe only after the vouches were added up, or when its timer is set | 23.3 | Yes |
+| Without: look at the epoch once a tick, and at the history's size only when it can be full | 21.2 | Yes |
+| Without: do not add up after an own vouch that no peer is ahead of | 20.3 | No: 1% did not pay for a subtle condition |
+
+What is left is spread thin. The largest parts are counting votes, delivering, and writing frames.
+
 ## Size
 
 We had estimated 2,650 lines. The machine has about 6,100, against 7,800 before. The estimate left out most of what bounds a liar: paging, quotas, the choice of sources, flow control, pacing and positions.

@@ -157,12 +157,8 @@ class Vouching:
         tips = sorted([ref, *(tip for tip in saved.tips if not chains.descends(lane, ref, tip))])
         if len(tips) > MAX_TIPS and not lane.given_up:  # a status cannot list them, but a handover can
             tally.split_at = min(tally.split_at, context.now)
-        saved.tips, stale = tips[-MAX_TIPS:], tally.stale
+        saved.tips = tips[-MAX_TIPS:]
         self._note_tips(lane, tally)
-        if len(tips) == 1 and not tally.answers and max(tally.slots.values(), default=0) <= before:
-            tally.stale = stale or context.running.quorums.is_quorum(
-                context.running.bit
-            )  # no sum has changed
         for peer in [peer for peer, slot in tally.awaited.items() if slot <= ref.slot]:
             del tally.awaited[peer]
             if peer.link:
