@@ -289,3 +289,42 @@ def test_delay_that_even_a_lone_frame_meets_does_not_keep_the_window_closed():
     world.network.route("b", "a").latency = 0.1
     lines = world.send("a", 2, 1 << 20)
     world.run_until(lambda: world.got("b") == lines, 4)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_origin_does_not_leave_an_old_branch_that_it_has_confirmed_alone(restarts):
+    rig = Rig(share=1024)
+    copy = rig.stores["a"].copy()
+    for _ in range(5):
+        rig["a"].broadcast(b"lost")
+        rig.run(0.01)
+    rig.start("a", copy)
+    rig["a"].broadcast(b"open")
+    rig.run(3)
+    rig.connect("ab")
+    rig.run(1)
+    if restarts:
+        rig.restart("a")
+        rig.connect("ab")
+    rig["a"].broadcast(b"close")
+    rig.run(15)
+    assert rig.got("b")[5:] == [b"open", b"close"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="peers vouch for an old batch without holding it"
+)
+def test_a_broadcast_at_an_old_place_is_not_confirmed_while_only_its_origin_has_it():
+    world = World.running("liar-4", share=SHARE)
+    world.send("a", 10, size=20_000)
+    world.run(4)
+    world.lose_folder("a")
+    world.hold("bcd", "a", trap=is_a(wire.Batch))
+    world.start("a")
+    [line] = world.send("a")
+    sent = world.record.programs["a"].sent[-1]
+    world.run_until(lambda: sent.line, step=0.1)
+    world.mend()
+    world.hold("a", trap=is_a(wire.Batch))
+    world.run(12)
+    assert sent.confirmed_at is None or line in world.got("b")

@@ -13,7 +13,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.wire import NOWHERE, Header, Ref
+from rbfoundry.controller.machine.wire import Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 
@@ -80,8 +80,8 @@ class Deliveries:
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
         lane.walks = False
-        if header and lane.is_old(head) and (lane.state.highest or NOWHERE) < head:
-            self._chains.add_head(lane, head, header, None)  # a later member needs an honest set for it too
+        if header and path.gap and not path.waypoints and lane.is_old(head):
+            self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
         if filled and filled != head and (path.waypoints or self._chains.is_head(lane, head)):
             self._chains.drop_head(lane, filled)  # the headers have shown it to be an ancestor
         if when_stable:

@@ -36,6 +36,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     highest_header: Header | None = None
     other_heads: int = 0
     signed: Ref | None = None  # the last batch that this folder has signed
+    passed_by: Header | None = None  # its header, once a lost folder's branch is known to be higher
     reach: Place = NOWHERE  # the highest place of any batch that has been kept
     delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
     lines: int = 0  # the running total there

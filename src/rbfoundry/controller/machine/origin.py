@@ -188,6 +188,9 @@ class Origin:
         context, queue = self._context, self._queues[lane.urgent]
         if not lane.caught_up:
             return
+        if queue.last and lane.state.signed != lane.state.highest and lane.state.passed_by is None:
+            lane.state.passed_by = queue.last
+            lane.changed()
         while queue.waiting and context.now >= queue.sign_at and self._sign(lane, queue):
             queue.sign_at = context.now + context.timing.pace
         if queue.waiting and context.now < queue.sign_at:
@@ -219,7 +222,7 @@ class Origin:
         )
         record = Record(header, weight_of(body), len(lines), time, signed_here=True)
         chains.add(lane, ref, record, body)
-        state.signed, queue.last = ref, header
+        state.signed, state.passed_by, queue.last = ref, None, header
         self._await(lane, ref, record)
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
@@ -236,17 +239,23 @@ class Origin:
         Returns None if the origin must wait for the next round, because its own branch has become old.
         """
         chains, state = self._chains, lane.state
-        mine, header = state.signed, queue.last
+        mine, header = state.signed, queue.last or state.passed_by
         if mine is None or mine == state.highest:
             return state.highest, state.highest_header
-        if header is None and chains.is_head(lane, mine) and (own := chains.record(lane, mine)):
+        if queue.last is None and not chains.is_head(lane, mine):
+            header = None
+        elif header is None and (own := chains.record(lane, mine)):
             ref = state.highest  # after a restart, the folder may be an old copy, and the head its descendant
             while ref and ref.place > mine.place and (record := chains.record(lane, ref)):
                 ref = record.header.parent
             header = own.header if (ref is None or ref.place <= mine.place) and ref != mine else None
         if header and (mine.epoch < self._context.running.id or not lane.is_old(mine)):
             return mine, header
-        return None if header and mine in queue.unconfirmed else (state.highest, state.highest_header)
+        if header is None:
+            return state.highest, state.highest_header
+        tally = self._voting.vouching.tally(lane)
+        tally.split_at = min(tally.split_at, self._context.now)
+        return None
 
     def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""
