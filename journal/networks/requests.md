@@ -69,6 +69,10 @@ A proof is stored under its text and key, and an index entry adds the order and 
 128 plans, and offers the cheapest with no evidence. The ledger works out the key and the costs again with the checker's code, and the worker has them from the
 re-checker's. If the two differ, the worker makes a whole proof, so that the ledger sees the disagreement and disputes the key.
 
+The family's digest fixes the nodes only up to the symmetries of the placements, and under `byzantine:1` that is any order at all. The first version broke the tie by the
+file's order. A recorded test then swapped two lines of a file, and the plans landed on other nodes, at up to 2.5 times the price. A plan is now also tried by its nodes' names,
+and by a labelling in which prices count only by their order. An assignment is taken only if it gives the key that was proved.
+
 Proving again would have been simpler, at about 0.1 s a plan. But a plan that needed shards would need them again for each change of price.
 
 The same job tries each covering threshold protocol in each origin's rotation. It tries every proven one and not only the front, since fewer messages need not

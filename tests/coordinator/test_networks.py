@@ -138,6 +138,28 @@ def test_a_new_tariff_needs_no_new_proof():
     assert {plan.key for plan in world.request("second").plans} == {key}
 
 
+UNEVEN = PAIR.replace("}]", '}, { between = ["a3", "b"], price = 5, delay = 10 }]')
+SHUFFLED = UNEVEN.replace('a = ["a1", "a2", "a3", "a4"]\n', "") + 'a = ["a4", "a3", "a2", "a1"]\n'
+
+
+@pytest.mark.parametrize(
+    ("network", "first"),
+    [
+        (SHUFFLED.replace("}]", '}, { between = ["a4", "b"], price = 6, delay = 10 }]'), "a"),
+        (SHUFFLED.replace("price = 20", "price = 70").replace('"a', '"x').replace("\na =", "\nx ="), "x"),
+    ],
+    ids=["the same names", "the same order of prices"],
+)
+def test_a_plan_finds_its_nodes_in_a_file_of_another_order(network, first):
+    world = Networked()
+    world.search("first", UNEVEN, origins=("a1",))
+    world.find_plan(GOOD, LOCAL, UNEVEN)
+    world.run(5)
+    world.search("second", network, origins=(f"{first}1",), seconds=0)
+    renamed = tuple(name.replace("a", first) for name in LOCAL)
+    assert world.prices("second")[f"{first}1"] <= price(GOOD, renamed, network) and world.proofs == 1
+
+
 def test_no_plan_is_dearer_than_a_covering_protocol_in_any_rotation():
     world = Networked()
     world.offer(proved(source("bracha"), Model(8, liars=2)))

@@ -89,6 +89,17 @@ def test_background_work_that_has_given_way_to_a_request_is_still_cancelled():
     assert list(world.sizes()) == [9]
 
 
+def test_a_call_for_hosts_that_arrives_after_the_cancel_gets_none():
+    world = World(3)
+    world.check("c")
+    world.run(TICK)
+    ask = BorrowHosts(world.holders(CheckJob)[0], 9, "c", "space")
+    assert world.scheduler.lend(ask, world.now)
+    cancel(world, "c")
+    assert not world.scheduler.lend(ask, world.now)
+    assert {worker.doing for worker in overview(world).workers} == {"idle"}
+
+
 def test_one_cancel_ends_the_resizing_to_all_other_sizes():
     world = asked(seconds=1)
     world.find(FAIR)

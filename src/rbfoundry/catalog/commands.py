@@ -11,6 +11,7 @@ from msgspec import Struct
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
+    Bearings,
     CheckJob,
     Evidence,
     Indexed,
@@ -108,15 +109,14 @@ class Offer(Write, frozen=True):
 class OfferPlan(Write, frozen=True):
     """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
 
-    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff. `family_order`
-    is its order by the family's canonical one, and only a hint for where else to try it.
+    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff.
     """
 
     problem_id: ProblemId
     problem: Problem
     source: str
     order: Order
-    family_order: Order
+    bearings: Bearings
     key: str
     charges: Charges
     evidence: Evidence | None
@@ -308,9 +308,9 @@ class IsProven(Query[bool], frozen=True):
 
 
 class Starts(Record, frozen=True):
-    """Proven texts: plans, each with its order by its family's, and protocols, each with its model."""
+    """Proven texts: plans, each with its key and bearings, and protocols, each with its model."""
 
-    plans: list[tuple[str, Order]]
+    plans: list[tuple[str, str, Bearings]]
     protocols: list[tuple[str, Model]]
     next: str | None
 

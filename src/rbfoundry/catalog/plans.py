@@ -34,7 +34,7 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
     name = f"{command.problem_id}/{digest}/{bytes(command.order).hex()}"
     if tables.plans.get(name) is None:
         tables.plans.put(name, IndexedPlan(digest, command.order, command.charges, tables.meta.version))
-        family, latest = command.problem_id.partition("/")[0], (digest, command.family_order)
+        family, latest = command.problem_id.partition("/")[0], (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
     tables.touch("plans", command.problem_id)
@@ -77,9 +77,8 @@ def state(tables: Tables, problem_id: ProblemId) -> PlanState:
 def starts(tables: Tables, query: GetStarts) -> Starts:
     """Every threshold protocol of that size counts, since one with more messages may have a lower price."""
     latest = () if query.after else tables.latest_plans.get(query.family) or ()
-    page = Starts(
-        [(tables.texts[one].source, order) for one, order in latest if proof_of(tables, one)], [], None
-    )
+    proofs = ((digest, proof_of(tables, digest), bearings) for digest, bearings in latest)
+    page = Starts([(tables.texts[one].source, proof.key, to) for one, proof, to in proofs if proof], [], None)
     after, proven = query.after, fronts.Fronts(tables)
     for _ in range(PAGE_FAMILIES):
         if (some := next(fronts.problems_after(tables, "", after), None)) is None:

@@ -168,6 +168,18 @@ class IndexedPlan(Record, frozen=True):
     number: int = 0
 
 
+class Bearings(Record, frozen=True):
+    """Three ways to find a plan's nodes on another network with the same placements. All are only hints.
+
+    They are its ranks as names, by the canonical order of the placements, and by that of the placements and
+    the links, where a price counts only as dearer or cheaper than another.
+    """
+
+    names: tuple[str, ...]
+    by_placements: Order
+    by_prices: Order
+
+
 class Origin(Record, frozen=True):
     """One origin of a request on a network. Alike origins have one `problem_id`, and so one search.
 

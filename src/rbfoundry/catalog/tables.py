@@ -9,6 +9,7 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from rbfoundry import api
 from rbfoundry.catalog.records import (
     AnyJob,
+    Bearings,
     CheckNumber,
     CheckRecord,
     Conversion,
@@ -17,7 +18,6 @@ from rbfoundry.catalog.records import (
     KeyEntry,
     Lease,
     Meta,
-    Order,
     RecheckRecord,
     RequestRecord,
     SearchRecord,
@@ -114,9 +114,9 @@ class Tables:
     texts = _Declared[Text]("text")  # by digest
     fronts = _Declared[Indexed | str]("front")  # problem/messages/steps/digest; up to format 3, the digest
     plans = _Declared[IndexedPlan]("plan")  # problem/digest/order
-    latest_plans = _Declared[list[tuple[str, Order]]](
+    latest_plans = _Declared[list[tuple[str, Bearings]]](
         "latest-plan"
-    )  # family: digests and orders, newest first
+    )  # family: plans' digests, newest first
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort

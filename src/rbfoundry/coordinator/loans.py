@@ -10,7 +10,7 @@ go to them, one after the other. A proof that nobody waits for is `spare`, and s
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -20,6 +20,8 @@ from msgspec.structs import replace
 from rbfoundry.coordinator.seat import Seat
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
+
+MOST_ENDED = 1024
 
 
 class _Loan(NamedTuple):
@@ -38,6 +40,8 @@ class Loans:
         """By subject, oldest first. A loan counts as new when its check first fills its shards."""
         self.unwanted: set[str] = set()
         """The subjects of shards whose job has ended. Their hosts would go on, awaiting another director."""
+        self._ended: deque[str] = deque(maxlen=MOST_ENDED)
+        """The latest jobs to have ended. A director's last call for hosts may arrive after that."""
         self._counted_at: dict[int, float] = {}
         """For each number of workers, when there last were as many."""
         self._searching_since, self._dealt_at = math.inf, -math.inf
@@ -75,6 +79,7 @@ class Loans:
         return self._is_open(ask.job) and any(seat.shard == ask.subject for seat in self._seats.values())
 
     def end(self, job: str) -> None:
+        self._ended.append(job)
         self.unwanted |= {subject for subject, loan in self._loans.items() if loan.ask.job == job}
         self._end(lambda loan: loan.ask.job == job)
 
@@ -97,6 +102,8 @@ class Loans:
         """The addresses of its hosts, which may be none yet."""
         if not ask.most:
             return [seat.address for seat in usable if seat.shard == ask.subject]
+        if not self._is_open(ask.job) and ask.job in self._ended:
+            return []
         if (earlier := self._loans.get(ask.subject)) and ask.least and not earlier.ask.least:
             del self._loans[ask.subject]
         elif earlier and earlier.ask.least and not ask.least and self._is_under_way(ask):

@@ -6,12 +6,15 @@ from functools import partial
 from itertools import groupby
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.plans import rank
-from rbfoundry.catalog.records import Evidence, Order, PlanJob, PriceJob, plan_digest
+from rbfoundry.catalog.records import Bearings, Evidence, Order, PlanJob, PriceJob, plan_digest
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Link
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.core.shapes import canonical_order
 from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
@@ -38,14 +41,16 @@ async def price(job: PriceJob, nice: int, session: Session, prover: Prover) -> t
 def cheapest(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
     """At most one. A price is quick to work out and a delay is not, so they are tried in order of price."""
     problem, priced = job.problem, []
-    for source, order in dict.fromkeys(_starts(job, pages)):
+    for source, order, key in dict.fromkeys(_starts(job, pages)):
         with suppress(InputError):  # It needs a link that this network lacks.
             ranked = _ranked(problem, order)
             protocol = parse(source, ranked.adversary)
-            priced.append((undelayed(protocol, ranked.network).price, source, order, ranked, protocol))
+            priced.append((undelayed(protocol, ranked.network).price, source, order, key, ranked, protocol))
     for _, equals in groupby(sorted(priced, key=lambda one: one[0]), key=lambda one: one[0]):
         admitted = []
-        for _, source, order, ranked, protocol in equals:
+        for _, source, order, key, ranked, protocol in equals:
+            if key and key_of(protocol, ranked.adversary) != key:  # Its proof is not for these ranks.
+                continue
             charged = charges(protocol, ranked.adversary, ranked.network)
             if job.limits._replace(budget=None).admit(charged) and not floodable(protocol, ranked.adversary):
                 messages, steps = cost(protocol, ranked.adversary)
@@ -57,21 +62,33 @@ def cheapest(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
     return ()
 
 
-def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[str, Order]]:
-    problem, nodes = job.problem, _family_nodes(job.problem)
+def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[str, Order, str | None]]:
+    """A plan comes with the key that its proof holds for. A covering protocol is right in any ranks."""
+    problem, orders = job.problem, _orders(job.problem)
     for page in pages:
-        for source, order in page.plans:
-            if sorted(order) == list(range(problem.n)) and order[0] == 0:
-                yield source, tuple(problem.ranks.index(nodes[place]) for place in order)
+        for source, key, (names, *places) in ((s, k, astuple(bearings)) for s, k, bearings in page.plans):
+            for nodes, order in zip(orders, places, strict=True):
+                if sorted(order) == list(range(problem.n)) and order[0] == 0:
+                    yield source, tuple(problem.ranks.index(nodes[place]) for place in order), key
+            if sorted(names) == sorted(problem.ranks):
+                alike = problem.from_origin(names[0]).identity
+                if alike.digest == problem.digest:
+                    yield source, tuple(map(alike.ranks.index, names)), key
         for source, model in page.protocols:
             if problem.adversary.is_covered_by(model):
                 without_f = render(parse(source, model))
-                yield from ((without_f, order) for order in job.rotations)
+                yield from ((without_f, order, None) for order in job.rotations)
 
 
-def _family_nodes(problem: Problem) -> tuple[str, ...]:
-    """Starting from the file's order, so that a node keeps its place when only the tariff changes."""
-    return problem.from_origin(problem.ranks[0]).proof_identity.ranks
+def _orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """The two canonical orders of `Bearings`. The file's order breaks their ties."""
+    own = problem.from_origin(problem.ranks[0])
+    prices = sorted({link.price for row in own.network.links for link in row if link})
+    graded = tuple(
+        tuple(link and Link(prices.index(link.price), 0) for link in row) for row in own.network.links
+    )
+    order, _ = canonical_order(own.adversary, graded)
+    return own.proof_identity.ranks, tuple(own.ranks[rank] for rank in order)
 
 
 def _ranked(problem: Problem, order: Order) -> Problem:
@@ -84,7 +101,7 @@ class Listing(Struct, array_like=True, frozen=True):
     problem_id: ProblemId
     problem: Problem
     order: Order
-    family_order: Order
+    bearings: Bearings
     key: str
     charges: Charges
     agreed: bool
@@ -96,15 +113,15 @@ def listing(source: str, problem: Problem, order: Order) -> Listing:
     protocol = parse(source, ranked.adversary)
     charged = charges(protocol, ranked.adversary, ranked.network)
     second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
-    family_order = tuple(map(_family_nodes(problem).index, ranked.ranks))
+    bearings = Bearings(ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in _orders(problem)))
     key = key_of(protocol, ranked.adversary)
-    return Listing(problem.id, problem, order, family_order, key, charged, charges_in(second) == charged)
+    return Listing(problem.id, problem, order, bearings, key, charged, charges_in(second) == charged)
 
 
 def offer_of(
     session: Session, source: str, listed: Listing, evidence: Evidence | None, job: str | None = None
 ) -> c.OfferPlan:
-    place = listed.problem_id, listed.problem, source, listed.order, listed.family_order
+    place = listed.problem_id, listed.problem, source, listed.order, listed.bearings
     return c.OfferPlan(session.stamp, *place, listed.key, listed.charges, evidence, job)
 
 
