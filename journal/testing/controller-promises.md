@@ -2,7 +2,7 @@
 
 The controller on signed hash chains passed its own simulator. It was then tested for an hour by a model that had written none of it, with a recorder and a judge
 that share no code with the project's. Both were throwaway tools, and are not in the repository. The test had three parts: real processes under random faults, a
-reading of the code against [the rules](../internals/controller.md) with a scripted run for each suspicion, and a walk through the manuals.
+reading of the code against [the rules](../../docs/internals/controller.md) with a scripted run for each suspicion, and a walk through the manuals.
 
 ## The promises, and how each was checked
 
