@@ -72,4 +72,4 @@ What is left is spread thin. The largest parts are counting votes, delivering, a
 
 ## Size
 
-We had estimated 2,650 lines. The machine has about 6,100, against 7,800 before. The estimate left out most of what bounds a liar: paging, quotas, the choice of sources, flow control, pacing and positions.
+We had estimated 2,650 lines. The machine has about 6,200, against 7,800 before. The estimate left out most of what bounds a liar: paging, quotas, the choice of sources, flow control, pacing and positions.
