@@ -377,3 +377,14 @@ def test_after_a_restore_a_request_has_its_cells_own_protocols_proved_again_firs
     world.submit("r")
     world.run(0)
     assert world.costs("r") == [(18, 2)]
+
+
+def test_a_grown_text_is_resized_while_the_atlas_lacks_its_source():
+    """A find is resized while it is being proved, so what grew from it can be saved first, or alone."""
+    world = World(2, EVERYTHING)
+    world.offer(proved(committee(8), Model(8, liars=1)), grown=True)
+    world.submit("r", n=10, seconds=1)
+    world.time_up("r")
+    assert world.costs("r") is None
+    world.run(3)
+    assert world.costs("r")[0] == (27, 2)

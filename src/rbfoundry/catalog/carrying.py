@@ -39,19 +39,33 @@ def is_beaten(messages: int, steps: int, front: Iterable[Indexed]) -> bool:
     return any(entry.messages <= messages and entry.steps <= steps for entry in front)
 
 
-def carries(models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
+def carries(
+    models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]], *, regrow: bool = True
+) -> list[Carry]:
     """Those worth trying beside the problem's `own` front, of the texts that are `held` for each group size.
 
     A text that is beaten at its own size may still resize best. One of this size that nothing beats is off
-    the front because it awaits a new proof. One that was grown is not grown again, since its source will do,
+    the front because it awaits a new proof. One that was grown is not grown again if its source will do,
     but it may shrink to less than that grows to, by losing the source's dearer listeners.
+
+    A find is resized while it is being proved, so its source may not be held. Then, with `regrow`, it counts.
     """
     size, corners = models[0].n, bounds(models)
     if all(is_beaten(*corner, own) for corner in corners):
         return []
+    each = _each(models)
+    sources = [(n, entry) for n, entries in held.items() for entry in entries if n < size and not entry.grown]
+
+    def has_source(entry: Indexed, n: int) -> bool:
+        return not regrow or any(
+            other.messages + each * (n - smaller) <= entry.messages and other.steps <= entry.steps
+            for smaller, other in sources
+            if smaller < n
+        )
+
     hopeful = []
     for n, entries in held.items():
-        for entry in (entry for entry in entries if not (entry.grown and n < size)):
+        for entry in (entry for entry in entries if not (entry.grown and n < size and has_source(entry, n))):
             if least := _least(models, entry, n):
                 messages, steps = least
                 if entry.savings is None and n > size:  # A smaller ring may be quicker.
@@ -79,8 +93,7 @@ def _least(models: Models, entry: Indexed, n: int) -> tuple[int, int] | None:
     Every node but the origin needs f+B+1 messages (docs/bounds.md, Theorem 1). So a new listener costs at
     least that, and so does each node of a ring that closes sooner.
     """
-    size = models[0].n
-    each = max(model.f for model in models) + max(model.liars for model in models) + 1
+    size, each = models[0].n, _each(models)
     if n <= size:
         return entry.messages + each * (size - n), entry.steps
     if entry.savings is None:
@@ -89,6 +102,10 @@ def _least(models: Models, entry: Indexed, n: int) -> tuple[int, int] | None:
         return None
     # The last step may have been the listeners' alone.
     return entry.messages - sum(entry.savings[: n - size]), entry.steps - (len(entry.savings) == n - size)
+
+
+def _each(models: Models) -> int:
+    return max(model.f for model in models) + max(model.liars for model in models) + 1
 
 
 def untried(hopeful: Iterable[Carry], tried: Collection[str]) -> list[Carry]:

@@ -188,7 +188,7 @@ class Fronts:
         if self._tables.format < 5:
             return earlier_carries(models, {n: self.front(other) for n, other in sizes.items()})
         held = {n: self.indexed(other) for n, other in sizes.items()}
-        hopeful = carries(models, self.front(problem), held)
+        hopeful = carries(models, self.front(problem), held, regrow=self._tables.format >= 6)
         return [carry for carry in hopeful if not self.is_disputed(carry.digest, sizes[carry.n])]
 
     def simplest(self, question: api.Question) -> Indexed | None:

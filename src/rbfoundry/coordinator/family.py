@@ -194,7 +194,7 @@ class Family:
         }
         known = {one.name for one in self._hopeful_for(search)}
         own = [entry for entry, _ in search.best_texts()] if proving else []
-        return untried(carries(search.problem.thresholds, own, proving), known)
+        return untried(carries(search.problem.thresholds, own, proving, regrow=False), known)
 
 
 @lru_cache(maxsize=4096)
