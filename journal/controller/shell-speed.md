@@ -1,7 +1,7 @@
 # The speed of the rebuilt controller
 
 All figures are from `benchmarks/controller/targets.py` on a quiet 32-core AMD EPYC virtual machine, with 16 processes that sync to one virtual disk. Lists give each of three runs.
-The protocol has 99 messages in 3 steps. [Figures](../../docs/figures.md) has the final comparison with 0.5.0.
+The protocol has 99 messages in 3 steps. [Figures](../../docs/figures.md) has the final comparison with 0.5.0, at 79bf01f8. An earlier one was discarded, because the machine's host was starved and both releases had delays of seconds.
 
 ## Measuring loss between sites
 
@@ -56,4 +56,4 @@ A member used 43 to 77 MiB in every scenario, and while it took 300 payloads of 
 ## On starved processors
 
 With the group on four cores that other work shared, the four sites had a p99 of 1,088, 1,760 and 792 ms, while members used a quarter of a core. Four alarms make a batch too large to ride on a vote, so they pass the link's window for bodies.
-Each stall of 60 ms halved that, down to 2 KiB, which is less than the busiest origin sends in a round trip. With a floor of 64 KiB, alternating runs gave 354, 246 and 420 ms. That floor would harm slow links, so it only shows the cause.
+Each stall of 60 ms halved that, down to 2 KiB, which is less than the busiest origin sends in a round trip. With a floor of 64 KiB, alternating runs gave 354, 246 and 420 ms. That floor would harm slow links, so it only shows the cause. Small batches now pass the window.
