@@ -5,7 +5,7 @@
 A request can now describe sites, links and faults that take a whole site. A prototype had patched the per-node walk for that, with Bracha's protocol in a
 committee as its start. It needed 28 CPU seconds to come within 5% of the best known price on `mesh-12-outage`, over 90 on `mesh-12`, 6 for any plan on `ring-15`, and
 found one on `hard-ring-16` in one run of three. The aim was 5% on every example in 10 s on 32 cores, and a plan for the ring every time. **The second aim is met, and the first for
-eight of the eleven known answers.**
+eight of the eleven known answers, one of them in only one run of two.**
 
 Figures below are geometric means of price over the best known, for one searcher, unless they say otherwise. Each has 4 to 8 seeds, on a machine whose load ran from 20 to 140, so
 differences of under 10% mean little.
@@ -30,7 +30,8 @@ delay. *Threshold* is the best known protocol for the smallest threshold model t
 | `pair-8` | 14 | 1411 | 249 | 78 | 78 | 0.25 | 0.25 |
 | `vendors-12` | 16 | 2742 | 1122 | 87 | 87 | 0.25 | 0.25 |
 
-`mesh-12-outage`, `mesh-12` and `ring-15` miss, by 8%, 17% and 37%. From the origin `d1`, `hard-ring-16` got 766, where 523 is known. With one searcher for each of its four distinct origins, all had a plan within 0.5 s in six runs of six.
+`mesh-12-outage`, `mesh-12` and `ring-15` miss, by 8%, 17% and 37%. There was time for a second seed on only three: `mesh-12-outage` got 596, `dual-hub-16` 813, and
+`mesh-12-outage.fast` 632, which is just outside 5%. From the origin `d1`, `hard-ring-16` got 766, where 523 is known. With one searcher for each of its four distinct origins, all had a plan within 0.5 s in six runs of six.
 
 Drawn networks have no best known price, and the bound is weak where sites fail: the best known plans for the examples are 1.4 to 1.6 times theirs. I ran numbers 0 to 11 once while I worked, with 16 searchers of 2 s, and made one change for them: nodes that fail together
 now count as far apart when the core grows. Numbers 12 to 23 were held out, and had 16 searchers of 8 s. Every origin of all 24 had a plan within 0.5 s. Vendor faults with a crash are the weakest case, partly because they have up to 16 distinct origins.
