@@ -7,6 +7,7 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
+from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -55,6 +56,24 @@ ONCE_FAILED = {
 @pytest.mark.parametrize("fault", ONCE_FAILED)
 def test_a_seed_that_once_failed(fault):
     assert simulate(ONCE_FAILED[fault])["delivery"]
+
+
+STILL_FAILING = {
+    1040336: "totality",
+    1076286: "totality",
+    1086131: "totality",
+    1013252: "health",
+    1077243: "health",
+    1020012: "missed count",
+    1044537: "livelock",
+    1071599: "starved",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="see docs/known-issues.md")
+@pytest.mark.parametrize("seed", STILL_FAILING, ids=lambda seed: f"{STILL_FAILING[seed]}-{seed}")
+def test_a_seed_that_still_fails(seed):
+    simulate(seed)
 
 
 def test_a_seed_tells_the_same_story_again():
