@@ -1,0 +1,373 @@
+/* Anneals a wiring. Its energy is its price, and the weight of the known scenarios that beat it. An exact search
+   adds scenarios as it goes, and each gains weight for as long as it wins. */
+
+#include <math.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "annealer.h"
+#include "dice.h"
+#include "rules.h"
+
+#include "edits.h"
+#include "runs.h"
+
+#include "flaws.h"
+
+enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 256, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
+enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, REPLAY_WORK = 40, TIMING_WORK = 50 };
+
+typedef struct {
+    Scenario scenario;
+    int64_t useful; /* the last edit that it beat */
+    int placement;
+} Entry;
+
+/* The first has the scenarios that have stopped edits lately, so that most edits need no other. */
+typedef struct {
+    Block block;
+    Lanes broken, trial;
+    float weight[LANES];
+    Entry entry[LANES];
+} Pool;
+
+struct Annealer {
+    Pool pools[BLOCKS];
+    Times silent[NODES];
+    Circuit circuit;
+    Editor editor;
+    Refuter refuter;
+    Dice dice;
+    const Network *network;
+    const Tactics *tactics;
+    Progress *progress;
+    int filled, pinned; /* lanes; the first `pinned` placements with a correct origin always have one */
+    int stopper;        /* the lane that stopped the edit on trial */
+    int next_placement, next_clock;
+    int starving, late, trial_starving, trial_late;
+    float late_weight, penalty;
+};
+
+#define EACH_LANE(lane, lanes)                                                                               \
+    for (int word_ = 0, lane; word_ < WORDS; word_++)                                                        \
+        for (uint64_t bits_ = (lanes)[word_]; bits_ && (lane = 64 * word_ + __builtin_ctzll(bits_), 1);      \
+             bits_ &= bits_ - 1)
+
+static inline int pools_in_use(const Annealer *a) {
+    return (a->filled + LANES - 1) / LANES;
+}
+
+static int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
+    int price = 0;
+    EACH (node, nodes)
+        EACH (slot, wiring->heard[node])
+            price += network->price[node][slot / KINDS];
+    return price;
+}
+
+static float tolls_at(const Tactics *tactics, const Wiring *wiring, unsigned nodes) {
+    float tolls = 0;
+    EACH (node, nodes) {
+        tolls += tactics->toll * size_of(wiring->heard[node] & ~own(node));
+        EACH (slot, own(node))
+            tolls += tactics->flip_toll * size_of(wiring->flipped[slot]);
+    }
+    return tolls;
+}
+
+static int sends_of(const Wiring *wiring, int sender) {
+    int sends = 0;
+    for (int node = 0; node < NODES; node++)
+        sends += node == sender ? 0 : size_of(wiring->heard[node] & own(sender));
+    return sends;
+}
+
+static void set_clock(const Network *network, Times *silent, int lane, int index) {
+    for (int node = 0; node < network->n; node++)
+        silent[node].at[lane] =
+            network->silent_sets[index % network->silent_set_count] >> node & 1 ? network->never : 0;
+}
+
+/* How far the edited wiring is over its limits on delay and on sends. */
+WIDE static int count_excess(Annealer *a) {
+    const Network *network = a->network;
+    int excess = 0;
+    for (int node = 0; network->most_sends && node < network->n; node++)
+        excess += LATE_SHARES * later(sends_of(&a->editor.wiring, node) - network->most_sends, 0);
+    if (!network->limit) return excess;
+    Times delivered[NODES], late = {0};
+    time_circuit(a->silent, &a->circuit, &a->editor.wiring, delivered);
+    a->progress->work += TIMING_WORK;
+    int shift = 31 - __builtin_clz(network->limit / LATE_SHARES | 1);
+    int16_t grace = network->limit - (1 << shift) + 1;
+    for (int node = 0; node < network->n; node++)
+        EACH_CLOCK (lane) {
+            int16_t time = delivered[node].at[lane];
+            late.at[lane] += sooner(later(time - grace, 0) >> shift, MOST_LATENESS);
+        }
+    EACH_CLOCK (lane)
+        excess += late.at[lane];
+    return excess;
+}
+
+/* The penalty of the edited wiring, or anything over `limit` once that is passed. */
+static float assess(Annealer *a, float limit) {
+    Lanes fired[SLOTS];
+    float sum = 0;
+    a->trial_starving = 0;
+    for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
+        replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
+        a->progress->replays++, a->progress->work += REPLAY_WORK;
+        EACH_LANE (lane, pool->trial) {
+            pool->entry[lane].useful = a->progress->edits;
+            a->stopper = (pool - a->pools) * LANES + lane;
+            if ((sum += pool->weight[lane]) > limit) return INFINITY;
+        }
+        Lanes invalid = pool->trial & pool->block.correct[0];
+        if (!any_lane(&invalid)) continue;
+        Slots votes = slots_of(a->circuit.voters) & of_kind(AUTHENTIC);
+        EACH (slot, votes & ~a->circuit.version.derived)
+            fired[slot] = (Lanes){0};
+        EACH (slot, (votes | ~LOCKED) & a->circuit.all & ~own(0))
+            for (int word = 0; word < WORDS; word++)
+                a->trial_starving +=
+                    size_of(invalid[word] & pool->block.correct[slot / KINDS][word] & ~fired[slot][word]);
+        if ((sum += a->trial_starving * a->tactics->starving) > limit) return INFINITY;
+    }
+    return sum + (a->trial_late = count_excess(a)) * a->late_weight;
+}
+
+static void add_up_penalty(Annealer *a) {
+    a->penalty = a->starving * a->tactics->starving + a->late * a->late_weight, a->progress->flaws = a->late > 0;
+    for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
+        EACH_LANE (lane, pool->broken)
+            a->penalty += pool->weight[lane], a->progress->flaws++;
+}
+
+static void adopt(Annealer *a) {
+    a->starving = a->trial_starving, a->late = a->trial_late;
+    for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
+        pool->broken = pool->trial;
+    add_up_penalty(a);
+}
+
+static inline Entry *entry_at(Annealer *a, int place) {
+    return &a->pools[place / LANES].entry[place % LANES];
+}
+
+static void store(Annealer *a, int place, const Entry *entry, float weight, bool is_broken) {
+    Pool *pool = &a->pools[place / LANES];
+    int lane = place % LANES;
+    store_scenario(&pool->block, lane, a->network->n, &entry->scenario);
+    pool->entry[lane] = *entry, pool->weight[lane] = weight, set_lane(&pool->broken, lane, is_broken);
+    a->progress->work += STORE_WORK;
+}
+
+/* Of a few places below `end`, the one that has made no difference for longest. */
+static int idle_place(Annealer *a, int end) {
+    int place = roll_below(&a->dice, end);
+    for (int draw = 1; draw < EVICTION_DRAWS; draw++) {
+        int other = roll_below(&a->dice, end);
+        if (entry_at(a, other)->useful < entry_at(a, place)->useful) place = other;
+    }
+    return place;
+}
+
+static void promote(Annealer *a, int place) {
+    Pool *first = a->pools, *pool = &a->pools[place / LANES];
+    int idle = idle_place(a, LANES), lane = place % LANES;
+    Entry entry = first->entry[idle];
+    float weight = first->weight[idle];
+    bool is_broken = has_lane(&first->broken, idle);
+    store(a, idle, &pool->entry[lane], pool->weight[lane], has_lane(&pool->broken, lane));
+    store(a, place, &entry, weight, is_broken);
+}
+
+static void remember(Annealer *a, int placement) {
+    int room = a->tactics->blocks * LANES, place = a->filled;
+    if (a->filled < room)
+        a->filled++;
+    else
+        do place = idle_place(a, a->filled);
+        while ((unsigned)(entry_at(a, place)->placement - a->network->hostile) < (unsigned)a->pinned);
+    store(a, place, &(Entry){a->refuter.found, a->progress->edits, placement}, a->tactics->weight, true);
+    a->progress->refutations++, add_up_penalty(a);
+}
+
+/* Whether the search of one placement ends within these states, and finds no flaw. */
+static bool passes(Annealer *a, int placement, int states) {
+    a->refuter.states = states;
+    bool is_refuted = refute(&a->refuter, a->network->placements[placement]);
+    states -= a->refuter.states;
+    a->progress->states += states, a->progress->work += STATE_WORK * states;
+    if (is_refuted) remember(a, placement);
+    return !is_refuted && a->refuter.states >= 0;
+}
+
+static void audit(Annealer *a) {
+    int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
+    for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
+        EACH_LANE (lane, pool->broken)
+            if (pool->entry[lane].placement == placement) return;
+    passes(a, placement, a->tactics->audit_states);
+}
+
+/* The delay over all silent sets. If it is over the limit, the slowest of them takes a clock. */
+static int time_fully(Annealer *a) {
+    const Network *network = a->network;
+    int delay = 0, slowest = 0;
+    for (int first = 0; first < network->silent_set_count; first += CLOCKS) {
+        Times silent[NODES], delivered[NODES];
+        EACH_CLOCK (lane)
+            set_clock(network, silent, lane, first + lane);
+        time_circuit(silent, &a->circuit, &a->editor.wiring, delivered);
+        a->progress->work += 2 * TIMING_WORK;
+        for (int node = 0; node < network->n; node++)
+            EACH_CLOCK (lane)
+                if (delivered[node].at[lane] > delay) delay = delivered[node].at[lane], slowest = first + lane;
+    }
+    if (network->limit && delay > network->limit) {
+        set_clock(network, a->silent, a->next_clock = (a->next_clock + 1) % CLOCKS, slowest);
+        a->late = count_excess(a), add_up_penalty(a);
+    }
+    return delay;
+}
+
+/* The circuit's delay if it is right and timely under every placement, and otherwise -1. */
+static int prove(Annealer *a) {
+    const Network *network = a->network;
+    int delay = time_fully(a);
+    if (network->limit && delay > network->limit) return -1;
+    a->progress->proofs++;
+    for (int index = network->hostile + a->pinned; index < network->placement_count; index++)
+        if (!passes(a, index, 1)) return -1;
+    for (int left = network->hostile; left--;)
+        if (!passes(a, a->next_placement = (a->next_placement + 1) % network->hostile, a->tactics->proof_states))
+            return -1;
+    return delay;
+}
+
+/* After an edit is kept: a full proof if it could be the best, and otherwise a look for new flaws. */
+static void examine(Annealer *a) {
+    Progress *progress = a->progress;
+    prepare(&a->refuter);
+    if (progress->flaws || progress->price >= progress->best_price) {
+        for (int left = a->network->hostile ? a->tactics->audits : 0; left--;)
+            audit(a);
+        return;
+    }
+    int delay = prove(a);
+    if (delay < 0) return;
+    progress->best = progress->now, progress->best_price = progress->price;
+    progress->best_delay = delay, progress->best_sends = 0;
+    for (int node = 0; node < a->network->n; node++)
+        progress->best_sends = later(progress->best_sends, sends_of(&progress->now, node));
+}
+
+static void copy_nodes(Wiring *to, const Wiring *from, unsigned nodes) {
+    EACH (node, nodes) {
+        to->heard[node] = from->heard[node];
+        memcpy(&to->flipped[KINDS * node], &from->flipped[KINDS * node], KINDS * sizeof(Slots));
+    }
+}
+
+static bool try_edit(Annealer *a) {
+    const Tactics *tactics = a->tactics;
+    Progress *progress = a->progress;
+    Wiring *old = &progress->now, *new = &a->editor.wiring;
+    if (!edit(&a->editor, tactics)) return false;
+    unsigned edited = a->editor.edited;
+    int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
+    float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
+                  tactics->heat * logf(roll_unit(&a->dice));
+    if (limit < 0) return false;
+    Version before = a->circuit.version;
+    progress->derived++, progress->work += DERIVE_WORK * (2 + a->circuit.words);
+    a->stopper = 0;
+    if (!derive(&a->circuit, new, edited) || assess(a, limit) > limit) {
+        if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
+        return a->circuit.version = before, false;
+    }
+    copy_nodes(old, new, edited);
+    progress->price += dearer, progress->accepted++;
+    adopt(a), examine(a);
+    return true;
+}
+
+WIDE static void reweigh(Annealer *a) {
+    const Tactics *tactics = a->tactics;
+    float usual = tactics->weight, decay = tactics->decay;
+    a->late_weight += decay * (tactics->late_weight - a->late_weight) + (a->late ? tactics->late_raise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
+    for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
+        for (int lane = 0; lane < LANES; lane++)
+            pool->weight[lane] += decay * (usual - pool->weight[lane]);
+        EACH_LANE (lane, pool->broken)
+            pool->weight[lane] += tactics->raise + tactics->growth * fminf(pool->weight[lane], MOST_WEIGHTS * usual);
+    }
+    add_up_penalty(a);
+}
+
+void annealer_run(Annealer *a, int work) {
+    Progress *progress = a->progress;
+    add_up_penalty(a);
+    for (int64_t end = progress->work + work; progress->work < end; progress->work += EDIT_WORK) {
+        if (!try_edit(a)) copy_nodes(&a->editor.wiring, &progress->now, a->editor.edited);
+        if (++progress->edits % REWEIGH_PERIOD == 0) reweigh(a);
+    }
+}
+
+/* The scenarios stay. False if a rule is too large, and then the annealer must be started again. */
+bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries, int honest, int count) {
+    unsigned nodes = owners(a->circuit.all);
+    a->progress->now = a->editor.wiring = *wiring, a->progress->price = price_at(a->network, wiring, nodes);
+    set_forgeries(&a->circuit, forgeries, honest, count);
+    if (!derive(&a->circuit, &a->editor.wiring, nodes)) return false;
+    a->late_weight = a->tactics->late_weight;
+    for (Pool *pool = a->pools; pool < a->pools + BLOCKS; pool++)
+        for (int lane = 0; lane < LANES; lane++)
+            pool->weight[lane] = a->tactics->weight;
+    assess(a, INFINITY), adopt(a);
+    return true;
+}
+
+const Condition *annealer_condition(const Annealer *a, int slot) {
+    return a->circuit.version.derived >> slot & 1 ? &rule_at(&a->circuit, slot)->when : NULL;
+}
+
+/* Keeps a stricter condition for one signal if the circuit is still right. No edit may follow, but a start. */
+bool annealer_narrow(Annealer *a, int slot, const Condition *condition) {
+    a->circuit.version.rule_side ^= one(slot);
+    rule_at(&a->circuit, slot)->when = *condition;
+    if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0 && (prepare(&a->refuter), prove(a) >= 0))
+        return true;
+    a->circuit.version.rule_side ^= one(slot);
+    return false;
+}
+
+Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress *progress, uint64_t seed) {
+    Annealer *a = aligned_alloc(_Alignof(Annealer), sizeof *a);
+    if (!a) return NULL;
+    memset(a, 0, sizeof *a);
+    a->network = a->circuit.network = network, a->tactics = tactics, a->progress = progress;
+    a->dice.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
+    a->editor = (Editor){&a->circuit, &a->dice};
+    a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->dice};
+    for (int node = 0; node < network->n; node++) {
+        Slots others = slots_of(network->linked[node]) & ~own(node) & ~one(HEARD) & ~one(UNIQUE);
+        a->editor.audible[node] = others | one(KINDS * node + AUTHENTIC);
+        a->circuit.near[node] = slots_of(network->near[node]);
+    }
+    for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
+        Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
+        store(a, a->filled++, &entry, 0, false), a->pinned++;
+    }
+    EACH_CLOCK (lane)
+        set_clock(network, a->silent, lane, lane);
+    return a;
+}
+
+void annealer_free(Annealer *a) {
+    free(a);
+}

@@ -1,0 +1,76 @@
+/* What Python sees of the annealer over wirings. cffi reads this file, so it has no directives.
+
+   A wiring says only who hears which signal. Node i owns slots 4i to 4i+3, one for each kind of signal, and
+   slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears. */
+
+enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 12, TABLE_WORDS = 64, FORGERY_WORDS = 48 };
+enum { EDIT_KINDS = 12, ODDS_TABLE = 256 };
+
+/* What the sender knows of the value. The first two take a lock, and are also relayed once it is UNIQUE. */
+enum {
+    AUTHENTIC, /* it is the origin's, unless the origin lies */
+    HEARD,     /* nothing: some node has said it */
+    UNIQUE,    /* no other can be delivered */
+    FINAL      /* it has heard all that it can count on hearing, and so delivers */
+};
+
+typedef struct {
+    uint64_t heard[NODES];
+    uint64_t flipped[SLOTS]; /* the exceptions to what a signal of its kind reads */
+} Wiring;
+
+typedef struct {
+    uint16_t liars, crashers;
+    bool uniform;
+} Placement;
+
+/* A way to push a value that must not be delivered: the liars send it, and the barred voters do not. */
+typedef struct {
+    uint16_t liars, barred;
+} Forgery;
+
+typedef struct {
+    int n, limit, most_sends; /* a limit of 0 is none */
+    bool sure_of_itself;      /* the origin delivers at once */
+    int price[NODES][NODES];
+    int16_t delay[NODES][NODES], never;
+    uint16_t linked[NODES], near[NODES];
+    const uint8_t *enough;   /* a bit for each node and set of writers: whether Theorem N3 allows them */
+    const uint8_t *can_fail; /* likewise: whether they can all be faulty while the node is correct */
+    int hostile, placement_count, silent_set_count;
+    const Placement *placements; /* the `hostile` ones, with a faulty origin, come first */
+    const uint16_t *silent_sets;
+} Network;
+
+/* Heat and weights are prices. It may change between calls. */
+typedef struct {
+    uint8_t edits[ODDS_TABLE]; /* an edit is drawn evenly from this table */
+    float heat, again;         /* again: the odds of one more edit */
+    float toll, flip_toll;     /* for each message, and each exception */
+    float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
+    float starving;            /* for each signal that is not sent where a correct origin is not delivered */
+    float late_weight, late_raise;
+    int audits, audit_states, proof_states; /* placements searched after an edit, and the states for each */
+    float promotion, growth;
+    int blocks;
+} Tactics;
+
+typedef struct {
+    Wiring now, best; /* the best is the cheapest that was proved within the limits */
+    int price, best_price, best_delay, best_sends, flaws;
+    int64_t edits, derived, accepted, proofs, refutations, states, replays, work;
+} Progress;
+
+/* A function of the signals that it reads. Bit p of the table is for those that p picks out, in order. */
+typedef struct {
+    uint64_t reads, table[TABLE_WORDS];
+} Condition;
+
+typedef struct Annealer Annealer;
+
+Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress *progress, uint64_t seed);
+void annealer_free(Annealer *annealer);
+bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest, int count);
+void annealer_run(Annealer *annealer, int work);
+const Condition *annealer_condition(const Annealer *annealer, int slot);
+bool annealer_narrow(Annealer *annealer, int slot, const Condition *condition);

@@ -1,0 +1,127 @@
+/* Random edits of a wiring. Each begins from one message, and returns false if it does not apply. */
+
+typedef struct {
+    const Circuit *circuit;
+    Dice *dice;
+    Wiring wiring;
+    Slots audible[NODES];
+    unsigned edited; /* nodes */
+    int node, slot;  /* the message: this node hears that signal */
+} Editor;
+
+static inline bool add(Editor *e, int node, int slot) {
+    if (slot < 0 || !((e->audible[node] & ~e->wiring.heard[node]) >> slot & 1)) return false;
+    e->wiring.heard[node] |= one(slot), e->edited |= 1 << node;
+    return true;
+}
+
+static inline bool drop(Editor *e, int node, int slot) {
+    e->wiring.heard[node] &= ~one(slot), e->edited |= 1 << node;
+    EACH (gate, own(node))
+        e->wiring.flipped[gate] &= ~one(slot);
+    return node || slot;
+}
+
+/* A member, or -1 if there is none. */
+static inline int draw(Editor *e, uint64_t set) {
+    return set ? roll_member(e->dice, set) : -1;
+}
+
+/* One of these signals that the node could hear. Most often it is one that is being sent already. */
+static inline int draw_signal(Editor *e, int node, Slots among) {
+    among &= e->audible[node] & ~e->wiring.heard[node];
+    Slots likely = among & (e->circuit->version.sent | of_kind(UNIQUE));
+    return draw(e, likely && roll_below(e->dice, 3) ? likely : among);
+}
+
+static inline int draw_mate(Editor *e, int node) {
+    return draw(e, e->circuit->network->near[node] & ~(1 << node));
+}
+
+static inline bool replace(Editor *e, Slots among) {
+    return add(e, e->node, draw_signal(e, e->node, among)) && drop(e, e->node, e->slot);
+}
+
+static bool drop_message(Editor *e) {
+    return drop(e, e->node, e->slot);
+}
+static bool add_message(Editor *e) {
+    return add(e, e->node, draw_signal(e, e->node, roll_below(e->dice, 3) ? ~(Slots)0 : e->circuit->near[e->node]));
+}
+static bool change_sender(Editor *e) {
+    return replace(e, ~(Slots)0);
+}
+static bool change_sender_in_site(Editor *e) {
+    return replace(e, e->circuit->near[e->slot / KINDS]);
+}
+static bool change_kind(Editor *e) {
+    return replace(e, own(e->slot / KINDS));
+}
+static bool rely_on_site(Editor *e) {
+    return replace(e, e->circuit->near[e->node]);
+}
+
+static bool change_receiver(Editor *e) {
+    int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
+    return other >= 0 && add(e, other, e->slot) && (roll_coin(e->dice) ? drop_message(e) : replace(e, own(other)));
+}
+
+static bool trade_messages(Editor *e) {
+    int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
+    int slot = other < 0 ? -1 : draw(e, e->wiring.heard[other] & e->audible[e->node] & ~e->wiring.heard[e->node]);
+    return add(e, e->node, slot) && add(e, other, e->slot) && drop(e, other, slot) && drop_message(e);
+}
+
+static bool flip_input(Editor *e) {
+    e->wiring.flipped[draw(e, e->circuit->version.derived & own(e->node))] ^= one(e->slot);
+    e->edited |= 1 << e->node;
+    return e->node || e->slot;
+}
+
+/* All who hear the signal, or those of them in one site, hear another of its sender's instead. */
+static bool change_signal(Editor *e) {
+    int slot = e->slot ^ (1 + roll_below(e->dice, KINDS - 1));
+    EACH (node, roll_coin(e->dice) ? e->circuit->network->near[e->node] : owners(e->circuit->all))
+        if (e->wiring.heard[node] >> e->slot & 1 && e->audible[node] >> slot & 1)
+            add(e, node, slot), drop(e, node, e->slot);
+    return e->edited;
+}
+
+/* The sender and a node of its site exchange their messages to the receiver's site. */
+static bool trade_readers(Editor *e) {
+    int sender = e->slot / KINDS, mate = draw_mate(e, sender);
+    EACH (node, mate < 0 ? 0 : e->circuit->network->near[e->node]) {
+        Slots heard = e->wiring.heard[node];
+        EACH (kind, (heard >> KINDS * sender ^ heard >> KINDS * mate) & own(0)) {
+            Slots pair = one(KINDS * sender + kind) | one(KINDS * mate + kind);
+            if (!add(e, node, draw(e, pair & ~heard)) || !drop(e, node, draw(e, pair & heard))) return false;
+        }
+    }
+    return e->edited;
+}
+
+static bool reverse_message(Editor *e) {
+    int sender = e->slot / KINDS;
+    return add(e, sender, draw_signal(e, sender, own(e->node))) && drop_message(e);
+}
+
+static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
+    drop_message,    add_message,    change_sender, change_sender_in_site, change_kind,   rely_on_site,
+    change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message};
+
+/* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
+static bool edit(Editor *e, const Tactics *tactics) {
+    const Network *network = e->circuit->network;
+    e->edited = 0, e->node = roll_below(e->dice, network->n);
+    for (;; e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node])) {
+        if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
+        if (!EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e)) return false;
+        if (!roll_chance(e->dice, tactics->again)) break;
+    }
+    EACH (node, e->edited) {
+        Slots heard = e->wiring.heard[node];
+        if (size_of(heard) > MOST_INPUTS) return false;
+        if (node && !listed(network, network->enough, node, owners(heard & ~own(node)))) return false;
+    }
+    return true;
+}

@@ -1,0 +1,206 @@
+/* Plays many runs of a circuit at once, one in each lane of a vector: for who delivers, or for when. */
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define WIDE __attribute__((flatten))
+#endif
+
+enum { WORDS = 8, LANES = 64 * WORDS, CLOCKS = 32 };
+
+typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
+
+/* The adversary's choices in a run of the one value that can be delivered. They fit any wiring. */
+typedef struct {
+    Placement placement;
+    Slots blocked;      /* the locks that another value takes, if it can reach them */
+    Slots eager;        /* the FINAL signals that hear every faulty node */
+    Slots helps[NODES]; /* the faulty nodes' signals that a node's other rules hear */
+} Scenario;
+
+typedef struct {
+    Lanes lying[NODES], correct[NODES], counted[NODES], eager[NODES], blocked[SLOTS];
+    Lanes arrives[NODES][SLOTS + 1]; /* the spare one keeps the rows out of each other's cache sets */
+} Block;
+
+static inline bool any_lane(const Lanes *lanes) {
+    uint64_t any = 0;
+    for (int word = 0; word < WORDS; word++)
+        any |= (*lanes)[word];
+    return any;
+}
+
+static inline bool has_lane(const Lanes *lanes, int lane) {
+    return (*lanes)[lane / 64] >> lane % 64 & 1;
+}
+
+static inline void set_lane(Lanes *lanes, int lane, bool value) {
+    uint64_t *word = (uint64_t *)lanes + lane / 64;
+    *word = (*word & ~one(lane % 64)) | (uint64_t)value << lane % 64;
+}
+
+static void store_scenario(Block *block, int lane, int n, const Scenario *scenario) {
+    Placement placement = scenario->placement;
+    Slots correct = ~slots_of(placement.liars | placement.crashers);
+    for (int node = 0; node < n; node++) {
+        bool lies = placement.liars >> node & 1, is_correct = correct & own(node);
+        Slots arriving = is_correct ? correct | scenario->helps[node] : ~(Slots)0;
+        set_lane(&block->lying[node], lane, lies), set_lane(&block->correct[node], lane, is_correct);
+        set_lane(&block->counted[node], lane, placement.uniform ? !lies : is_correct);
+        set_lane(&block->eager[node], lane, !is_correct || scenario->eager & own(node));
+        for (int slot = 0; slot < KINDS * n; slot++)
+            set_lane(&block->arrives[node][slot], lane, arriving >> slot & 1);
+    }
+    EACH (slot, LOCKED)
+        set_lane(&block->blocked[slot], lane, scenario->blocked >> slot & 1);
+}
+
+static inline void apply(const Rule *rule, const Lanes *inputs, Lanes *result) {
+    Lanes value[MOST_STEPS + 2];
+    value[0] = (Lanes){0}, value[1] = ~value[0];
+    for (int i = 0; i < rule->steps; i++)
+        value[i + 2] = value[rule->step[i].low] | (inputs[rule->step[i].input] & value[rule->step[i].high]);
+    *result = value[rule->root];
+}
+
+/* Where another value can take each lock. A lying origin is taken to reach every AUTHENTIC signal. */
+static inline void contest(const Block *block, const Circuit *circuit, Lanes *contested) {
+    Slots sent = circuit->version.sent;
+    EACH (slot, sent)
+        contested[slot] = block->lying[slot / KINDS] | block->lying[slot % KINDS == AUTHENTIC ? 0 : slot / KINDS];
+    EACH (slot, sent & of_kind(HEARD)) {
+        Slots sources = rule_at(circuit, slot)->when.reads;
+        for (Slots seen = 0, fresh; (fresh = sources & of_kind(HEARD) & ~seen); seen |= fresh)
+            EACH (source, fresh)
+                sources |= rule_at(circuit, source)->when.reads;
+        EACH (source, sources)
+            contested[slot] |= contested[source];
+    }
+}
+
+static inline void deliver(const Block *block, const Circuit *circuit, const Lanes *fired, int node, Lanes *result) {
+    const Rule *rule = rule_at(circuit, KINDS * node + FINAL);
+    Lanes inputs[SLOTS];
+    EACH (slot, rule->when.reads)
+        inputs[slot] = fired[slot] & (block->correct[slot / KINDS] | block->eager[node]);
+    apply(rule, inputs, result);
+    *result &= fired[KINDS * node + UNIQUE];
+}
+
+/* Finds the signals that are sent in each lane, and the lanes in which validity or totality is `broken`. */
+WIDE static void replay(const Block *block, const Circuit *circuit, const Wiring *wiring, Lanes *fired,
+                        Lanes *broken) {
+    int n = circuit->network->n;
+    Slots sent = circuit->version.sent & ~BROADCAST;
+    Lanes contested[SLOTS], inputs[SLOTS], now, change;
+    contest(block, circuit, contested);
+    EACH (slot, circuit->version.derived)
+        fired[slot] = block->lying[slot / KINDS];
+    fired[0] = ~(Lanes){0};
+    for (Slots news = 0, first = ~(Slots)0; news | first; first = 0)
+        for (int node = 0; node < n; node++) {
+            bool is_due = wiring->heard[node] & (news | first);
+            news &= ~own(node); /* every node has seen their last change by now */
+            if (!is_due) continue;
+            Lanes unique;
+            EACH (slot, wiring->heard[node])
+                inputs[slot] = fired[slot] & block->arrives[node][slot];
+            apply(rule_at(circuit, KINDS * node + UNIQUE), inputs, &unique);
+            change = unique & ~fired[KINDS * node + UNIQUE], fired[KINDS * node + UNIQUE] |= unique;
+            EACH (slot, sent & own(node) & ~of_kind(UNIQUE)) {
+                if (slot % KINDS == FINAL) {
+                    deliver(block, circuit, fired, node, &now);
+                } else {
+                    apply(rule_at(circuit, slot), inputs, &now);
+                    now = unique | (now & ~(contested[slot] & block->blocked[slot]));
+                }
+                change |= now & ~fired[slot], fired[slot] |= now;
+            }
+            news |= any_lane(&change) ? own(node) & sent : 0;
+        }
+    Lanes starved = {0}, witnessed = block->correct[0];
+    for (int node = circuit->network->sure_of_itself; node < n; node++) {
+        deliver(block, circuit, fired, node, &now);
+        starved |= block->correct[node] & ~now, fired[KINDS * node + FINAL] |= now;
+    }
+    change = starved & ~witnessed;
+    for (int node = any_lane(&change) ? 0 : n; node < n; node++) {
+        apply(rule_at(circuit, KINDS * node + FINAL), fired, &now);
+        witnessed |= now & fired[KINDS * node + UNIQUE] & block->counted[node];
+    }
+    *broken = starved & witnessed;
+}
+
+#define EACH_CLOCK(lane) for (int lane = 0; lane < CLOCKS; lane++)
+
+typedef struct {
+    _Alignas(2 * CLOCKS) int16_t at[CLOCKS];
+} Times;
+
+static inline int16_t sooner(int16_t a, int16_t b) {
+    return a < b ? a : b;
+}
+static inline int16_t later(int16_t a, int16_t b) {
+    return a > b ? a : b;
+}
+
+static inline void time_rule(const Rule *rule, const Times *arrivals, int16_t never, Times *result) {
+    Times value[MOST_STEPS + 2];
+    EACH_CLOCK (lane)
+        value[0].at[lane] = never, value[1].at[lane] = 0;
+    for (int i = 0; i < rule->steps; i++) {
+        Step step = rule->step[i];
+        Times time;
+        EACH_CLOCK (lane)
+            time.at[lane] =
+                sooner(value[step.low].at[lane], later(arrivals[step.input].at[lane], value[step.high].at[lane]));
+        value[i + 2] = time;
+    }
+    *result = value[rule->root];
+}
+
+/* When each node delivers, or 0 where it is silent. `silent` is `never` there, and otherwise 0. */
+WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring, Times *delivered) {
+    const Network *network = circuit->network;
+    Slots sent = circuit->version.sent & ~BROADCAST;
+    Times fired[SLOTS], arrivals[SLOTS], unique, now;
+    EACH (slot, sent | BROADCAST)
+        EACH_CLOCK (lane)
+            fired[slot].at[lane] = slot ? network->never : 0;
+    for (Slots news = 0, first = BROADCAST; news | first; first = 0)
+        for (int node = 0; node < network->n; node++) {
+            bool is_due = wiring->heard[node] & (news | first) && sent & own(node);
+            news &= ~own(node);
+            if (!is_due) continue;
+            EACH (slot, wiring->heard[node])
+                EACH_CLOCK (lane)
+                    arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
+            time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, network->never, &unique);
+            int16_t change = 0;
+            Times changes = {0};
+            EACH (slot, sent & own(node)) {
+                now = unique;
+                if (slot % KINDS != UNIQUE) time_rule(rule_at(circuit, slot), arrivals, network->never, &now);
+                if (slot % KINDS < UNIQUE)
+                    EACH_CLOCK (lane)
+                        now.at[lane] = sooner(now.at[lane], unique.at[lane]);
+                EACH_CLOCK (lane) {
+                    now.at[lane] = later(now.at[lane], silent[node].at[lane]);
+                    changes.at[lane] |= now.at[lane] ^ fired[slot].at[lane];
+                }
+                fired[slot] = now;
+            }
+            EACH_CLOCK (lane)
+                change |= changes.at[lane];
+            news |= change ? own(node) & sent : 0;
+        }
+    for (int node = 0; node < network->n; node++) {
+        EACH (slot, wiring->heard[node])
+            EACH_CLOCK (lane)
+                arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
+        time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, network->never, &now);
+        EACH_CLOCK (lane)
+            now.at[lane] = silent[node].at[lane] ? 0 : now.at[lane];
+        delivered[node] = node || !network->sure_of_itself ? now : (Times){0};
+    }
+}
