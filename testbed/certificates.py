@@ -9,6 +9,7 @@ chain, group, keys = operator.chain, operator.group, operator.keys("a")
 
 import hashlib
 from collections import Counter
+from math import comb
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -16,12 +17,25 @@ from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
 from rbfoundry.controller.certificate import DEFAULT_SHARE, GROUP_ID_BYTES, Certificate, Chain, Entry
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.keys import Keys, public_key
+from rbfoundry.controller.layout import Layout
+from rbfoundry.core.network import Link
 
 
 def unproven(source, n, faults=(), origins=()):
     """A bundle that claims its proofs. `origins` has a pair of ranks and text for each plan of its own."""
     proofs = tuple(Proof(fault, "0" * 64, 0, None) for fault in faults)
     return Bundle(source, n, proofs, tuple(OriginPlan(tuple(ranks), text) for ranks, text in origins))
+
+
+def _with_placements(n, placements):
+    """The fields for a full mesh, on which these placements and their parts may fail."""
+    domains, faults = {}, ["crash:0"]
+    for number, (liars, crashers, uniform) in enumerate(placements):
+        units = {kind: unit for kind, unit in (("byzantine", liars), ("crash", crashers)) if unit}
+        domains |= {f"{kind}{number}": (unit,) for kind, unit in units.items()}
+        faults.append(",".join([f"{kind}:1@{kind}{number}" for kind in units] + ["uniform"] * uniform))
+    layout = Layout({"here": (1 << n) - 1}, domains, (Link(1, 1),) * comb(n, 2))
+    return {"faults": tuple(faults), "layout": layout}
 
 
 class Operator:
@@ -46,7 +60,14 @@ class Operator:
         return self.keys(member)
 
     def certify(self, names, faults=(), bundle=None, *, addresses=None, prefixes=None, close=False, **fields):
-        """`close` closes the epochs before the last certificate. `fields` are `Certificate`'s own."""
+        """`close` closes the epochs before the last certificate.
+
+        `fields` are `Certificate`'s own, or a `network` or a list of `placements` from which they follow.
+        """
+        if placements := fields.pop("placements", None):
+            fields |= _with_placements(len(names), placements)
+        if network := fields.pop("network", None):
+            fields["layout"] = Layout.of(network, faults, names)
         last = self.chain and self.chain.latest
         members = tuple(
             Entry(

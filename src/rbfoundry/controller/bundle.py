@@ -1,4 +1,4 @@
-"""A protocol with the proofs that it passed, and the foundry's signature on both. Proves nothing itself."""
+"""A protocol or plans with their proofs, and the foundry's signature. Proves nothing itself."""
 
 import hashlib
 from collections.abc import Sequence
@@ -11,24 +11,29 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.changes import check_quorums
 from rbfoundry.controller.files import FORMAT, check_format, read_json, write_json
 from rbfoundry.controller.keys import sign, verify
+from rbfoundry.core.adversary import Adversary, FaultModel, Faults, Kind, parse_adversary, parse_models
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.network import Network
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import require_links
 
 _PURPOSE = b"bundle"
 
 
-class Proof(msgspec.Struct, frozen=True):
-    """A `verified` verdict for one fault model."""
+class Proof(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A `verified` verdict: a protocol's under one fault model, or a plan's under all of them."""
 
     fault: str
     key: str
     messages: int
     steps: int | None
+    adversary: Adversary | None = None  # a plan's, over its ranks
 
 
 class OriginPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -48,7 +53,8 @@ class Plan(NamedTuple):
 class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """Get one from `load_bundle`, which checks its signature.
 
-    An origin that has no entry in `origins` runs `source`, with ranks that follow the roster from itself on.
+    A group with thresholds runs `source`, with ranks that follow the roster from each origin on. A group on
+    a network runs `origins`, and `proofs` then has one for each of them, in the same order.
     """
 
     source: str
@@ -77,8 +83,17 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     def check(self, certificate: Certificate) -> None:
         """Refuse a bundle that the operator or a program has given, unless it may run under `certificate`."""
-        self._check_proofs(certificate.models)
-        if certificate.bundle != self.digest and (certificate.bundle or certificate.placements):
+        if bool(self.origins) != bool(certificate.layout):
+            raise InputError(
+                "the bundle holds plans for a network, but the group has none: give `keys` --network"
+                if self.origins
+                else "the group is on a network: expected plans, as `rbfoundry bundle --network` signs them"
+            )
+        if certificate.layout:
+            self._check_plans(certificate)
+        else:
+            self._check_proofs(certificate.models)
+        if certificate.bundle not in (None, self.digest):
             raise InputError(
                 f"epoch {certificate.number} of group {certificate.name} was made for another protocol: "
                 "expected the bundle that belongs with the group file"
@@ -87,21 +102,46 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
     def plans(self, certificate: Certificate) -> tuple[Plan, ...]:
         """One for each origin, in the roster's order. Origins with one text share one `Protocol`."""
-        names, n = certificate.names, certificate.n
-        own = {plan.ranks[0]: plan for plan in self.origins if sorted(plan.ranks) == sorted(names)}
-        if self.n != n or len(own) != len(self.origins):
-            raise InputError(f"the bundle is for other members than {', '.join(names)}")
+        names, own = certificate.names, self._by_origin(certificate)
         chosen = [
             own.get(name) or OriginPlan(names[at:] + names[:at], self.source) for at, name in enumerate(names)
         ]
-        models = list(certificate.models) or [Model(n)]
-        protocols = {source: runnable(source, models) for source in {plan.source for plan in chosen}}
+        models = certificate.models
+        protocols = {
+            source: runnable(source, models) if models else parse(source, certificate.adversary)
+            for source in {plan.source for plan in chosen}
+        }
+        for plan in chosen if certificate.layout else ():
+            check_runs_on(protocols[plan.source], certificate.network.ranked(plan.ranks), certificate.faults)
         return tuple(Plan(protocols[plan.source], tuple(map(names.index, plan.ranks))) for plan in chosen)
 
     def protocol_for(self, models: Sequence[Model]) -> Protocol:
         """The protocol in `source`, if it is proven for every one of `models` and safe to run under them."""
         self._check_proofs(models)
-        return runnable(self.source, list(models))
+        return runnable(self.source, models)
+
+    def _by_origin(self, certificate: Certificate) -> dict[str, OriginPlan]:
+        names = certificate.names
+        own = {plan.ranks[0]: plan for plan in self.origins if sorted(plan.ranks) == sorted(names)}
+        if self.n != certificate.n or len(own) != len(self.origins):
+            raise InputError(f"the bundle is for other members than {', '.join(names)}")
+        return own
+
+    def _check_plans(self, certificate: Certificate) -> None:
+        own, proofs = self._by_origin(certificate), dict(zip(self.origins, self.proofs, strict=False))
+        for origin in certificate.names:
+            proof = proofs.get(own[origin]) if origin in own else None
+            if proof is None or proof.adversary is None:
+                raise InputError(f"the bundle has no proven plan for {origin}: expected one for every member")
+            network = certificate.network.ranked(own[origin].ranks)
+            needed = parse_adversary(network, certificate.faults)
+            if needed != proof.adversary and needed.placements != proof.adversary.placements:
+                other = " on other sites or domains" * (proof.fault == needed.fault)
+                raise InputError(
+                    f"the plan from {origin} is verified with {proof.fault}{other}: "
+                    f"the group needs {needed.fault} on its own network"
+                )
+        check_quorums(certificate.adversary, certificate.network)
 
     def _check_proofs(self, models: Sequence[Model]) -> None:
         for model in models:
@@ -113,7 +153,7 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
                 )
 
 
-def runnable(source: str, models: list[Model]) -> Protocol:
+def runnable(source: str, models: Sequence[Model]) -> Protocol:
     """Parse `source`, refusing a text that is floodable or that means different things under `models`."""
     protocol = parse(source, models[0])
     for model in models:
@@ -122,12 +162,32 @@ def runnable(source: str, models: list[Model]) -> Protocol:
                 f"the text is one protocol under {models[0].fault} and another under {model.fault}: "
                 "write its counts and sizes as integers"
             )
-        if floodable(protocol, model):
-            raise InputError(
-                f"the protocol is floodable under {model.fault}: liars alone can make a relay rule hold, "
-                "so correct nodes could be made to send without limit"
-            )
+        _check_unfloodable(protocol, model, f"the protocol is floodable under {model.fault}")
     return protocol
+
+
+def check_runs_on(protocol: Protocol, network: Network, faults: Sequence[str]) -> None:
+    """Refuse a plan that needs a missing link, or is floodable. The network is in the plan's ranks."""
+    try:
+        require_links(protocol, network)
+    except InputError as error:
+        raise InputError(f"from {network.nodes[0]}, {error}") from None
+    # Only liars can flood, and their placements alone are few enough for a running member to list.
+    lying = tuple(
+        FaultModel(tuple(term for term in model.terms if term.kind is Kind.BYZANTINE), False)
+        for model in parse_models(network, faults)
+    )
+    _check_unfloodable(
+        protocol, Adversary(network.n, lying), f"the plan from {network.nodes[0]} is floodable"
+    )
+
+
+def _check_unfloodable(protocol: Protocol, faults: Faults, complaint: str) -> None:
+    if floodable(protocol, faults):
+        raise InputError(
+            f"{complaint}: liars alone can make a relay rule hold, "
+            "so correct nodes could be made to send without limit"
+        )
 
 
 class _Signed(msgspec.Struct, frozen=True, kw_only=True):

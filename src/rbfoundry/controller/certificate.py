@@ -17,8 +17,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.keys import KEY_BYTES, check_name, sign, verify
+from rbfoundry.controller.layout import Layout
+from rbfoundry.core.adversary import Adversary, Placement, parse_adversary
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.network import Network
 
 GROUP_ID_BYTES = 16
 DIGEST_BYTES = 32
@@ -58,20 +61,12 @@ class Entry(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         return self.prefixes is None or payload.startswith(self.prefixes)
 
 
-class Placement(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Members that may fail together. Each set is a bit mask over the roster."""
-
-    liars: int
-    crashers: int
-    uniform: bool = False
-
-
 class Certificate(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, dict=True
 ):
     """Holding one proves nothing: trust only those in a `Chain`.
 
-    It states its faults either as thresholds, in `faults`, or as a list of `placements`.
+    Its `faults` are thresholds, unless it has the `layout` of a network.
     """
 
     group: bytes  # random, and the same in all of a group's certificates
@@ -81,7 +76,7 @@ class Certificate(
     operator: bytes  # the public key that signs the next certificate
     members: tuple[Entry, ...]
     faults: tuple[str, ...] = ()
-    placements: tuple[Placement, ...] = ()
+    layout: Layout | None = None
     foundry: bytes | None = None  # the public key that signs the group's bundle files
     bundle: bytes | None = None  # `Bundle.digest`; with None, members run what a quorum of them was given
     share: int  # in bytes; the first certificate fixes it
@@ -122,13 +117,11 @@ class Certificate(
             owners[one.key] = one
 
     def _check_faults(self) -> None:
-        if not self.models and not self.placements:
+        """Lists no placements, since a stranger can send anything."""
+        if not (self.faults if self.layout else self.models):
             raise InputError("the group has no fault model: expected at least one")
-        if self.faults and self.placements:
-            raise InputError("the group has both fault models and placements: expected one or the other")
-        for one in self.placements:
-            if one.liars & one.crashers or not 0 <= one.liars | one.crashers < (1 << self.n) - 1:
-                raise InputError("expected each placement to name members once, and to leave one correct")
+        if self.layout:
+            self.layout.check(self.n)
 
     @property
     def n(self) -> int:
@@ -149,8 +142,30 @@ class Certificate(
 
     @cached_property
     def models(self) -> tuple[Model, ...]:
-        """Empty if the certificate lists placements."""
-        return tuple(Model.parse(self.n, fault) for fault in self.faults)
+        """Empty on a network."""
+        return () if self.layout else tuple(Model.parse(self.n, fault) for fault in self.faults)
+
+    @cached_property
+    def network(self) -> Network:
+        """In the roster's order. Only a certificate with a layout has one."""
+        if self.layout is None:
+            raise TypeError("a group with thresholds has no network")
+        return self.layout.network(self.names)
+
+    @cached_property
+    def adversary(self) -> Adversary:
+        """Over the roster. Only a certificate with a layout has one."""
+        return parse_adversary(self.network, self.faults)
+
+    @cached_property
+    def placements(self) -> tuple[Placement, ...]:
+        """Enough to tell quorums and honest sets on a network. A pair runs its liars as crashers."""
+        if self.layout is None:
+            return ()
+        adversary = self.adversary
+        uniform = any(model.uniform for model in adversary.models) and self.n > 2
+        lying = [Placement(liars, 0) for liars in adversary.liar_sets if self.n > 2]
+        return (*lying, *(Placement(0, faulty, uniform) for faulty in adversary.faulty_sets))
 
     @cached_property
     def digest(self) -> bytes:

@@ -1,7 +1,13 @@
 """Which certificates an operator should not sign. Members trust it, and do not check these."""
 
+from collections.abc import Set
+
 from rbfoundry.controller.certificate import Certificate
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.families import family_of, has, subsets, unions
+from rbfoundry.core.network import Network
+from rbfoundry.core.protocol import mask
 from rbfoundry.language.theorems import impossible_together
 
 
@@ -10,37 +16,103 @@ class UnsafeChange(InputError):
 
 
 def check_servable(certificate: Certificate) -> None:
-    """Refuse a group that no protocol can serve.
+    """Refuse faults under which members cannot run.
 
-    Members rely on one more fact: a quorum, less any members that may fail, cannot be all liars. For
-    thresholds that is just what theorems A and B demand.
+    They rely on one fact: a quorum, less any members that may fail, cannot be all liars. For thresholds that
+    is just what theorems A and B demand.
     """
-    if reason := impossible_together(certificate.models):
+    if certificate.layout:
+        check_quorums(certificate.adversary, certificate.network)
+    elif reason := impossible_together(certificate.models):
         raise InputError(f"no protocol can serve this group: {reason}")
+
+
+def check_quorums(adversary: Adversary, network: Network) -> None:
+    """That fact, on a network. Plans can exist without it, but a member could not catch up on what it missed.
+
+    Without liars it matters only under `uniform`: otherwise the member that delivered stays to be believed.
+    """
+    n, everyone = adversary.n, (1 << adversary.n) - 1
+    liar_sets = adversary.liar_sets if n > 2 else (0,)  # a pair runs its liars as crashers
+    absent = subsets(family_of(adversary.faulty_sets, n), n)
+    absent_or_lying = unions(absent, subsets(family_of(liar_sets, n), n), n)
+    for placement in adversary.placements:
+        rest = everyone & ~placement.faulty
+        if (any(liar_sets) or placement.uniform) and has(absent_or_lying, rest):
+            lying = rest & next(liars for liars in liar_sets if has(absent, rest & ~liars))
+            away, failed, left = (
+                ", ".join(network.names(nodes)) for nodes in (rest & ~lying, placement.faulty, lying)
+            )
+            remains = f"only {left} would have it, and may lie" if left else "no member would have it"
+            raise InputError(
+                f"controllers cannot run {adversary.fault} on this network: a broadcast may be confirmed "
+                f"without {away}, and if {failed} then failed, {remains}. Add a site or ask for fewer faults"
+            )
 
 
 def check_change(before: Certificate, after: Certificate) -> None:
     """Refuse a change that could lose a confirmed broadcast. A member with a new key counts as leaving."""
-    leaving = sorted(member.name for member in before.members if member.key not in after.index)
-    who = ", ".join(name + " (with its old key)" * (name in after.names) for name in leaving)
-    if len(leaving) == before.n:
+    staying = {member.name for member in before.members if member.key in after.index}
+    leaving = set(before.names) - staying
+    who = ", ".join(name + " (with its old key)" * (name in after.names) for name in sorted(leaving))
+    if not staying:
         raise UnsafeChange(
             f"{who} would leave at once, and no member would stay to hand over the history. "
             "Add the new members in one epoch, and remove the old ones in later ones"
         )
-    # The n - f members that have a confirmed broadcast must include one that stays and does not fail.
-    f, next_f = (max(model.f for model in each.models) for each in (before, after))
-    most = max(1, f, before.n - f - max(f, next_f) - 1)
-    if len(leaving) > most:
+    # The quorum that has a confirmed broadcast must include a member that stays and does not fail.
+    is_ordinary = len(leaving) <= 1 or _may_fail(before, leaving)
+    if not is_ordinary and any(_may_fail_in_turn(before, then, staying) for then in (before, after)):
         raise UnsafeChange(
             f"{who} would leave at once, and could take a confirmed broadcast with them. "
-            f"Remove at most {most} in this epoch, and the rest in later ones"
+            f"Remove {_safe_removal(before, after)} in this epoch, and the rest in later ones"
         )
-    # A new member believes a closed epoch only from more members than can lie. A pair runs as crash:1.
-    staying, liars = before.n - len(leaving), max(model.liars for model in after.models) * (after.n > 2)
-    if after.closed_before and liars and staying < after.n and staying - next_f <= liars:
+    # A new member believes a closed epoch only from members that cannot all be lying.
+    if after.closed_before and len(staying) < after.n and _may_leave_only_liars(after, staying):
         raise UnsafeChange(
-            f"only {staying} members would stay, and new ones need {next_f + liars + 1} to believe the "
-            "closed epochs. First add the new members under the present model, and make the rest of the "
+            f"only {len(staying)} members would stay, which is too few to convince new ones of "
+            "the closed epochs. First add the new members under the present model, and make the rest of the "
             "change when they are up"
         )
+
+
+def _most_faults(certificate: Certificate) -> int:
+    return max(model.f for model in certificate.models)
+
+
+def _mask(certificate: Certificate, names: Set[str]) -> int:
+    return mask(map(certificate.names.index, names))
+
+
+def _may_fail(certificate: Certificate, names: Set[str]) -> bool:
+    if certificate.layout:
+        return certificate.adversary.is_quorum(~_mask(certificate, names))
+    return len(names) <= _most_faults(certificate)
+
+
+def _may_fail_in_turn(one: Certificate, other: Certificate, names: Set[str]) -> bool:
+    """Whether some of them may fail under one certificate, and all the rest under the other."""
+    if one.layout:
+        parts = {faulty & _mask(one, names) for faulty in one.adversary.faulty_sets}
+        return any(_may_fail(other, names - {*one.network.names(part)}) for part in parts)
+    if other.layout:
+        return _may_fail_in_turn(other, one, names)
+    return len(names) <= _most_faults(one) + _most_faults(other)
+
+
+def _may_leave_only_liars(certificate: Certificate, names: Set[str]) -> bool:
+    if certificate.n <= 2:  # a pair runs as crash:1
+        return False
+    if certificate.layout:
+        adversary, members = certificate.adversary, _mask(certificate, names)
+        is_believed = all(adversary.is_honest_set(members & ~faulty) for faulty in adversary.faulty_sets)
+        return any(adversary.liar_sets) and not is_believed
+    liars = max(model.liars for model in certificate.models)
+    return liars > 0 and len(names) <= _most_faults(certificate) + liars
+
+
+def _safe_removal(before: Certificate, after: Certificate) -> str:
+    if before.layout or after.layout:
+        return "one, or only members that may fail together,"
+    f = _most_faults(before)
+    return f"at most {max(1, f, before.n - f - max(f, _most_faults(after)) - 1)}"

@@ -15,9 +15,11 @@ from rbfoundry.controller.changes import check_change
 from rbfoundry.controller.files import read_current, write_json, write_new
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring
 from rbfoundry.controller.keys import MAX_NAME, Keys, check_name, key_from_hex, public_key
+from rbfoundry.controller.layout import Layout
 from rbfoundry.controller.signing_keys import to_pem
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.network import Network
 
 __all__ = ["MAX_NAME", "Group", "Keys", "Member", "make_group", "save_group", "split_address"]
 
@@ -132,6 +134,7 @@ def make_group(
     foundry: str | None = None,
     after: Group | None = None,
     bundle: Bundle | None = None,
+    network: Network | None = None,
     share: int | None = None,
     prefixes: Mapping[str, Sequence[bytes] | None] | None = None,
     enrolled: Mapping[str, bytes] | None = None,
@@ -144,6 +147,7 @@ def make_group(
     With `after` it is the epoch that follows that one, unless the change is unsafe or one has been signed.
     Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
     `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
+    A group that runs plans needs its `network` in every epoch.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
     prefixes, enrolled = prefixes or {}, enrolled or {}
@@ -176,6 +180,7 @@ def make_group(
         operator=public_key(operator or signer),
         members=tuple(entries),
         faults=tuple(faults),
+        layout=Layout.of(network, faults, [member.name for member in members]) if network else None,
         foundry=None if foundry is None else key_from_hex(foundry, "the foundry's"),
         bundle=bundle.digest if bundle else None,
         share=share if share is not None else last.share if last else DEFAULT_SHARE,

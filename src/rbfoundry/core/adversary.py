@@ -161,7 +161,7 @@ def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
     """Over the network's ranks. Raises InputError, also if a proof under them would say too little."""
     if not faults:
         raise InputError(f"no fault model is given: expected {_FORMS}")
-    adversary = Adversary(network.n, tuple(dict.fromkeys(_model(network, fault) for fault in faults)))
+    adversary = Adversary(network.n, parse_models(network, faults))
     trusted = everyone = (1 << network.n) - 1
     for model in adversary.models:
         for term in model.terms:
@@ -178,6 +178,11 @@ def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
             "proof would say nothing about that loss: ask for fewer faults, or add a site"
         )
     return adversary
+
+
+def parse_models(network: Network, faults: Sequence[str]) -> tuple[FaultModel, ...]:
+    """Lists no placements, and so checks only how they are written."""
+    return tuple(dict.fromkeys(_model(network, fault) for fault in faults))
 
 
 def warnings_of(adversary: Adversary, network: Network) -> list[str]:

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle
-from rbfoundry.controller.certificate import Certificate, Chain, Conflict, Placement
+from rbfoundry.controller.certificate import Certificate, Chain, Conflict
 from rbfoundry.controller.keys import public_key, verify
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
@@ -125,12 +125,3 @@ def test_each_origin_has_its_own_protocol_and_ranks():
         Bundle.from_bytes(replace(bundle, origins=()).to_bytes(), certificate.bundle)
     with pytest.raises(InputError, match="for other members"):
         bundle.plans(Operator().certify("abd", CRASH))
-
-
-def test_a_group_with_placements_runs_only_the_bundle_that_it_names():
-    bundle, sites = unproven(source("eager"), 4), (Placement(0, 0b0011), Placement(0, 0b1100))
-    bundle.check(Operator().certify("abcd", bundle=bundle, placements=sites))
-    with pytest.raises(InputError, match="another protocol"):
-        bundle.check(Operator().certify("abcd", placements=sites))
-    with pytest.raises(InputError, match="leave one correct"):
-        Operator().certify("abcd", placements=(Placement(0b0011, 0b1100),))

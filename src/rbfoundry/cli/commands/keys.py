@@ -8,9 +8,9 @@ from types import SimpleNamespace
 
 import click
 
-from rbfoundry.cli.options import FILE, FOLDER, file_option
+from rbfoundry.cli.options import FILE, FOLDER, file_option, network_option
 from rbfoundry.cli.terminal import paragraph, printable, table
-from rbfoundry.controller.bundle import load_bundle
+from rbfoundry.controller.bundle import Bundle, load_bundle
 from rbfoundry.controller.certificate import DEFAULT_SHARE, Entry
 from rbfoundry.controller.changes import check_servable
 from rbfoundry.controller.files import read_text
@@ -20,6 +20,10 @@ from rbfoundry.controller.keys import key_from_hex
 from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Network
+from rbfoundry.core.network_file import read_network
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.refusal import impossible_plans
 
 
 @click.command()
@@ -28,6 +32,7 @@ from rbfoundry.core.errors import InputError
 @click.option(
     "--fault", "faults", metavar="MODEL", multiple=True, help="What the group must survive. May be repeated."
 )
+@network_option
 @click.option("--foundry", metavar="FILE.pub", type=FILE, help="The public key that signs its bundles.")
 @click.option("--name", help="The group's name.  [default: group]")
 @click.option("--after", metavar="GROUP.json", type=FILE, help="Make the epoch that follows this one.")
@@ -61,6 +66,7 @@ def command(
     folder: Path,
     members: tuple[str, ...],
     faults: tuple[str, ...],
+    network: Path | None,
     foundry: Path | None,
     name: str | None,
     after: Path | None,
@@ -81,7 +87,7 @@ def command(
     Writes FOLDER/group.json, which every member gets, FOLDER/NAME.keys, which only NAME may see, and
     FOLDER/operator.key, which no member may see. With --after, what is not given is taken over, members
     listed are added or moved, and members keep their keys. A key that --operator or --new-operator names is
-    made on first use.
+    made on first use. A group that runs plans needs --network, and its members are that file's nodes.
     """
     last = load_any_group(after) if after else None
     if not isinstance(last, Group) and (close or new_operator or discard):
@@ -90,15 +96,15 @@ def command(
         )
     if last and name not in (None, last.name):
         raise InputError(f"--name is {name!r}: a group keeps its name, which is {last.name}")
-    if not faults and not last:
-        raise InputError("--fault is missing: expected the group's fault model, such as byzantine:1")
-    name, faults = last.name if last else name or "group", faults or (last.faults if last else ())
+    name = last.name if last else name or "group"
     roster, allowed = _roster(last, members, remove), _prefixes(prefixes, listeners)
     own_keys = {
         member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()
     }
     trusted = _foundry_key(foundry) if foundry else last.foundry if last else None
     protocol = load_bundle(bundle, SimpleNamespace(name=name, foundry=trusted)) if bundle else None
+    faults = faults or _usual_faults(last, protocol)
+    on_network = _network(network, faults, last, protocol)
     previous, record, next_key = None, None, operator
     if after and isinstance(last, Group):
         if share is not None and share << 20 != last.certificate.share:
@@ -114,6 +120,7 @@ def command(
         foundry=trusted,
         after=previous,
         bundle=protocol,
+        network=on_network,
         share=share and share << 20,
         prefixes=allowed,
         enrolled=own_keys,
@@ -128,6 +135,28 @@ def command(
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, new_operator or operator or folder / OPERATOR_KEY)
+
+
+def _usual_faults(last: Group | EarlierGroup | None, bundle: Bundle | None) -> tuple[str, ...]:
+    if last:
+        return last.faults
+    if bundle and bundle.proofs and (proven := bundle.proofs[0].adversary):
+        return tuple(model.fault for model in proven.models)
+    raise InputError("--fault is missing: expected the group's fault model, such as byzantine:1")
+
+
+def _network(
+    path: Path | None, faults: tuple[str, ...], last: Group | EarlierGroup | None, bundle: Bundle | None
+) -> Network | None:
+    """A group keeps its network until it is given another, or a bundle without plans."""
+    if path is None:
+        if isinstance(last, Group) and last.certificate.layout and (bundle is None or bundle.origins):
+            return last.certificate.network
+        return None
+    problem = Problem.on_network(read_network(path), faults)
+    if refusal := impossible_plans(problem.origins()):
+        raise InputError(f"no plans can serve this group: {refusal.reason}")
+    return problem.network
 
 
 def _pairs(texts: Iterable[str], form: str) -> list[tuple[str, str]]:
@@ -203,6 +232,8 @@ def _report(
             "Without --bundle this epoch names no protocol, so members cannot pass one on: "
             "give every member group.json and the bundle, and send each SIGHUP."
         )
+    if isinstance(last, Group) and last.certificate.layout and not group.certificate.layout:
+        paragraph("This epoch has no network, so every pair of members must be able to connect directly.")
     if isinstance(last, EarlierGroup):
         paragraph(f"Epoch {last.epoch} is from rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}.")
 

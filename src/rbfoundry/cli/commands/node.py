@@ -132,6 +132,8 @@ def load_member(protocol: Path, group_file: Path, keys_file: Path) -> tuple[Bund
     group, keys = Group.load(group_file), Keys.load(keys_file)
     if protocol.suffix.lower() != ".rbp":
         return load_bundle(protocol, group), group, keys
+    if group.certificate.layout:
+        raise InputError(f"{protocol} is one protocol: a group on a network needs a bundle of plans")
     from rbfoundry.cli.proofs import prove_bundle  # A controller with a bundle never loads the checkers.
 
     return prove_bundle(protocol, group.models), group, keys

@@ -1,0 +1,143 @@
+"""Dials each peer over its link, or through other members if there is none, and gives up routes that fail.
+
+Votes go only over links, so a bad route can hold up statuses and fetches, but no vote.
+"""
+
+import asyncio
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.certificate import Certificate, Entry
+from rbfoundry.controller.channel import Channel
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.relay import Relay, reach
+from rbfoundry.controller.routes import next_route, price_of
+from rbfoundry.core.protocol import mask
+from rbfoundry.system import names
+
+Relays = tuple[bytes, ...]  # their keys, in order
+
+
+class Router:
+    """Members are known by public key. `channels` are the open ones, and the caller keeps that up to date."""
+
+    def __init__(
+        self,
+        machine: Machine,
+        keys: Keys,
+        limits: Limits,
+        channels: Mapping[bytes, Channel],
+        new_channel: Callable[[str, bytes], Channel],
+        address_of: Callable[[Entry], str],
+    ) -> None:
+        self.relay = Relay(keys.public, self._onward)
+        self.routes: dict[bytes, Relays] = {}  # of the last connection that this member made to each peer
+        self._machine, self._keys, self._limits, self._channels = machine, keys, limits, channels
+        self._new_channel, self._address_of = new_channel, address_of
+        self._failed: defaultdict[bytes, dict[Relays, float]] = defaultdict(dict)  # and when
+        self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
+
+    async def connect(self, key: bytes) -> None:
+        """One attempt."""
+        if (route := self._choose(key)) is None:
+            self._failed[key].clear()
+        else:
+            await self._dial(key, route)
+
+    async def keep(self, key: bytes) -> None:
+        """Returns once the peer's present connection has ended, or has been replaced."""
+        channel, up_at = self._channels[key], time.monotonic()
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._limits.timing.heartbeat):
+                    await channel.closed.wait()
+            if channel.closed.is_set():
+                break
+            now = time.monotonic()
+            # A relay that lets only a trickle through is not silent, but the peer then seems to lag.
+            if self._is_linked(key) or self._machine.health().members.get(channel.peer) in ("up", "liar"):
+                up_at, self._given_up[key] = now, 0
+            elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key]):
+                self._given_up[key] += 1
+                channel.close()
+            if channel.was_dialled and channel.is_open:
+                await self._economize(key, now)
+        if channel.was_dialled and key not in self._channels:
+            self._note_failure(key, self.routes.get(key, ()))
+
+    async def _economize(self, key: bytes, now: float) -> None:
+        """Move to a cheaper route if there is one, or off a link that the group no longer has."""
+        if all(at < now - self._limits.timing.reroute for at in self._failed[key].values()):
+            self._failed[key].clear()
+        certificate, present, best = self._certificate(key), self.routes.get(key, ()), self._choose(key)
+        if certificate is None or best is None or best == present:
+            return
+
+        def price(route: Relays) -> float:
+            return price_of(certificate.network, map(certificate.keys.index, (self._keys.public, *route, key)))
+
+        if not best or not {*present} <= {*certificate.keys} or price(best) < price(present):
+            await self._dial(key, best)
+
+    def _certificate(self, key: bytes) -> Certificate | None:
+        """The newest that lists both this member and the peer."""
+        both = {key, self._keys.public}
+        return next((one for one in reversed(self._machine.chain.after(0)) if both <= one.index.keys()), None)
+
+    def _is_linked(self, key: bytes) -> bool:
+        if (certificate := self._certificate(key)) is None:  # one is leaving and the other joining
+            return self._machine.chain.latest.layout is None
+        here, there = certificate.index[self._keys.public], certificate.index[key]
+        return certificate.layout is None or certificate.network.links[here][there] is not None
+
+    def _choose(self, key: bytes) -> Relays | None:
+        """Only a member that can itself be reached is tried as a relay."""
+        if self._is_linked(key):
+            return ()
+        if (certificate := self._certificate(key)) is None:
+            return None
+        index = certificate.index
+        route = next_route(
+            certificate.network,
+            certificate.adversary.liar_sets,
+            index[self._keys.public],
+            index[key],
+            mask(index[peer] for peer in self._channels.keys() & index.keys() & self._machine.peers.keys()),
+            [tuple(index[relay] for relay in route) for route in self._failed[key] if {*route} <= index.keys()],
+        )
+        return None if route is None else tuple(certificate.keys[relay] for relay in route)
+
+    async def _dial(self, key: bytes, route: Relays) -> None:
+        path, loop, peers = (*route, key), asyncio.get_running_loop(), self._machine.peers
+        if key not in peers:
+            return
+        name, (host, port) = peers[key].name, split_address(self._address_of(peers[path[0]]))
+
+        async def attempt(place: str) -> Channel:
+            connection = await reach(place, port, self._keys, path)
+            return (await loop.create_connection(lambda: self._new_channel(name, key), sock=connection))[1]
+
+        with suppress(OSError, UnicodeError):
+            async with asyncio.timeout(self._limits.silence_seconds):
+                channel = await names.connect(host, attempt)
+            await channel.greeted.wait()
+            if channel.is_open:
+                self.routes[key] = route
+                return
+        self._note_failure(key, route)
+
+    def _note_failure(self, key: bytes, route: Relays) -> None:
+        if route:
+            self._failed[key][route] = time.monotonic()
+
+    def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
+        peers = self._machine.peers
+        is_needed = self._machine.chain.latest.layout is not None and {caller, hop, end} <= peers.keys()
+        if is_needed and hop in self._channels and self._is_linked(hop):
+            return self._address_of(peers[hop])
+        return None
