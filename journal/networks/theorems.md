@@ -30,6 +30,14 @@ So the plans for those two networks are optimal, and a search can stop when it f
 `outage:1@site,uniform` on two sites passed N1 to N4, though it is plainly impossible: each site must deliver alone, and can then be lost. A search would have run to its time limit on a request that an engineer is likely to make.
 Theorem N5 is Theorem B for listed placements.
 
+## A cut that holds the origin
+
+N2 looks only at paths from the origin, so it passes a hub of two nodes with two spokes, where the origin has a link to everybody. With one liar the search found nothing there and ran out its time.
+Each spoke must deliver while the hub's other node is silent, so a lying origin can tell the two spokes different values. Theorem N6 says that for any cut. A version with a different silent set
+for each side would add nothing: if no single silent set separates the rest, two sides can be apart only when the three sets hold every node, and that is N1.
+
+None of 480 random networks was ruled out by N6 alone, so it has a test of its own.
+
 ## The smallest change
 
 For missing links, it tries each single link, then all links between two sites. Failing those, it adds every missing link and takes away each that can be spared, which gives a minimal set but not always the smallest.

@@ -67,6 +67,14 @@ class Literal:
             for x, y in product(self.honest, self.placements)
         )
 
+    def n6(self):
+        return any(
+            self.distances(x.faulty | z.liars, u)[v] == math.inf
+            for x, z in product(self.honest, self.placements)
+            if z.liars & 1
+            for u, v in combinations(ranks(self.all & ~x.faulty & ~z.faulty), 2)
+        )
+
     def cover(self, group, price):
         usable = [
             x
@@ -106,8 +114,8 @@ class Literal:
     def n4(self):
         return max(self.distances(x.faulty)[j] for x in self.honest for j in ranks(self.all & ~x.faulty))
 
-    def distances(self, avoided):
-        times = [0] + [math.inf] * (self.n - 1)
+    def distances(self, avoided, start=0):
+        times = [0 if rank == start else math.inf for rank in range(self.n)]
         for _, i, j in product(range(self.n), repeat=3):
             if self.links[i][j] and not mask((i, j)) & avoided:
                 times[j] = min(times[j], times[i] + self.links[i][j].delay)
@@ -123,15 +131,18 @@ def test_each_theorem_is_applied_as_it_is_stated():
         literal, network, known = Literal(problem), problem.network, obstacles(problem.adversary)
         n1, n2, n3, n5 = literal.n1(), literal.n2(), literal.n3(network.sites.values()), literal.n5()
         assert (known.cover is not None, known.divide is not None) == (n1, n5)
-        assert (known.cut([network.neighbours(rank) for rank in range(problem.n)], []) is not None) == n2
-        assert (obstacle_to(problem.adversary, network) is not None) == (n1 or n2 or n3 == math.inf or n5)
+        neighbours, n6 = [network.neighbours(rank) for rank in range(problem.n)], literal.n6()
+        assert (known.cut(neighbours, []) is not None, known.split(neighbours) is not None) == (n2, n6)
+        is_ruled_out = n1 or n2 or n3 == math.inf or n5 or n6
+        assert (obstacle_to(problem.adversary, network) is not None) == is_ruled_out
         if obstacle_to(problem.adversary, network) is None:
             assert floors(problem).price >= n3 and floors(problem).slowest.delay == literal.n4()
             seen["above N3" if floors(problem).price > n3 else "at N3"] += 1
         else:
             assert impossible_plans([problem]).origin == problem.ranks[0]
             seen["N1" if n1 else "N2" if n2 else "N5" if n5 else "N3"] += 1
-    assert len(seen) == 6 and seen["at N3"] > seen["above N3"]
+            seen.update(["N6"] * n6)
+    assert len(seen) == 7 and seen["at N3"] > seen["above N3"]
 
 
 @pytest.mark.parametrize(
@@ -182,6 +193,22 @@ def test_the_suggested_link_lifts_the_refusal():
     assert "links between the sites a and b" in refusal().reason
     assert "a link between a2 and b2" in refusal(("a1", "b1")).reason
     assert refusal(("a1", "b1"), ("a2", "b2")) is None
+
+
+def test_a_lying_origin_and_one_other_node_may_not_separate_the_rest():
+    text = """lan = { price = 1, delay = 1 }
+        links = [
+            { between = ["hub", "a"], price = 9, delay = 9 },
+            { between = ["hub", "b"], price = 9, delay = 9 },
+        ]
+        [sites]
+        hub = ["h1", "h2"]
+        a = ["a1", "a2", "a3"]
+        b = ["b1", "b2", "b3"]"""
+    _, reason = impossible_plans([Problem.on_network(text, ["byzantine:1"])])
+    assert "from a1 to b1 passes through h1 or h2" in reason and "theorem N6" in reason
+    assert "a link between a1 and b1" in reason
+    assert impossible_plans([Problem.on_network(text, ["crash:1"])]) is None
 
 
 def test_only_the_origins_that_are_asked_for_count():

@@ -1,4 +1,4 @@
-"""The theorems by which a network has no plan at any price: N1, N2, N5 and the first half of N3.
+"""The theorems by which a network has no plan at any price: N1, N2, N5, N6 and the first half of N3.
 
 docs/bounds.md proves each under the name that it has here. The origin is rank 0. A placement is *honest* if
 the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers may not.
@@ -51,6 +51,15 @@ class Divide(NamedTuple):
     rest: int
 
 
+class Split(NamedTuple):
+    """Theorem N6: every path between two nodes meets `silent` nodes, or `lying` ones with the origin."""
+
+    one: int
+    other: int
+    silent: int
+    lying: int
+
+
 class _Deceit(NamedTuple):
     """Nodes may be silent in one placement, while others lie in another."""
 
@@ -97,17 +106,28 @@ class Obstacles:
 
     def cut(self, neighbours: Sequence[int], groups: Sequence[int]) -> Cut | None:
         """`groups` are the sets of nodes, none with the origin, to which Theorem N3 is applied."""
-        for target, reaching in enumerate(self._reaching(neighbours)):
+        for target, reaching in enumerate(self._reaching(neighbours, 0)):
             deceit = self._deceit(target, 0)
             if target and (cuts := deceit.both & ~reaching):
-                return self._divided("N2", 1 << target, cheapest(cuts, [1] * self.n)[1], deceit)
+                return Cut("N2", 1 << target, *self._divided(cheapest(cuts, [1] * self.n)[1], deceit))
         for group in groups:
             writers = 0
             for rank in ranks(group):
                 writers |= neighbours[rank] & ~group
             for deceit in self._deceits_of(group):
                 if has(deceit.both, writers):
-                    return self._divided("N3", group, writers, deceit)
+                    return Cut("N3", group, *self._divided(writers, deceit))
+        return None
+
+    def split(self, neighbours: Sequence[int]) -> Split | None:
+        n, deceit = self.n, self._origins_deceit
+        for one in range(1, n):
+            strangers = [other for other in range(one + 1, n) if not neighbours[one] >> other & 1]
+            if strangers and (sparing := deceit.both & ~holding(one, n)):
+                reaching = self._reaching(neighbours, one)
+                for other in strangers:
+                    if cuts := sparing & ~holding(other, n) & ~reaching[other]:
+                        return Split(1 << one, 1 << other, *self._divided(cheapest(cuts, [1] * n)[1], deceit))
         return None
 
     def enough_writers(self, group: int) -> Family:
@@ -123,6 +143,11 @@ class Obstacles:
         for rank in ranks(group):
             allowed &= ~self._deceit(rank, 0).both
         return allowed
+
+    @cached_property
+    def _origins_deceit(self) -> _Deceit:
+        silent, lying = subsets(self.honest, self.n), self._lying & holding(0, self.n)
+        return _Deceit(silent, lying, unions(silent, lying, self.n))
 
     def _deceits_of(self, group: int) -> list[_Deceit]:
         if group not in self._unusable:
@@ -140,10 +165,10 @@ class Obstacles:
             self._deceits[target, unusable] = _Deceit(silent, lying, unions(silent, lying, n))
         return self._deceits[target, unusable]
 
-    def _reaching(self, neighbours: Sequence[int]) -> list[Family]:
-        """For each node, the sets of nodes that some path to it from the origin avoids."""
+    def _reaching(self, neighbours: Sequence[int], start: int) -> list[Family]:
+        """For each node, the sets of nodes that some path to it from the rank `start` avoids."""
         reaching = [0] * self.n
-        reaching[0], waiting = complements(holding(0, self.n), self.n), [0]
+        reaching[start], waiting = complements(holding(start, self.n), self.n), [start]
         for rank in waiting:
             for other in ranks(neighbours[rank]):
                 if (grown := reaching[other] | reaching[rank] & ~holding(other, self.n)) != reaching[other]:
@@ -151,10 +176,11 @@ class Obstacles:
                     waiting.append(other)
         return reaching
 
-    def _divided(self, theorem: str, target: int, nodes: int, deceit: _Deceit) -> Cut:
+    def _divided(self, nodes: int, deceit: _Deceit) -> tuple[int, int]:
+        """Which of these nodes are silent, and which lie."""
         choices = sets_of(deceit.lying & with_any(ONLY_EMPTY, nodes, self.n))
         lying = next(liars for liars in choices if has(deceit.silent, nodes & ~liars))
-        return Cut(theorem, target, nodes & ~lying, lying)
+        return nodes & ~lying, lying
 
 
 @lru_cache(maxsize=32)

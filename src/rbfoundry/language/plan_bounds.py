@@ -12,10 +12,10 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ORIGIN, ranks
-from rbfoundry.language.obstacles import Cover, Cut, Divide, obstacles
+from rbfoundry.language.obstacles import Cover, Cut, Divide, Split, obstacles
 from rbfoundry.language.theorems import Bound, strongest_bound
 
-Obstacle = Cover | Cut | Divide | Bound
+Obstacle = Cover | Cut | Divide | Split | Bound
 """A `Bound` is that of a theorem for thresholds, and has no `messages`."""
 
 
@@ -51,7 +51,8 @@ def obstacle_to(adversary: Adversary, network: Network) -> Obstacle | None:
     """Why there is no plan at any price, if a theorem says so."""
     known = obstacles(adversary)
     groups = [1 << rank for rank in range(1, network.n)] + _sites(network)
-    found = known.cover or known.cut([network.neighbours(rank) for rank in range(network.n)], groups)
+    neighbours = [network.neighbours(rank) for rank in range(network.n)]
+    found = known.cover or known.cut(neighbours, groups) or known.split(neighbours)
     threshold = _threshold_bound(adversary)
     return found or (threshold if threshold and threshold.messages is None else known.divide)
 

@@ -12,7 +12,7 @@ from rbfoundry.core.network import Link, Network
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import ranks
-from rbfoundry.language.obstacles import Cover, Cut, Divide
+from rbfoundry.language.obstacles import Cover, Cut, Divide, Split
 from rbfoundry.language.plan_bounds import Obstacle, floors, obstacle_to
 
 MOST_MILDER_MODELS = 30  # that are tried in search of a change
@@ -89,6 +89,15 @@ def _obstacle_in_words(obstacle: Obstacle, problem: Problem) -> tuple[str, str]:
         return "N5", (
             f"{rest} must deliver a broadcast from {origin} without hearing from {slow}, which may be "
             "faulty, and can then fail before anyone else hears of it, which `uniform` does not allow"
+        )
+    if isinstance(obstacle, Split):
+        one, other = _named(network, obstacle.one), _named(network, obstacle.other)
+        without = f", and {_named(network, obstacle.silent)} may be silent" if obstacle.silent else ""
+        return "N6", (
+            f"every path of links from {one} to {other} passes through "
+            f"{_named(network, obstacle.silent | obstacle.lying, 'or')}. Since "
+            f"{_named(network, obstacle.lying)} may lie{without}, the two can be led to deliver different "
+            f"values of a broadcast from {origin}"
         )
     if not isinstance(obstacle, Cut):
         return obstacle.theorem, obstacle.why
