@@ -26,6 +26,7 @@ class Timing:
     stall: float = 3.0  # the time over which a source's progress is judged
     overdue: float = 10.0  # how long a member or a broadcast may lag before health says so
     stuck: float = 10.0  # how long a batch may stay unstable before a round is asked for; inf never asks
+    reroute: float = 600.0  # how long a route that has failed is avoided, while a dearer one works
     grant: float = 86_400.0  # how long a peer takes to earn one more round
 
     def __post_init__(self) -> None:

@@ -14,14 +14,15 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
-from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
-from rbfoundry.system import names
+from rbfoundry.controller.relay import Arrival
+from rbfoundry.controller.router import Router
 from rbfoundry.system.gate import Entrant, Gate
 
 _FIRST_RETRY_SECONDS = 0.005
@@ -48,6 +49,14 @@ class Links(Owner):
         self.channels: dict[bytes, Channel] = {}  # the open one for each peer
         self.blocked: set[str] = set()  # names that are neither dialled nor let in
         self.refused = 0
+        self.router = Router(
+            machine,
+            keys,
+            limits,
+            self.channels,
+            self._new_channel,
+            lambda one: self.addresses.address_of(one),
+        )
         self._machine, self._limits, self._run = machine, limits, run
         self._dialled: dict[Channel, bytes] = {}  # until they have finished the handshake, with whom
         self._dialers: dict[bytes, asyncio.Task[None]] = {}
@@ -58,7 +67,8 @@ class Links(Owner):
         self._closed = False
 
     def start(self, listening: socket.socket) -> None:
-        self._gate = Gate(listening.dup(), self._new_channel, None, _MAX_STRANGERS)
+        arrival = partial(Arrival, self.router.relay, self._new_channel)
+        self._gate = Gate(listening.dup(), arrival, None, _MAX_STRANGERS)
         self.regroup()
         self._close_silent_channels()
 
@@ -132,7 +142,7 @@ class Links(Owner):
         while True:
             if key in self.channels:
                 began = time.monotonic()
-                await self.channels[key].closed.wait()
+                await self.router.keep(key)
                 if time.monotonic() - began > longest:  # One that ends at once is an attempt that failed.
                     pause = 0.0
             index = self._machine.chain.latest.index
@@ -143,19 +153,8 @@ class Links(Owner):
                 pause = max(pause, _FIRST_RETRY_SECONDS)
                 continue
             if key not in self.channels and (is_first or self.second_dial_seconds < math.inf):
-                await self._dial(entry.name, key, self.addresses.address_of(entry))
+                await self.router.connect(key)
             pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), longest)
-
-    async def _dial(self, name: str, key: bytes, address: str) -> None:
-        (host, port), loop = split_address(address), asyncio.get_running_loop()
-
-        async def attempt(place: str) -> Channel:
-            return (await loop.create_connection(lambda: self._new_channel(name, key), place, port))[1]
-
-        with suppress(OSError, UnicodeError):
-            async with asyncio.timeout(self._limits.silence_seconds):
-                channel = await names.connect(host, attempt)
-            await channel.greeted.wait()
 
     # What a channel needs of its owner.
 

@@ -17,7 +17,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
 from testbed.certificates import Operator, unproven
 from testbed.known import source
-from testbed.networks.bundles import proven_bundle
+from testbed.networks.bundles import answer_file, proven_bundle
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import FOLDER, NETWORKS, problem_of
 from tests.controller.certificates.commands import follow, group_in, run
@@ -43,7 +43,7 @@ def mesh(*sites):
 @pytest.mark.parametrize("name", NETWORKS)
 def test_every_example_can_be_deployed_in_any_order_of_its_members(name):
     problem, network = problem_of(name), FOLDER / f"{name}.toml"
-    assert bundle(FOLDER / f"{name}.json", network, "--fault", *problem.faults).count("Verified") == problem.n
+    assert bundle(answer_file(name), network, "--fault", *problem.faults).count("Verified") == problem.n
     keys(problem.ranks[::-1], "--network", network, "--foundry", "f.key.pub", "--bundle", "b")
     group = group_in("one")
     assert group.faults == problem.faults and len(group.signed[0]) < 2500
@@ -80,7 +80,9 @@ def test_a_protocol_is_not_taken_for_plans_or_plans_for_a_protocol():
     options = "--n", 8, "--fault", "byzantine:1", "--key", "f.key", "--out", "b"
     assert "expected --network" in run("bundle", PAIR.with_suffix(".json"), *options, code=2)
     keys(problem_of("pair-8").ranks, "--network", PAIR, "--fault", "byzantine:1")
-    assert "bundle of plans" in run("node", "p.rbp", "one/group.json", "--keys", "one/a1.keys", "--data", "d", code=2)
+    assert "bundle of plans" in run(
+        "node", "p.rbp", "one/group.json", "--keys", "one/a1.keys", "--data", "d", code=2
+    )
 
 
 def test_a_controller_runs_only_plans_that_are_proven_for_its_own_faults_and_links():

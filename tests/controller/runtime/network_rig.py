@@ -1,0 +1,63 @@
+"""A rig whose members run proven plans, by default on a square of four sites."""
+
+from dataclasses import replace
+from functools import cache
+
+from rbfoundry.cli.proofs import prove_plans
+from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.core.problem import Problem
+from tests.controller.runtime.rig import QUICK, Rig
+
+SQUARE = """lan = { price = 1, delay = 1 }
+links = [
+  { between = ["a", "b"], price = 1, delay = 1 },
+  { between = ["b", "c"], price = 1, delay = 1 },
+  { between = ["c", "d"], price = 5, delay = 1 },
+  { between = ["d", "a"], price = 9, delay = 1 },
+]
+[sites]
+north = ["a"]
+east = ["b"]
+south = ["c"]
+west = ["d"]
+"""
+BOTH_WAYS = """protocol both-ways
+role near = 2
+role far = 1
+on broadcast: send A to near, deliver
+at near on A from 1 of origin+far: send A to far, deliver
+at far on A from 1 of near: send A to near, deliver
+"""
+
+
+@cache
+def square():
+    problem = Problem.on_network(SQUARE, ["crash:1"])
+    plans = [OriginPlan(tuple(ranks), BOTH_WAYS) for ranks in ("abdc", "bacd", "cbda", "dacb")]
+    return problem, prove_plans(plans, problem)
+
+
+class NetworkRig(Rig):
+    def __init__(self, folder, design=None, **limits):
+        self.problem, self._plans = design or square()
+        timing = replace(QUICK, overdue=1, reroute=1)
+        super().__init__(folder, "eager", self.problem.ranks, "crash:1", **{"timing": timing} | limits)
+        self.new_plans()
+
+    def new_plans(self):
+        self.bundle, problem = self._plans, self.problem
+        addresses = {member.name: member.address for member in self.operator.group.members}
+        self.operator.certify(
+            self.names, problem.faults, self.bundle, addresses=addresses, network=problem.network
+        )
+
+    def relays(self, one, other):
+        """Their names, in one string. None while the two are not connected."""
+        for caller, peer in (one, other), (other, one):
+            links, key = self.nodes[caller].links, self.key(peer)
+            if key in links.channels and links.channels[key].was_dialled and key in links.router.routes:
+                return "".join(map(self.operator.chain.name_of, links.router.routes[key]))
+        return None
+
+    def relayed_by(self, name):
+        return [one for some in self.nodes[name].links.router.relay.open.values() for one in some]

@@ -1,0 +1,117 @@
+"""Members that have no link, and reach each other through their neighbours."""
+
+import asyncio
+import random
+from itertools import combinations
+
+import pytest
+
+from rbfoundry.controller import relay
+from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.routes import cheapest_route, next_route, price_of
+from rbfoundry.core.protocol import mask
+from testbed.networks.drawing import draw_problem
+from tests.controller.runtime.network_rig import NetworkRig
+from tests.controller.runtime.rig import numbered, until
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_routes_that_fail_lead_to_one_that_avoids_the_liars(seed):
+    rng = random.Random(seed)
+    problem = draw_problem(rng, 8, 0.5)
+    network, liar_sets = problem.network, problem.adversary.liar_sets
+    for start, end in combinations(range(8), 2):
+        liars, failed = rng.choice([*liar_sets, 1 << rng.randrange(8)]), []
+        if (clean := cheapest_route(network, start, end, ~liars)) is None:
+            continue
+        assert cheapest_route(network, end, start, ~liars) == clean[::-1]
+        while mask(route := next_route(network, liar_sets, start, end, -1, failed)) & liars:
+            assert route not in failed
+            failed.append(route)
+        assert price_of(network, (start, *route, end)) <= price_of(network, (start, *clean, end))
+
+
+async def test_members_dial_only_their_neighbours_and_large_broadcasts_reach_all(tmp_path, monkeypatch):
+    rig, dialled = NetworkRig(tmp_path), set()
+    for name in rig.names:
+        await rig.start(name, first_start=True)
+        router = rig.nodes[name].links.router
+
+        def address_of(entry, name=name, real=router._address_of):
+            dialled.add("".join(sorted(name + entry.name)))
+            return real(entry)
+
+        monkeypatch.setattr(router, "_address_of", address_of)
+    try:
+        await rig.send("a", payloads := numbered(6, size=1 << 20))
+        await rig.settle()
+        assert rig.payloads("c") == payloads
+        assert dialled == {"ab", "bc", "cd", "ad"}
+    finally:
+        await rig.__aexit__()
+
+
+async def test_a_pair_goes_round_a_relay_that_stops_and_returns_to_the_cheaper_route(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await until(lambda: rig.relays("a", "c") == "b")
+        await rig.stop("b", crash=True)
+        await until(lambda: rig.relays("a", "c") == "d")
+        await rig.send("a", numbered(200))
+        await rig.settle()
+        await rig.start("b")
+        await until(lambda: rig.relays("a", "c") == "b")
+        await rig.settle()
+        assert rig.payloads("b") == rig.payloads("c") == numbered(200)
+
+
+@pytest.mark.parametrize("towards_the_caller", [False, True])
+async def test_a_relay_that_lets_only_a_trickle_through_is_given_up(tmp_path, towards_the_caller):
+    async with NetworkRig(tmp_path, silence_seconds=2) as rig:
+        await until(lambda: rig.relays("a", "c") == "b" and len(rig.relayed_by("b")) == 1)
+        await rig.settle()
+        (arrival,), held = rig.relayed_by("b"), bytearray()
+        side = arrival.other if towards_the_caller else arrival
+        side.data_received = held.extend
+        async with rig.traffic("d"), asyncio.timeout(60):
+            while not side.transport.is_closing() and not side.other.transport.is_closing():
+                side.other.transport.write(held[:1])
+                del held[:1]
+                await asyncio.sleep(0.1)
+        await rig.settle()
+
+
+async def test_a_relay_serves_only_members_dials_only_neighbours_and_holds_few_for_each(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await rig.stop("a")
+        address = split_address(rig.operator.group.members[1].address)
+
+        async def reach(keys, hop):
+            return await relay.reach(*address, keys, [rig.key("b"), rig.key(hop)])
+
+        impostor = Keys.generate("a")
+        vars(impostor)["public"] = rig.key("a")
+        for keys, hop in (Keys.generate("a"), "c"), (impostor, "c"), (rig.operator.keys("a"), "d"):
+            with pytest.raises(ConnectionError):
+                await reach(keys, hop)
+        held = [await reach(rig.operator.keys("a"), "c") for _ in range(10)]
+        assert len(rig.relayed_by("b")) <= 2
+        for connection in held:
+            connection.close()
+
+
+async def test_a_running_group_changes_to_plans_and_back(tmp_path):
+    rig = NetworkRig(tmp_path)
+    rig.new_epoch("eager", "abcd")
+    async with rig:
+        async with rig.traffic("a") as (sent, flow):
+            for change, relays in (rig.new_plans, "b"), (lambda: rig.new_epoch("eager", "abcd"), ""):
+                change()
+                await rig.nodes["d"].reconfigure(*rig.files("d"))
+                await until(
+                    lambda: {node.health().epoch for node in rig.nodes.values()} == {rig.operator.group.epoch}
+                )
+                await until(lambda relays=relays: rig.relays("a", "c") == relays)
+                await flow()
+        await rig.settle()
+        assert all(rig.payloads(name) == sent for name in "abcd")
