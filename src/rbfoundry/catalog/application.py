@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from itertools import islice
 from typing import assert_never, cast
 
@@ -16,6 +15,7 @@ from rbfoundry.catalog import (
     fronts,
     jobs,
     leases,
+    plan_runs,
     plans,
     problems,
     requests,
@@ -40,7 +40,7 @@ from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = Vetted | c.Offer | c.OfferPlan | c.SaveLive | c.SaveCheck | c.SaveAudit
+_Write = Vetted | c.Offer | c.OfferPlan | c.SaveLive | c.SavePlansLive | c.SaveCheck | c.SaveAudit
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand | Supervise
 _ANY_FORMAT = _COMMANDS | Supervise
@@ -184,7 +184,11 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
             _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
             return c.Receipt(proven=proven, version=tables.next_version)
         case c.SaveLive():
-            runs.save_live(tables, command)
+            runs.save_live(tables, command, [command.key], [command.key])
+            return c.Receipt(version=tables.next_version)
+        case c.SavePlansLive():
+            if request_id := plan_runs.save(tables, command):
+                Requests(tables, Fronts(tables)).conclude(requests.load(tables, request_id))
             return c.Receipt(version=tables.next_version)
         case c.SaveCheck():
             jobs.save_check(tables, command)
@@ -245,8 +249,11 @@ def _report(tables: Tables, command: c.Report) -> int:
         served.decide(request_id)
     withdrawals.review(tables)
     if tables.format >= 5:
-        answered = partial(with_answer, tables, proven)
-        runs.review(tables, answered if command.all_answers else lambda record: record)
+        page = runs.next_reviewed(tables)
+        page = [with_answer(tables, proven, record) for record in page] if command.all_answers else page
+        runs.order_for_winners(tables, page)
+        for answer in (one for one in page if one.origins and one.closed):
+            plan_runs.order(tables, answer)
         go_on(tables)
     return tables.next_version
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from rbfoundry.catalog import audits, plans, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts, problems_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, CheckJob, LiveJob, Staff, encode
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyLiveJob, CheckJob, Staff, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 
@@ -123,6 +123,8 @@ class _Page:
                 record = changes.requests[name] = tables.requests[name]
                 if not (record.closed or record.origins):
                     self._add_if_new(record.question.problem().family)
+                if record.origins and record.origins.run and not record.closed:
+                    self.add("job", record.origins.run)
                 return record
             case "audit":
                 return changes.audits.setdefault(name, audits.load(tables, name))
@@ -132,7 +134,7 @@ class _Page:
                     changes.jobs[name] = replace(
                         job, question=replace(job.question, source="", network=UNSET)
                     )
-                elif isinstance(job, LiveJob):
+                elif isinstance(job, AnyLiveJob):
                     self.add("live", job.key)
                 return job
             case "lease":

@@ -129,6 +129,16 @@ class SaveLive(Write, frozen=True):
     run: api.LiveRun
 
 
+class SavePlansLive(Write, frozen=True):
+    """`key` names the run. A violation disputes the `broken` keys of its `plans`, or else all of them."""
+
+    key: str
+    attempt: int
+    run: api.LiveRun
+    plans: tuple[str, ...]
+    broken: tuple[str, ...] = ()
+
+
 class SaveCheck(Write, frozen=True):
     """`body` is the verdict for the engineer. `evidence` is None if the check gave nothing to keep."""
 
@@ -255,7 +265,7 @@ class Restored(Command[None], frozen=True):
     origin: str
 
 
-AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SavePlansLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite
 CoordinatorCommand = (
     TakeLead

@@ -1,11 +1,11 @@
 """The answer to a request on a network: a plan for each origin, fixed in the command that closes it."""
 
-from functools import cache
+from functools import cache, partial
 
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, plans, problems
+from rbfoundry.catalog import fronts, plan_runs, plans, problems
 from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.language.tariff import Limits
@@ -26,8 +26,10 @@ def may_close(tables: Tables, origins: Origins) -> bool:
     return all(record and record.generation == tables.meta.generation for record in records)
 
 
-def as_it_stands(tables: Tables, record: RequestRecord, origins: Origins) -> RequestRecord:
-    """With the plans that the atlas has now, and the effort so far. Its searches run side by side."""
+def as_it_stands(tables: Tables, record: RequestRecord) -> RequestRecord:
+    """With the atlas's plans and the effort so far, unless they are fixed. Its searches run side by side."""
+    if record.state != "searching" or (origins := record.origins) is None:
+        return record
     each, effort, searched = dict[str, Origin](), api.Effort(), api.Effort()
     for problem_id, alike in origins.by_problem().items():
         entries, spent = plans.standing(tables, problem_id), problems.load(tables, problem_id).effort
@@ -38,10 +40,12 @@ def as_it_stands(tables: Tables, record: RequestRecord, origins: Origins) -> Req
     return replace(record, origins=origins, effort=effort, searched=searched, outcome=outcome)
 
 
-def answered(tables: Tables, record: RequestRecord, origins: Origins) -> RequestRecord:
-    record = as_it_stands(tables, record, origins)
-    for digest in {one.plan.digest: None for one in (record.origins or origins).each if one.plan}:
+def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
+    record = as_it_stands(tables, record)
+    each = record.origins.each if record.origins else ()
+    for digest in {one.plan.digest: None for one in each if one.plan}:
         tables.handed.put(f"{tables.texts[digest].proofs[0].key}/{record.id}", record.id)
+    plan_runs.order(tables, record)
     return record
 
 
@@ -59,21 +63,21 @@ def _chosen(entries: list[IndexedPlan], limits: Limits, origin: Origin) -> Index
 
 
 def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request:
-    if not record.closed:
-        record = as_it_stands(tables, record, origins)
-        origins = record.origins or origins
+    record = as_it_stands(tables, record)
+    origins, proof_of = record.origins or origins, cache(partial(plans.proof_of, tables))
+    proven = [one for one in origins.each if one.plan and proof_of(one.plan.digest)]
+    live = next(reversed(fronts.live_runs(tables, plan_runs.run_key(proven))), None)
     text_of, shown, retracted = cache(tables.texts.__getitem__), list[api.Plan](), dict[str, None]()
     for origin, entry in ((one, one.plan) for one in origins.each if one.plan):
         text = text_of(entry.digest)
-        if (proof := next((p for p in text.proofs if fronts.proof_stands(tables, p)), None)) is None:
+        if (proof := proof_of(entry.digest)) is None:
             retracted[text.proofs[0].key] = None
             continue
         price, delay, most_sends = entry.charges
-        ranks = tuple(origin.nodes[place] for place in entry.order)
         costs = price, delay or 0, most_sends, proof.messages, proof.steps
         marks = price == origin.lower_bound, (entry.digest, entry.order) == origin.installed
-        evidence = replace(fronts.shown(tables, proof), fault=" or ".join(record.question.faults))
-        shown.append(api.Plan(origin.name, ranks, text.source, proof.key, *costs, *marks, evidence))
+        evidence = replace(fronts.shown(tables, proof), fault=" or ".join(record.question.faults), live=live)
+        shown.append(api.Plan(origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence))
     served = {plan.origin for plan in shown}
     unserved = tuple(one.name for one in origins.each if one.name not in served)
     outcome, reason = record.outcome or "none-found", record.reason

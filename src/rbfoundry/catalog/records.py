@@ -198,6 +198,11 @@ class Origin(Record, frozen=True):
     def name(self) -> str:
         return self.nodes[0]
 
+    @property
+    def ranks(self) -> tuple[str, ...]:
+        """Those of its plan."""
+        return tuple(self.nodes[place] for place in self.plan.order) if self.plan else ()
+
 
 class Origins(Record, frozen=True):
     """What was worked out for a request on a network before it was saved. No replica could afford to."""
@@ -207,6 +212,8 @@ class Origins(Record, frozen=True):
     """In the order of the file."""
     warnings: tuple[str, ...] = ()
     ruled_out: str | None = None
+    run: str | None = None
+    """While the request is `confirming`, the id of the job that runs its plans."""
 
     def by_problem(self) -> dict[ProblemId, list[Origin]]:
         alike: dict[ProblemId, list[Origin]] = {}
@@ -298,6 +305,22 @@ class LiveJob(Job, frozen=True):
     attempt: int = 1
 
 
+class RunPlan(Record, frozen=True):
+    digest: str
+    key: str
+    ranks: tuple[str, ...]
+
+
+class PlansLiveJob(Job, frozen=True):
+    """Run an answer's plans on real nodes. `key` names the run, and `request` was first to need it."""
+
+    key: str
+    request: str
+    problem: Problem
+    plans: tuple[RunPlan, ...]
+    attempt: int = 1
+
+
 class CheckJob(Job, frozen=True):
     """Check an engineer's file. It is `redone` after a restore or withdrawal, if it had been decided."""
 
@@ -383,7 +406,8 @@ class PlanJob(Job, frozen=True):
 ThresholdJob = ProveJob | ResizeJob | PolishJob
 NetworkJob = PriceJob | PlanJob
 ProblemJob = ThresholdJob | NetworkJob
-AnyJob = LiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
+AnyLiveJob = LiveJob | PlansLiveJob
+AnyJob = AnyLiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
 
 
 def is_background(job: AnyJob | None) -> bool:

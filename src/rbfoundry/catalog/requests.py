@@ -3,6 +3,9 @@
 The scheduler says when a request has had enough search. Whatever it says, none is closed while a protocol of
 another size might yet do better, or while its only protocol awaits a proof, or before a live run has
 confirmed the cheapest protocol that the atlas then holds.
+
+On a network, the scheduler's word fixes the plans. The request is then `confirming` until their live run has
+a result. If one of them no longer stands by then, it goes back to `searching`.
 """
 
 from itertools import islice
@@ -10,7 +13,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, plan_requests, problems, runs
+from rbfoundry.catalog import jobs, plan_requests, plan_runs, problems, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
@@ -112,11 +115,15 @@ class Requests:
             return self._answered(record, "done")
         self._open(record)
         problems.note_wanted(self._tables, problem.family)
-        for name in map(task_id, (problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)):
+        self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
+        return record
+
+    def _resume(self, *subjects: str) -> None:
+        """Background work stays cancelled only until a request has to wait for it."""
+        for name in map(task_id, subjects):
             if self._tables.cancelled.get(name) is not None:
                 self._tables.cancelled.delete(name)
                 self._tables.touch("cancelled", name)
-        return record
 
     def _open(self, record: RequestRecord) -> None:
         jobs.take_slot(self._tables, record.engineer)
@@ -129,12 +136,33 @@ class Requests:
         unchecked = self._tables.format < 5 and record.question.seconds == 0
         if record.closed:
             return
-        if (
-            plan_requests.may_close(self._tables, record.origins)
-            if record.origins
-            else unchecked or self._may_close(record.question)
-        ):
+        if not record.origins:
+            if unchecked or self._may_close(record.question):
+                self._close(record, "done")
+        elif record.state == "confirming":
+            self.conclude(record)
+        elif plan_requests.may_close(self._tables, record.origins):
+            self.conclude(replace(plan_requests.as_it_stands(self._tables, record), state="confirming"))
+
+    def conclude(self, record: RequestRecord) -> None:
+        """Move a request on, if its plans are fixed: to their live run, to its end, or back to its search."""
+        tables, origins = self._tables, record.origins
+        if not origins or record.state != "confirming":
+            return
+        if plan_runs.standing(tables, record) != [one for one in origins.each if one.plan]:
+            each = tuple(replace(one, plan=None) for one in origins.each)
+            origins = replace(origins, each=each, run=None)
+            self._change(replace(record, state="searching", outcome=None, origins=origins))
+        elif needs_live_run(record.question) and (run := plan_runs.order(tables, record)):
+            self._resume(run)
+            self._change(replace(record, origins=replace(origins, run=run)))
+        else:
             self._close(record, "done")
+
+    def _change(self, record: RequestRecord) -> None:
+        if record != self._tables.requests[record.id]:
+            self._tables.requests.put(record.id, record)
+            self._tables.touch("request", record.id)
 
     def answer_first(self, problem: Problem) -> None:
         """Close what waited only for a first protocol, in the write that saves it, and so one write sooner.
@@ -180,7 +208,7 @@ class Requests:
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables = self._tables
         if record.origins:
-            record = plan_requests.answered(tables, record, record.origins)
+            record = plan_requests.answered(tables, record)
             save_ended(tables, record := replace(record, state=state, finished=tables.now))
             return record
         problem = record.question.problem()

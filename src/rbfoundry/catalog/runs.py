@@ -4,16 +4,16 @@ An answer's winner is the first of its texts that stands, so it changes with a d
 restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
 """
 
-from collections.abc import Callable
+from collections.abc import Sequence
 from itertools import islice
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import fronts
-from rbfoundry.catalog.commands import SaveLive
+from rbfoundry.catalog.commands import SaveLive, SavePlansLive
 from rbfoundry.catalog.jobs import dequeue, enqueue
-from rbfoundry.catalog.records import LiveJob, Models, RequestRecord
+from rbfoundry.catalog.records import AnyLiveJob, LiveJob, Models, RequestRecord
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
@@ -45,31 +45,36 @@ def order_live_runs(tables: Tables, winner: api.Found, models: Models) -> None:
             enqueue(tables, job)
 
 
-def save_live(tables: Tables, command: SaveLive) -> None:
-    """Of two runs with one number, the first counts, unless it did not finish. A violation always does."""
+def save_live(
+    tables: Tables, command: SaveLive | SavePlansLive, keys: Sequence[str], blamed: Sequence[str]
+) -> None:
+    """Of two runs with one number, the first counts, unless it did not finish. A violation always does.
+
+    `keys` are those of the protocols that ran, and a violation disputes the `blamed` ones.
+    """
     key, run = command.key, command.run
-    if tables.keys.get(key) is None:
-        raise InputError(f"a live run of {key[:64]} has no verdict to stand beside")
+    if unknown := [one for one in keys if tables.keys.get(one) is None]:
+        raise InputError(f"a live run of {unknown[0][:64]} has no verdict to stand beside")
     wanted = next_attempt(tables, key)
     if run.outcome == "violated" or (wanted and (command.attempt == wanted or run.outcome == "confirmed")):
         name = live_name(tables, key)
         tables.live.put(name, [*(tables.live.get(name) or ()), run])
         tables.counts.live_runs += 1
         tables.touch("live", key)
-    if run.outcome == "violated":
+    for broken in blamed if run.outcome == "violated" else ():
         message = (
             f"a live run of a verified protocol broke a promise; its logs are in {run.folder} on {run.worker}"
         )
-        dispute(tables, key, "live-violation", message, run.report)
-    if isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
+        dispute(tables, broken, "live-violation", message, run.report)
+    if isinstance(job := tables.jobs.get(live_job_id(key)), AnyLiveJob):
         if attempt := next_attempt(tables, key):
             enqueue(tables, replace(job, attempt=attempt))
         else:
             dequeue(tables, job.id)
 
 
-def review(tables: Tables, answered: Callable[[RequestRecord], RequestRecord]) -> None:
-    """Order the runs that the next page of answers lacks. `answered` gives those that were never stored.
+def next_reviewed(tables: Tables) -> list[RequestRecord]:
+    """The next page of requests whose answers may lack a run.
 
     While proofs are being redone, winners keep changing, so the review starts again once they are all done.
     """
@@ -78,10 +83,14 @@ def review(tables: Tables, answered: Callable[[RequestRecord], RequestRecord]) -
     if meta.winners_reviewed != (meta.generation, redoing):
         meta.winners_reviewed, meta.next_winner = (meta.generation, redoing), ""
     if meta.next_winner is None:
-        return
+        return []
     page = list(islice(tables.requests.values(start=meta.next_winner), REVIEW_PAGE + 1))
     meta.next_winner = page.pop().id if len(page) > REVIEW_PAGE else None
-    answers = ((one.texts, one.question.models()) for one in map(answered, page) if one.texts)
+    return page
+
+
+def order_for_winners(tables: Tables, records: Sequence[RequestRecord]) -> None:
+    answers = ((one.texts, one.question.models()) for one in records if one.texts)
     for texts, models in dict.fromkeys(answers):
         if winner := next(filter(None, (fronts.found(tables, text, models) for text in texts)), None):
             order_live_runs(tables, winner, models)

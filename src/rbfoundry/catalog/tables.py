@@ -117,6 +117,7 @@ class Tables:
     latest_plans = _Declared[list[tuple[str, Bearings]]](
         "latest-plan"
     )  # family: plans' digests, newest first
+    plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its latest live runs
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort

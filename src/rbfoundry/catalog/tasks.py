@@ -9,7 +9,7 @@ from rbfoundry import api
 from rbfoundry.catalog import audits, jobs
 from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, background_kind, task_id
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, PlansLiveJob, background_kind, task_id
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import Tables
 
@@ -39,7 +39,10 @@ def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.Ta
     kind, name = background_kind(subject), task_id(subject)
     if kind != "atlas" and not by.operator:
         raise api.Forbidden(f"{name} guards other engineers' answers: only an operator may cancel it")
-    if waiting := next(tables.open.values(f"{subject}/"), None):
+    waiting = next(tables.open.values(f"{subject}/"), None)
+    if isinstance(job := tables.jobs.get(subject), PlansLiveJob) and not tables.requests[job.request].closed:
+        waiting = job.request
+    if waiting:
         raise api.Conflict(f"request {waiting} is waiting for {name}: cancel the request first")
     if kind in ("live-run", "repeated-proof"):
         jobs.dequeue(tables, subject)

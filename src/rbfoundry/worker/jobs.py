@@ -26,6 +26,7 @@ from rbfoundry.catalog.records import (
     Evidence,
     LiveJob,
     PlanJob,
+    PlansLiveJob,
     PolishJob,
     PriceJob,
     ProveJob,
@@ -95,6 +96,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                     return structs.replace(done, finds=finds)
             case LiveJob():
                 await _run_live(job, nice, session, prover.offload, folder)
+            case PlansLiveJob():
+                raise Unable("this worker cannot run plans")
             case ReproveJob():
                 await _reprove(job, session, prover)
             case AuditJob():

@@ -82,6 +82,7 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
     entries.sort(key=lambda entry: (entry.build in withdrawn, entry.outcome == "inconclusive"))
     saved = [sequence.saved_at(tables, entry.position) for entry in entries]
     rechecks = tables.rechecks.get(key) or []
+    run_keys = [key, *(tables.plan_runs.get(key) or ())]
     first, _ = saved[0]
     shown, standing = _standing(tables, first, rechecks)
     return api.KeyReport(
@@ -100,7 +101,7 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
             api.SavedRecheck(r.outcome, text_digest(r.source), r.build, r.build in withdrawn)
             for r in rechecks
         ),
-        live=tuple(run for runs in tables.live.values(key) for run in runs),
+        live=tuple(run for name in run_keys for runs in tables.live.values(name) for run in runs),
         disputes=tuple(tables.alarms[place(number)] for number in tables.disputes.get(key) or ()),
         problem=_problem(shown),
     )
