@@ -1,11 +1,46 @@
-"""The example networks' plans, as controllers take them."""
+"""The plans of the example networks and of two tiny ones, as controllers take them."""
 
 from functools import cache
 
 from rbfoundry.cli.files import read_plans
 from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.core.problem import Problem
+from testbed.controller.designs import CORE_OF_FOUR, THROUGH_THE_CORE
 from testbed.networks.known import FOLDER, problem_of
+
+SQUARE = """lan = { price = 1, delay = 1 }
+links = [
+  { between = ["a", "b"], price = 1, delay = 1 },
+  { between = ["b", "c"], price = 1, delay = 1 },
+  { between = ["c", "d"], price = 5, delay = 1 },
+  { between = ["d", "a"], price = 9, delay = 1 },
+]
+[sites]
+north = ["a"]
+east = ["b"]
+south = ["c"]
+west = ["d"]
+"""
+BOTH_WAYS = """protocol both-ways
+role near = 2
+role far = 1
+on broadcast: send A to near, deliver
+at near on A from 1 of origin+far: send A to far, deliver
+at far on A from 1 of near: send A to near, deliver
+"""
+SPOKES = """lan = { price = 1, delay = 1 }
+links = [
+  { between = ["centre", "east"], price = 10, delay = 5 },
+  { between = ["centre", "west"], price = 20, delay = 9 },
+]
+[sites]
+centre = ["a", "b", "c", "d"]
+east = ["e"]
+west = ["f"]
+[domains]
+outpost = [["east"], ["west"]]
+"""
 
 
 def answer_file(name):
@@ -17,3 +52,20 @@ def answer_file(name):
 def proven_bundle(name):
     plans = [OriginPlan(plan.ranks, plan.source) for plan in read_plans(answer_file(name))]
     return prove_plans(plans, problem_of(name))
+
+
+@cache
+def square():
+    problem = Problem.on_network(SQUARE, ["crash:1"])
+    plans = [OriginPlan(tuple(ranks), BOTH_WAYS) for ranks in ("abdc", "bacd", "cbda", "dacb")]
+    return problem, prove_plans(plans, problem)
+
+
+@cache
+def spokes():
+    problem = Problem.on_network(SPOKES, ["byzantine:1,outage:1@outpost"])
+    plans = [
+        OriginPlan(each.ranks, CORE_OF_FOUR if each.ranks[0] < "e" else THROUGH_THE_CORE)
+        for each in problem.origins()
+    ]
+    return problem, prove_plans(plans, problem)

@@ -8,32 +8,50 @@ import uvloop
 
 from rbfoundry.chaos.controllers.liar import ATTACKS, LyingController, lie
 from rbfoundry.chaos.controllers.member import record_member
+from rbfoundry.chaos.controllers.subjects import Plans, Subject, Thresholds
 from rbfoundry.chaos.controllers.trial import run_group
 from rbfoundry.chaos.history import DiskState
 from rbfoundry.chaos.record import Load
 from rbfoundry.cli.commands.node import load_member
-from rbfoundry.cli.options import fault_option, n_option
-from rbfoundry.cli.proofs import prove_bundle
+from rbfoundry.cli.options import group_faults_option, network_option, only_one, problem_of, size_option
+from rbfoundry.cli.proofs import plans_in, prove_bundle, prove_plans
 from rbfoundry.cli.trials import FILE, load_options, run_and_report, seed_option, trial_options, with_options
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.live import Group, Keys
 
 
 @click.command()
 @click.argument("file", type=FILE)
-@n_option
-@fault_option
+@size_option
+@network_option
+@group_faults_option
 @trial_options
 def controllers(
-    file: Path, n: int, fault: str, load: Load, rounds: int, folder: Path | None, images: bool, as_json: bool
+    file: Path,
+    n: int | None,
+    network: Path | None,
+    faults: tuple[str, ...],
+    load: Load,
+    rounds: int,
+    folder: Path | None,
+    images: bool,
+    as_json: bool,
 ) -> None:
-    """Test the promises of a group of `rbfoundry node` processes that run the protocol in FILE."""
-    model = Model.parse(n, fault)
-    if model.f == 0:
-        raise InputError(f"--fault is {fault!r}: expected a model with at least one faulty node")
-    bundle = prove_bundle(file, [model])
-    run_and_report(lambda place: run_group(place, bundle, model, load, rounds, images), folder, as_json)
+    """Test the promises of a group of `rbfoundry node` processes that run the protocol in FILE.
+
+    With --network, FILE is what `search --network --json` printed, and only that network's links are there.
+    """
+    if not network:
+        only_one(None, None, faults)
+    problem, plans = problem_of(n, network, faults), plans_in(file, network)
+    if not any(problem.is_quorum((1 << problem.n) - 1 ^ 1 << at) for at in range(problem.n)):
+        raise InputError(f"--fault is {faults[0]!r}: expected a model with at least one faulty node")
+    subject: Subject
+    if plans:
+        subject = Plans(prove_plans(plans, problem), problem)
+    else:
+        subject = Thresholds(prove_bundle(file, problem.thresholds), problem.thresholds[0])
+    run_and_report(lambda place: run_group(place, subject, load, rounds, images), folder, as_json)
 
 
 _member_options = with_options(

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+from rbfoundry.cli.files import read_plans
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof, check_runs_on, runnable
 from rbfoundry.controller.changes import check_quorums
 from rbfoundry.core.errors import InputError
@@ -33,6 +34,18 @@ def prove_text(
         for model in models
     )
     return Bundle(source, models[0].n, tuple(proofs))
+
+
+def plans_in(file: Path, network: Path | None) -> list[OriginPlan]:
+    """Empty for a protocol file. Raises InputError unless there is a network just if there are plans."""
+    plans = [OriginPlan(plan.ranks, plan.source) for plan in read_plans(file) if plan.ranks]
+    if bool(plans) != bool(network):
+        raise InputError(
+            f"{file} holds plans: expected --network with the file that they were made for"
+            if plans
+            else f"{file} is one protocol: with --network, expected the output of `search --network --json`"
+        )
+    return plans
 
 
 def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = DEFAULT_SECONDS) -> Bundle:

@@ -1,40 +1,9 @@
 """A rig whose members run proven plans, by default on a square of four sites."""
 
 from dataclasses import replace
-from functools import cache
 
-from rbfoundry.cli.proofs import prove_plans
-from rbfoundry.controller.bundle import OriginPlan
-from rbfoundry.core.problem import Problem
+from testbed.networks.bundles import square
 from tests.controller.runtime.rig import QUICK, Rig
-
-SQUARE = """lan = { price = 1, delay = 1 }
-links = [
-  { between = ["a", "b"], price = 1, delay = 1 },
-  { between = ["b", "c"], price = 1, delay = 1 },
-  { between = ["c", "d"], price = 5, delay = 1 },
-  { between = ["d", "a"], price = 9, delay = 1 },
-]
-[sites]
-north = ["a"]
-east = ["b"]
-south = ["c"]
-west = ["d"]
-"""
-BOTH_WAYS = """protocol both-ways
-role near = 2
-role far = 1
-on broadcast: send A to near, deliver
-at near on A from 1 of origin+far: send A to far, deliver
-at far on A from 1 of near: send A to near, deliver
-"""
-
-
-@cache
-def square():
-    problem = Problem.on_network(SQUARE, ["crash:1"])
-    plans = [OriginPlan(tuple(ranks), BOTH_WAYS) for ranks in ("abdc", "bacd", "cbda", "dacb")]
-    return problem, prove_plans(plans, problem)
 
 
 class NetworkRig(Rig):

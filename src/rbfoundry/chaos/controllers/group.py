@@ -7,15 +7,17 @@ import signal
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from rbfoundry.chaos.controllers.program import TICK_SECONDS, Program
+from rbfoundry.chaos.controllers.subjects import Plans, Subject
 from rbfoundry.chaos.history import DiskState, Recorder
 from rbfoundry.chaos.processes import NotRecovering, Processes
-from rbfoundry.controller.bundle import Bundle, Proof
+from rbfoundry.controller.bundle import Bundle, Proof, save_bundle
 from rbfoundry.controller.group import Group as Files
 from rbfoundry.controller.group import Member, make_group
-from rbfoundry.core.model import Model
+from rbfoundry.controller.keys import public_key
 
 _RELAY = "protocol relay\non broadcast: send M to all\non M from all: send M to all, deliver\n"
 _REMOVED = 3  # the exit code of `rbfoundry node`
@@ -25,30 +27,31 @@ class Group(Processes):
     def __init__(
         self,
         folder: Path,
-        bundle: Bundle,
-        model: Model,
+        subject: Subject,
         history: Recorder,
         cleanup: contextlib.ExitStack,
         images: bool,
         share_mib: int,
     ) -> None:
-        self.names = [f"node-{number + 1}" for number in range(model.n + 1)]
-        self.members = self.names[:-1]
-        """The last name is for a controller that takes another's place."""
+        self.names, self.members = subject.names, subject.names[:-1]
         super().__init__(folder, self.names, cleanup, images)
         self.programs = {
             name: Program(name, history, self.log(name).with_suffix(".out"), keeps_position=index % 2 == 0)
             for index, name in enumerate(self.names)
         }
         self.next_disks: dict[str, DiskState] = dict.fromkeys(self.names, "new")
-        self.epoch, self._share_mib, self.history_mib = 0, share_mib, share_mib * (model.liars + 2)
+        self.epoch, self._share_mib, self.history_mib = 0, share_mib, share_mib * (subject.most_liars + 2)
         self._last: Files | None = None
         self.lying_options: list[str] = []
-        self._bundle, self._model = bundle, model
+        self._subject = subject
+        self._foundry = Ed25519PrivateKey.generate() if isinstance(subject, Plans) else None
         self._addresses = {name: self._reserve() for name in self.names}
         self._signed = [Member(name, str(self._reserve())) for name in self.names]
-        """Nothing listens at these. Each member's own file names its relays, so every link can be cut."""
-        self._rosters: dict[str, tuple[Member, ...]] = {}
+        """Nothing listens at these. Each member's own file names its relays, so every link can be cut.
+
+        It names none where the network has no link.
+        """
+        self._rosters: dict[str, dict[str, Member]] = {}
         (folder / "keys").mkdir()
 
     @property
@@ -58,31 +61,47 @@ class Group(Processes):
     async def wire(self) -> None:
         for name in self.names:
             links = [await self.network.link(name, to, address) for to, address in self._addresses.items()]
-            self._rosters[name] = tuple(map(Member, self.names, map(str, links)))
+            self._rosters[name] = {
+                to: Member(to, str(link)) for to, link in zip(self.names, links, strict=True)
+            }
 
     def make_epoch(self, without: str | None = None, *, close: bool = False) -> None:
         """Write each member's files. A running one reads them when it is told to `reload`.
 
         `without` a member, the rest run another protocol, under a model with at most one crash. Each
-        member proves its protocol itself.
+        member proves its protocol itself, except in a group with plans, which gets signed bundles.
         """
         self.epoch += 1
-        names = set(self.members) - {without}
-        fault = f"crash:{min(self._model.n - 2, 1)}" if without else self._model.fault
-        bundle = Bundle(_RELAY, len(names), (Proof(fault, "", 0, None),)) if without else self._bundle
-        members = [member for member in self._signed if member.name in names]
-        share = self._share_mib << 20
+        names, faults = set(self.members) - {without}, self._subject.faults
+        bundle, network = self._subject.files(self.members)
+        if without:
+            faults = (f"crash:{min(len(names) - 1, 1)}",)
+            bundle, network = Bundle(_RELAY, len(names), (Proof(faults[0], "", 0, None),)), None
         group, keys = make_group(
-            "chaos", members, [fault], after=self._last, bundle=bundle, share=share, close=close
+            "chaos",
+            [member for member in self._signed if member.name in names],
+            faults,
+            foundry=public_key(self._foundry).hex() if self._foundry else None,
+            after=self._last,
+            bundle=bundle,
+            network=network,
+            share=self._share_mib << 20,
+            close=close,
         )
         self._last = group
         for own in keys:
-            roster = tuple(member for member in self._rosters[own.member] if member.name in names)
-            encoded = map(msgspec.json.encode, (replace(group, members=roster), own))
-            for path, content in zip(
-                self._files(own.member), (bundle.source.encode(), *encoded), strict=True
-            ):
-                path.write_bytes(content)
+            linked = network.names(network.neighbours(self.members.index(own.member))) if network else names
+            roster = tuple(
+                self._rosters[own.member][one.name] if one.name in linked else one for one in group.members
+            )
+            protocol_file, group_file, keys_file = self._files(own.member)
+            group_file.write_bytes(msgspec.json.encode(replace(group, members=roster)))
+            keys_file.write_bytes(msgspec.json.encode(own))
+            if self._foundry:
+                protocol_file.unlink(missing_ok=True)
+                save_bundle(protocol_file, bundle, self._foundry)
+            else:
+                protocol_file.write_text(bundle.source)
 
     def is_running(self, name: str) -> bool:
         return name in self._processes
@@ -114,7 +133,7 @@ class Group(Processes):
 
     async def feed(self, rate: float) -> None:
         """Half of the broadcasts come from the first member."""
-        for turn in itertools.cycle(turn for other in range(1, self._model.n) for turn in (0, other)):
+        for turn in itertools.cycle(turn for other in range(1, len(self.members)) for turn in (0, other)):
             if (name := self.members[turn]) in self._processes:
                 self.programs[name].feed(rate)
             await asyncio.sleep(TICK_SECONDS)
@@ -127,4 +146,5 @@ class Group(Processes):
             await asyncio.sleep(TICK_SECONDS)
 
     def _files(self, name: str) -> list[Path]:
-        return [self.folder / "keys" / f"{name}.{suffix}" for suffix in ("rbp", "json", "keys")]
+        suffixes = "bundle" if self._foundry else "rbp", "json", "keys"
+        return [self.folder / "keys" / f"{name}.{suffix}" for suffix in suffixes]

@@ -3,7 +3,7 @@
 Any number may be killed, paused or cut off. At most f lose their disks at once, and only in a group that has
 caught up with what was accepted before. The group meets these faults in its first epoch, and again after it
 has lost a member and gained a new one. Last, as many members as the model allows are taken over, and attack
-while the others are struck.
+while the others are struck. A group on a network must also go on through its worst outages, liars or not.
 """
 
 import asyncio
@@ -16,13 +16,12 @@ from random import Random
 from rbfoundry.chaos.controllers.group import Group
 from rbfoundry.chaos.controllers.liar import ATTACKS
 from rbfoundry.chaos.controllers.program import QUIET_SECONDS, Program
+from rbfoundry.chaos.controllers.subjects import Subject
 from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
-from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Timing
-from rbfoundry.core.model import Model
 
 FAULTS = (
     *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
@@ -48,27 +47,25 @@ _MIB_PER_LINE_A_SECOND, _LEAST_MIB = 0.06, 4
 """About twice what the busiest origin adds to the history in a round. A short batch counts for more."""
 
 
-async def run_group(
-    folder: Path, bundle: Bundle, model: Model, load: Load, rounds: int, images: bool
-) -> list[Path]:
+async def run_group(folder: Path, subject: Subject, load: Load, rounds: int, images: bool) -> list[Path]:
     """Returns the history's file."""
     file = folder / "history.jsonl"
     with contextlib.closing(Recorder(file, load.seed)) as history, contextlib.ExitStack() as cleanup:
         share = round(max(load.rate * _MIB_PER_LINE_A_SECOND, _LEAST_MIB) * (1 + rounds))
-        group = Group(folder, bundle, model, history, cleanup, images, share)
+        group = Group(folder, subject, history, cleanup, images, share)
         await group.wire()
         group.make_epoch()
         try:
             group.start(group.members)
-            await _Striker(group, history, model, load).run(rounds)
+            await _Striker(group, history, subject, load).run(rounds)
         finally:
             await group.kill(group.names)
     return [file]
 
 
 class _Striker:
-    def __init__(self, group: Group, history: Recorder, model: Model, load: Load) -> None:
-        self._group, self._history, self._model, self._load = group, history, model, load
+    def __init__(self, group: Group, history: Recorder, subject: Subject, load: Load) -> None:
+        self._group, self._history, self._subject, self._load = group, history, subject, load
         self._random, self._power_losses = Random(f"{load.seed}/first"), POWER_LOSSES if group.images else ()
 
     async def run(self, rounds: int) -> None:
@@ -83,7 +80,8 @@ class _Striker:
                 self._random.seed(self._load.seed)
                 for _ in range(rounds):
                     await self._strike_each(faults)
-                if self._model.liars:
+                    await self._go_on_through_an_outage()
+                if self._subject.most_liars:
                     await self._let_liars_attack(rounds)
                 feeding.cancel()
                 await self._finish()
@@ -108,11 +106,11 @@ class _Striker:
         # The liars' last broadcasts may still be spreading.
         size = None
         while size != (size := sum(len(program.got) for program in programs)):
-            await asyncio.sleep(LAST_QUIET_SECONDS if self._model.liars else QUIET_SECONDS)
+            await asyncio.sleep(LAST_QUIET_SECONDS if self._subject.most_liars else QUIET_SECONDS)
 
     async def _let_liars_attack(self, rounds: int) -> None:
         group, random = self._group, self._random
-        liars = random.sample(group.members[1:], self._model.liars)
+        liars = self._subject.draw_liars(random, group.members)
         others = ["kill", "stop", "pause", "cut off", "cut off one way", *self._power_losses]
         for name in liars:
             group.programs[name].lies = True
@@ -134,6 +132,18 @@ class _Striker:
                 await self._outlast_history()
             else:
                 await self._strike("new epoch" if attack in ("epochs", "fork") else random.choice(others))
+            await self._caught_up()
+            await self._go_on_through_an_outage()
+
+    async def _go_on_through_an_outage(self) -> None:
+        """The rest must find each other again and pass new lines, while it lasts."""
+        group, random = self._group, self._random
+        if victims := self._subject.draw_outage(random, group.members, {*group.members} - {*group.honest}):
+            self._history.add(Struck("outage", victims))
+            async with group.suffering(random.choice(["kill", "cut off"]), victims, random):
+                rest = [group.programs[name] for name in group.honest if name not in victims]
+                await self._new_lines_pass(rest, "during an outage")
+                await self._caught_up(absent=victims)
             await self._caught_up()
 
     async def _lies_spread(self, liars: list[str]) -> None:
@@ -173,10 +183,14 @@ class _Striker:
 
     async def _strike_some(self, fault: str) -> None:
         group, random = self._group, self._random
-        most = self._model.f if fault.endswith(("empty disk", "old disk")) else len(group.honest) - 1
         candidates = group.members if fault == "new epoch" else group.honest
-        count = len(candidates) if " all" in fault or fault == "new epoch" else random.randint(1, most)
-        victims, seconds = random.sample(candidates, count), random.uniform(0.0, 2.0)
+        if fault.endswith(("empty disk", "old disk")):
+            victims = self._subject.draw_faulty(random, group.members)
+        elif " all" in fault or fault == "new epoch":
+            victims = random.sample(candidates, len(candidates))
+        else:
+            victims = random.sample(candidates, random.randint(1, len(candidates) - 1))
+        seconds = random.uniform(0.0, 2.0)
         self._history.add(Struck(fault, victims))
         if fault == "new epoch":
             group.make_epoch()
@@ -278,14 +292,15 @@ class _Striker:
                 await group.kill(victims)  # Those that needed room have stopped by themselves.
         group.start(victims)
 
-    async def _caught_up(self, share: float = 1.0) -> None:
+    async def _caught_up(self, share: float = 1.0, absent: Sequence[str] = ()) -> None:
         """Wait until the honest see each other, and have the latest broadcast that each has accepted."""
         group = self._group
-        programs = [group.programs[name] for name in group.honest]
+        programs = [group.programs[name] for name in group.honest if name not in absent]
 
         def is_well(program: Program) -> bool:
-            states = {program.health.get("members", {}).get(name) for name in group.honest}
-            return bool(program.accepted) and program.health.get("epoch") == group.epoch and states == {"up"}
+            states = program.health.get("members", {})
+            sees_all = all((states.get(name) == "up") == (name not in absent) for name in group.honest)
+            return bool(program.accepted) and program.health.get("epoch") == group.epoch and sees_all
 
         await self._until(
             "the members were not all up and accepting lines", lambda: all(map(is_well, programs)), share

@@ -6,11 +6,11 @@ from pathlib import Path
 import click
 import msgspec
 
-from rbfoundry.cli.files import MAX_SAVED, read_plans
+from rbfoundry.cli.files import MAX_SAVED
 from rbfoundry.cli.options import file_option, network_option, problem_of, size_option
-from rbfoundry.cli.proofs import Unproven, prove_bundle, prove_plans
+from rbfoundry.cli.proofs import Unproven, plans_in, prove_bundle, prove_plans
 from rbfoundry.cli.terminal import printable
-from rbfoundry.controller.bundle import Bundle, OriginPlan, save_bundle
+from rbfoundry.controller.bundle import Bundle, save_bundle
 from rbfoundry.controller.signing_keys import public_path, signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -86,13 +86,7 @@ def command(
 
 
 def _prove(file: Path, n: int | None, network: Path | None, faults: tuple[str, ...], seconds: int) -> Bundle:
-    plans = [OriginPlan(plan.ranks, plan.source) for plan in read_plans(file) if plan.ranks]
-    if bool(plans) != bool(network):
-        raise InputError(
-            f"{file} holds plans: expected --network with the file that they were made for"
-            if plans
-            else f"{file} is one protocol: with --network, expected the output of `search --network --json`"
-        )
+    plans = plans_in(file, network)
     if not (faults := faults or (_faults_asked(file) if plans else ())):
         raise click.UsageError("Missing option '--fault'.")
     problem = problem_of(n, network, faults)

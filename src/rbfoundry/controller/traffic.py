@@ -1,0 +1,87 @@
+"""The bytes that a group with plans puts on each link, worked out from the real messages' sizes.
+
+It describes a settled group without faults. Sites are the unit, since that is how links are billed.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import combinations, pairwise
+from typing import NamedTuple
+
+from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.controller.config import Timing
+from rbfoundry.controller.keys import SIGNATURE_BYTES
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.batches import Line
+from rbfoundry.controller.routes import cheapest_route
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import traffic
+
+ALARM_BYTES = 300
+HEADER_BYTES = 2 * 52  # IPv4 and TCP with timestamps, for a frame's segment and for its acknowledgement
+_SEAL_BYTES = 20  # a frame's length and its authentication tag
+_DAY_SECONDS = 86_400
+
+
+class Volume(NamedTuple):
+    """Both directions together. `size` is the bytes that TCP is given."""
+
+    frames: float = 0
+    size: float = 0
+
+    @property
+    def with_headers(self) -> int:
+        return round(self.size + self.frames * HEADER_BYTES)
+
+    def plus(self, frames: float, size: float) -> "Volume":
+        return Volume(self.frames + frames, self.size + size)
+
+
+class LinkBytes(NamedTuple):
+    """Between two sites, or within one if they are the same.
+
+    `alarm` is what one broadcast of ALARM_BYTES adds, at most: a vote carries no copy of the alarm to a member
+    whose own vote has come first, and votes may share a frame.
+    """
+
+    sites: tuple[str, str]
+    alarm: Volume
+    idle_day: Volume
+
+
+def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]:
+    """In the order of the sites' names. `alarm` is the mean over the plans, which must fit the network."""
+    network = problem.network
+    site = {node: name for name, members in network.sites.items() for node in network.names(members)}
+    alarm, idle = defaultdict[tuple[str, str], Volume](Volume), defaultdict[tuple[str, str], Volume](Volume)
+
+    def link(one: str, other: str) -> tuple[str, str]:
+        return min(site[one], site[other]), max(site[one], site[other])
+
+    heartbeat, vouch, vote, vote_with_alarm = _frame_sizes()
+    beats = 2 * _DAY_SECONDS / Timing().heartbeat
+    for start, end in combinations(range(network.n), 2):
+        route = cheapest_route(network, start, end)
+        for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
+            idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
+            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat))
+    for plan in plans:
+        for (sender, receiver), votes in traffic(parse(plan.source, problem.adversary)).items():
+            size = votes * vote + (vote_with_alarm - vote) * (receiver != 0)
+            sites = link(plan.ranks[sender], plan.ranks[receiver])
+            alarm[sites] = alarm[sites].plus(votes / len(plans), size / len(plans))
+    return [LinkBytes(sites, alarm[sites], idle[sites]) for sites in sorted(idle)]
+
+
+def _frame_sizes() -> list[int]:
+    """Counters take the room that they need after a thousand broadcasts."""
+    slot, digest, body = 1000, bytes(32), wire.pack([Line(bytes(ALARM_BYTES), 1 << 60)])
+    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body)
+    messages: list[wire.Message] = [
+        wire.Status([], True, True, 0),
+        wire.Status([(0, [(slot, digest)])], True, True, 0),
+        wire.Vote(0, slot, 0, digest),
+        wire.Vote(0, slot, 0, batch),
+    ]
+    return [len(wire.encode([message])) + _SEAL_BYTES for message in messages]
