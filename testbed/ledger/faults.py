@@ -209,10 +209,11 @@ def simulate(
     twins: bool = False,
     second_chances: bool = False,
     cramped: bool = False,
+    follower_reads: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded)
-    world.cramped = cramped
+    world.cramped, world.follower_reads = cramped, follower_reads
     storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)
     storm.end()

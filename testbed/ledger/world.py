@@ -11,12 +11,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
+
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
-from rbfoundry.ledger.service import Read, Service
+from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
 from testbed.ledger.promises import Promises, Tickets
@@ -72,6 +74,8 @@ class World:
         """How long each sync takes at least, on each replica's machine."""
         self.cramped = False
         """Whether replicas often lack the room for a snapshot beside their own state."""
+        self.follower_reads = False
+        """Whether any replica answers queries, at a read index."""
         self.bad: set[int] = set()
         """Replicas whose disk was wiped, rolled back or fenced, and that have not recovered since."""
         self.cut: dict[tuple[int, int], float] = {}
@@ -276,7 +280,7 @@ class World:
         leaders = [process for process in self.processes if process.alive and process.machine.leadership]
         process = self.chance.choice(leaders or self.processes)
 
-        def respond(outcome: Outcome | None) -> None:
+        def respond(outcome: Outcome | None, process: Process = process) -> None:
             if outcome is None or call.done or self.chance.random() < self.weather.loss:
                 return
             call.done = True
@@ -287,7 +291,22 @@ class World:
             self.promises.answers_from(basis(process.table))
             self.after(self.chance.expovariate(0.4), self._next_call, call.client)
 
-        if call.command is None:
+        def ask_anyone(outcome: Outcome | None) -> None:
+            if outcome is not None:
+                index, anyone = (
+                    msgspec.msgpack.decode(outcome.unwrap(), type=ReadIndex),
+                    self.chance.choice(self.processes),
+                )
+                self.after(self.chance.random(), self.give, anyone, answer_at, anyone, index)
+
+        def answer_at(anyone: Process, index: ReadIndex) -> None:
+            if anyone.service.has_reached(index):
+                self.counts["follower reads"] += anyone.machine.leadership is None
+                respond(anyone.service.state.query(b"count", "worker"), anyone)
+
+        if call.command is None and self.follower_reads and self.chance.random() < 0.7:
+            self.give(process, process.service.query, Read(READ_INDEX, "worker", ask_anyone, may_wait=False))
+        elif call.command is None:
             self.give(process, process.service.query, Read(b"count", "worker", respond, may_wait=False))
         else:
             self.give(process, process.service.submit, call.command, respond)

@@ -1,6 +1,6 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
-from rbfoundry.ledger import election, leadership, machine, state
+from rbfoundry.ledger import election, leadership, machine, service, state
 from rbfoundry.ledger.messages import Standing
 
 
@@ -52,6 +52,12 @@ def start_cold_with_three(patch):
 
 def read_without_confirming(patch):
     patch.setattr(leadership.Leadership, "confirmed_beat", lambda self: self.beat + 1)
+
+
+def answer_before_the_read_index(patch):
+    patch.setattr(
+        service.Service, "has_reached", lambda self, index: self.machine.standing is Standing.RECOVERED
+    )
 
 
 def forget_sessions(patch):

@@ -5,8 +5,11 @@ from collections import Counter
 import pytest
 
 from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.service import Read
+from rbfoundry.ledger.state import Command
 from testbed.ledger.faults import simulate, simulate_held_cuts, simulate_slow_syncs
 from testbed.ledger.promises import Violation
+from testbed.ledger.world import World
 from tests.ledger import plants
 
 
@@ -67,6 +70,35 @@ def test_a_replica_that_empties_itself_too_soon_is_caught(monkeypatch):
     with pytest.raises(Violation, match="was left on"):
         for seed in range(300):
             simulate(seed, cramped=True, slow_appliers=True)
+
+
+@pytest.mark.parametrize("beside", ["slow_appliers", "upgraded", "twins", "second_chances"])
+def test_seeds_pass_with_queries_that_followers_answer(beside):
+    counts = sum((simulate(seed, follower_reads=True, **{beside: True}) for seed in range(30)), Counter())
+    assert counts["follower reads"] > 100
+
+
+def test_a_leader_that_is_slow_to_apply_shows_all_that_a_follower_has(monkeypatch):
+    (world := World(0)).run(30)
+    leader, follower, *_ = sorted(world.processes, key=lambda process: not process.machine.leadership)
+    with monkeypatch.context() as slow:
+        slow.setattr(leader.service, "advance", lambda: False)
+        for number in range(20):
+            command = Command(b"client", number, 0, world.now, "worker", b"%d" % number)
+            world.give(leader, leader.service.submit, command, lambda outcome: None)
+        world.run(10)
+        shown, answers = int(follower.service.state.query(b"count", "worker").unwrap()), []
+        world.give(leader, leader.service.query, Read(b"count", "worker", answers.append, may_wait=False))
+        world.run(5)
+    world.run(5)
+    assert int(answers[0].unwrap()) >= shown >= 20
+
+
+def test_a_follower_that_answers_before_the_read_index_is_caught(monkeypatch):
+    plants.answer_before_the_read_index(monkeypatch)
+    with pytest.raises(Violation, match="after another had been told"):
+        for seed in range(1000):
+            simulate(seed, follower_reads=True)
 
 
 def test_a_seed_repeats_exactly():

@@ -1,8 +1,9 @@
 """Serves clients' commands and queries from one replica's machine and state.
 
 Owns when a client may be answered: a command once it is applied, and a query once a quorum has confirmed,
-after the query arrived, that this replica still leads. Like the machine, it has no sockets, and no clock
-but the one that it is given to share out its turns.
+after the query arrived, that this replica still leads. A follower may answer a query too, once it has applied
+all that the leader had when the query began. Like the machine, this has no sockets, and no clock but the one
+that it is given to share out its turns.
 """
 
 from collections import deque
@@ -11,8 +12,10 @@ from collections.abc import Callable
 import msgspec
 
 from rbfoundry.ledger.application import Wait
+from rbfoundry.ledger.disk import Identity, Position
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
+from rbfoundry.ledger.messages import Standing
 from rbfoundry.ledger.state import Command, Outcome, State
 from rbfoundry.ledger.timing import READ_SECONDS
 
@@ -21,8 +24,18 @@ APPLY_BYTES = 24 << 10
 READS_AT_ONCE = 32
 """How many queries it answers at most. One command may wake thousands."""
 
+READ_INDEX = b"\x00"
+"""The query that the leader answers with a `ReadIndex`."""
+
 Respond = Callable[[Outcome | None], None]
 """Gets None when this replica does not lead, and the client must try again."""
+
+
+class ReadIndex(msgspec.Struct, array_like=True, frozen=True):
+    """Any state of this ledger at or after this position holds all that a client had been told of."""
+
+    identity: Identity | None
+    position: Position
 
 
 class Read(msgspec.Struct, eq=False):
@@ -31,6 +44,8 @@ class Read(msgspec.Struct, eq=False):
     respond: Respond
     may_wait: bool
     beat: int = 0
+    commit: int = 0
+    """A follower may have applied this much, and told a client, before the query came."""
     waiting: Wait | None = None
 
 
@@ -54,8 +69,17 @@ class Service:
         if (leadership := self._current_leadership()) is None:
             read.respond(None)
             return
-        read.beat = leadership.call_roll()
+        read.beat, read.commit = leadership.call_roll(), self.machine.commit
         self._reads.append(read)
+
+    def has_reached(self, index: ReadIndex) -> bool:
+        """A state that has an entry of the leader's view has that leader's basis too."""
+        machine = self.machine
+        return (
+            machine.standing is Standing.RECOVERED
+            and machine.disk.meta.identity == index.identity
+            and self.state.applied >= index.position
+        )
 
     def stop_waiting(self, read: Read) -> None:
         """Answer a query with what there is, now or as soon as it is confirmed."""
@@ -78,11 +102,11 @@ class Service:
             for read in reversed(woken):  # They have been confirmed, so they go ahead of the others.
                 self._unwatch(read)
                 self._reads.appendleft(read)
-        # Whatever a client has been told, a leader had applied: this one, or one before its opening.
+        # Whatever a client has been told, a leader had committed: this one, or one before its opening.
         if self._reads and leadership is not None and state.applied.op >= leadership.opening:
             beat, last_turn = leadership.confirmed_beat(), len(self._reads) - READS_AT_ONCE
             until = self._clock() + READ_SECONDS
-            while self._reads and self._reads[0].beat <= beat:
+            while self._reads and self._reads[0].beat <= beat and self._reads[0].commit <= state.applied.op:
                 if len(self._reads) == last_turn or self._clock() > until:
                     return True
                 self._run(self._reads[0])
@@ -94,6 +118,10 @@ class Service:
         return len(self._commands) + len(self._reads)
 
     def _run(self, read: Read) -> None:
+        if read.query == READ_INDEX:
+            index = ReadIndex(self.machine.disk.meta.identity, self.state.applied)
+            read.respond(Outcome(msgspec.msgpack.encode(index)))
+            return
         result = self.state.query(read.query, read.role)
         if not isinstance(result, Wait):
             read.respond(result)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable
 from typing import Any, TypeVar, cast
 
 from rbfoundry import api
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands import Command, Query, Revoke, SaveVerdicts, error_of, result_type
 from rbfoundry.catalog.records import decode, encode
 from rbfoundry.ledger.application import Rejected
@@ -13,11 +14,14 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, ToCoordinator
+from rbfoundry.net.scans import Scans
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 
 RETRY_SECONDS = 0.2
 HEDGE_SECONDS = 1.0
 """Longer than a coordinator holds any call."""
+
+_SCANS = c.GetAtlas, c.ListRequests, c.ListChecks, c.ListAlarms, c.ListHanded, c.ShowKey, c.PreviewWithdrawal
 
 R = TypeVar("R")
 
@@ -27,12 +31,15 @@ class CatalogClient:
 
     def __init__(self, layout: Layout, credentials: Credentials) -> None:
         self.ledger = LedgerClient(layout.replicas, credentials)
+        self._scans = Scans(self.ledger)
 
     async def submit(self, command: Command[R], timeout: float | None = None) -> R:
         bulk = isinstance(command, SaveVerdicts)
         return await _outcome(self.ledger.submit(encode(command), timeout, bulk=bulk), command)
 
     async def query(self, query: Query[R], wait: float = 0.0, timeout: float | None = None) -> R:
+        if type(query) in _SCANS:
+            return await _outcome(self._scans.query(encode(query), timeout), query)
         return await _outcome(self.ledger.query(encode(query), wait=wait, timeout=timeout), query)
 
     async def peek(self, query: Query[R], timeout: float) -> list[R]:

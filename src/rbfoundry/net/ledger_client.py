@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import os
 import shlex
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -40,6 +40,17 @@ _Call = wire.Submit | wire.Query
 
 class LedgerUnavailable(Exception):
     """The ledger did not answer in the time allowed, or cannot start. A command may yet be saved."""
+
+
+@contextlib.asynccontextmanager
+async def within(timeout: float | None, wait: float = 0.0) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(None if timeout is None else timeout + wait):
+            yield
+    except TimeoutError:
+        raise LedgerUnavailable(
+            f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
+        ) from None
 
 
 class LedgerClient:
@@ -173,14 +184,10 @@ class LedgerClient:
         self, request: Callable[[], _Call], room: asyncio.Semaphore, timeout: float | None, wait: float
     ) -> bytes:
         try:
-            async with asyncio.timeout(None if timeout is None else timeout + wait), room:
+            async with within(timeout, wait), room:
                 return (await self._ask(request, wait)).unwrap()
         except Refused as error:
             raise Rejected(str(error)) from error
-        except TimeoutError:
-            raise LedgerUnavailable(
-                f"the ledger did not answer in {timeout:g} s; `rbfoundry status` says why"
-            ) from None
 
     async def _ask(self, request: Callable[[], _Call], wait: float) -> Outcome:
         self._calls += 1

@@ -35,6 +35,13 @@ class Query(_Wire, frozen=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 
 
+class QueryAt(_Wire, frozen=True):
+    """A query for any replica that has reached the leader's read index. Answered with an Outcome."""
+
+    payload: bytes
+    read_index: bytes
+
+
 class Peek(_Wire, frozen=True):
     """A query of what one replica has applied, which may be old. Answered with an Outcome.
 
@@ -115,5 +122,17 @@ class Fetch(_Wire, frozen=True):
 
 Answer = Outcome | Redirect
 Request = (
-    Message | Submit | Query | Peek | Locate | Inspect | PassOn | Passed | Attest | Invite | Borrow | Fetch
+    Message
+    | Submit
+    | Query
+    | QueryAt
+    | Peek
+    | Locate
+    | Inspect
+    | PassOn
+    | Passed
+    | Attest
+    | Invite
+    | Borrow
+    | Fetch
 )

@@ -14,13 +14,15 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 from functools import partial
 from typing import Any
 
+import msgspec
+
 from rbfoundry.ledger.application import FORMAT_VERSION, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.peeking import Peeker
-from rbfoundry.ledger.service import Read, Service
+from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.segments import SyncJob
@@ -132,6 +134,18 @@ class Life:
                     )
 
             return await self._serve(begin)
+
+    async def query_at(self, query: wire.QueryAt, role: Role) -> Outcome:
+        try:
+            index = msgspec.msgpack.decode(query.read_index, type=ReadIndex)
+        except msgspec.DecodeError as error:
+            raise Refused(f"expected a read index: {error}") from None
+        until = time.monotonic() + HOLD_SECONDS
+        while not self._service.has_reached(index):
+            if time.monotonic() > until:
+                raise Refused(f"replica {self.machine.index + 1} is behind")
+            await asyncio.sleep(TICK_SECONDS / 50)
+        return self.peek(wire.Peek(query.payload), role)
 
     def peek(self, peek: wire.Peek, role: Role) -> Outcome:
         if not self._ended:

@@ -222,12 +222,16 @@ class _Replica:
     def handle(self, request: wire.Request, peer: Peer) -> object:
         life = self._life
         match request:
-            case wire.Submit() | wire.Query() | wire.Peek() if len(request.payload) > MAX_COMMAND_BYTES:
+            case wire.Submit() | wire.Query() | wire.QueryAt() | wire.Peek() if (
+                len(request.payload) > MAX_COMMAND_BYTES
+            ):
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Submit():
                 return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None)
             case wire.Query():
                 return life.query(request, peer.role) if life else wire.Redirect(None)
+            case wire.QueryAt():
+                return self._allow(peer, *Role).query_at(request, peer.role)
             case wire.Peek():
                 return self._allow(peer, Role.COORDINATOR).peek(request, peer.role)
             case wire.Locate():

@@ -1,0 +1,88 @@
+"""Queries that followers answer, on five real processes."""
+
+import asyncio
+import signal
+from functools import partial
+
+import msgspec
+import pytest
+
+from rbfoundry.ledger.application import Rejected
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.ledger_client import LedgerUnavailable
+from rbfoundry.net.scans import Scans
+from testbed.ledger.rig import ALL, obey_cuts, write
+from tests.ledger.test_processes import PATIENCE, leader_of, rig, start_settled, trial
+
+__all__ = ["rig"]
+
+
+async def scan(scans: Scans, key: bytes, timeout: float = PATIENCE) -> bytes | None:
+    return msgspec.msgpack.decode(await scans.query(msgspec.msgpack.encode([key]), timeout))[0]
+
+
+def spy(client, on_answer) -> None:
+    """Await `on_answer` with the index of each replica that has answered a scan."""
+
+    async def call(index, original, request, *rest):
+        reply = await original(request, *rest)
+        if isinstance(request, wire.QueryAt):
+            await on_answer(index)
+        return reply
+
+    for index, channel in enumerate(client.channels):
+        channel.call = partial(call, index, channel.call)
+
+
+@trial
+async def test_equal_scans_share_one_answer_from_a_follower(rig, client):
+    await start_settled(rig, client, *ALL)
+    await write(client, {b"key": b"value"})
+    scans, followers = Scans(client), asyncio.Queue()
+    spy(client, followers.put)
+    while followers.empty():  # A follower that is slow leaves the scan to the leader.
+        assert await asyncio.gather(*(scan(scans, b"key") for _ in range(200))) == [b"value"] * 200
+    assert followers.qsize() == 1 and followers.get_nowait() != client.leader
+
+
+@trial
+async def test_a_scan_does_not_share_an_answer_that_is_older_than_its_call(rig, client):
+    await start_settled(rig, client, *ALL)
+    scans, later = Scans(client), []
+
+    async def meanwhile(_):
+        if not later:
+            await write(client, {b"key": b"value"})
+            later.append(asyncio.create_task(scan(scans, b"key")))
+            await asyncio.sleep(0)
+
+    spy(client, meanwhile)
+    while not later:
+        assert await scan(scans, b"key") is None
+    assert await later[0] == b"value"
+
+
+@trial
+async def test_followers_that_are_cut_off_or_paused_give_no_old_answer(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(obey_cuts, rig.data))
+    cut, paused, *_ = set(ALL) - {await leader_of(client)}
+    (rig.data / f"cut-{cut}").touch()
+    rig.send_signal(paused, signal.SIGSTOP)
+    for number in cut, paused:
+        await write(client, {(key := b"%d" % number): b"value"})
+        scans = Scans(client)
+        scans._follower = number - 1
+        assert await scan(scans, key) == b"value"
+
+
+@trial
+async def test_a_scan_that_fails_or_is_given_up_holds_up_no_other(rig, client):
+    scans = Scans(client)
+    patient = asyncio.create_task(scan(scans, b"key"))
+    for key in b"key", b"other":
+        with pytest.raises(LedgerUnavailable):
+            await scan(scans, key, timeout=0.05)
+    rig.start(*ALL)
+    with pytest.raises(Rejected):
+        await scans.query(b"\xc1", PATIENCE)
+    assert (await patient, await scan(scans, b"other")) == (None, None)
