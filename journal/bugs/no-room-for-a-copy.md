@@ -39,4 +39,4 @@ ledger until an operator attested. The life now goes on, and its leader forgets 
 ## In 0.6.0
 
 Both cases are limits: two things that must both exist do not fit, and only an operator can add room. A disk that was set aside only for damage could be deleted safely once three others have saved more, but the
-manual promises that none is, and that would not help a fenced one. The expected failure became `test_a_set_aside_folder_that_takes_the_room_for_a_copy_is_kept_until_it_is_moved`.
+manual promises that none is, and that would not help a fenced one. The expected failure stays, beside `test_a_set_aside_folder_that_takes_the_room_for_a_copy_is_kept_until_it_is_moved`.

@@ -34,4 +34,4 @@ there the replica would keep its 12 MiB, and `floor` would stay behind for as lo
 
 The argument holds for disks that take no byte and logs that differ. It leaves two partial measures, neither built. If three logs happen to be equal and known to be saved, a read would need no write, but
 the coordinator writes seven times a second. And on ext4 or XFS, a log and `meta` that are allocated ahead would outlast an election, though not a restart. Neither removes the case, and a partition does.
-The expected failure became `test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte`.
+The expected failure stays, beside `test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte`.
