@@ -1,6 +1,6 @@
 """An example network's group on real processes, set up with the operator's commands.
 
-Each link is a proxy that counts its bytes and can be cut. Members without a link have no address of each other.
+Each link is a proxy that counts its bytes and can be cut. Without a link, a member's address is dead.
 """
 
 import asyncio
@@ -30,6 +30,10 @@ class CountingNetwork(Network):
     def __init__(self):
         super().__init__()
         self.bytes = Counter()  # by sender and receiver
+
+    async def drained(self):
+        while self._connections:
+            await asyncio.sleep(0.01)
 
     async def _pump(self, source, sink, reader, writer):
         async def read(most):
@@ -155,3 +159,4 @@ async def running(name, folder):
             group.start(node)
         await group.settle(group.names)
         yield group
+    await group.links.drained()

@@ -4,14 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.cli.proofs import prove_plans
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.keyring import Record
 from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
+from rbfoundry.fleet.differences import Provers
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Rollout
-from rbfoundry.fleet.solve import Result
 from testbed.known import source
 from tests.web.staged import found
 
@@ -52,7 +54,9 @@ def roll(tmp_path):
         results = [result(group, name, live) for group in groups]
         words = {found(source(one), 4, "crash:1").key: word for one, word in dict(trust).items()}
         signer = epochs.Signer(signing_key(tmp_path / key), Record(tmp_path / key))
-        rollout = Rollout(tmp_path / "out", signer, prove, lambda asked: words.get(asked, "verified"))
+        rollout = Rollout(
+            tmp_path / "out", signer, Provers(prove, prove_plans), lambda asked: words.get(asked, "verified")
+        )
         changes = rollout.write(results, **orders)
         if is_reported:
             rollout.mark_reported()

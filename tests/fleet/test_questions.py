@@ -42,7 +42,7 @@ def keys(found):
     ("text", "key", "answer", "after"),
     [
         (listed("Max latency (ms)", "40", "50"), ("column", "Max latency (ms)"), "ignore", SEVENS),
-        (listed("Network file", "ring.json", "ring.json"), ("column", "Network file"), "ignore", SEVENS),
+        (listed("Wiring file", "ring.json", "ring.json"), ("column", "Wiring file"), "ignore", SEVENS),
         (listed("Remarks", "", "A couple could go bad"), ("column", "Remarks"), "ignore", SEVENS),
         (listed("Firmware", "4.2", "taken away"), ("column", "Firmware"), "ignore", SEVENS),
         (listed("Model", "SEL-3530", "SEL-3530 x2"), ("column", "Model"), "ignore", SEVENS),

@@ -5,7 +5,7 @@ import pytest
 
 from rbfoundry.fleet.inventory import Group, Inventory
 from rbfoundry.fleet.report import write_report
-from rbfoundry.fleet.solve import Result
+from rbfoundry.fleet.results import Result
 
 
 @pytest.mark.parametrize(

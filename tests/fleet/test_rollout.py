@@ -18,8 +18,8 @@ from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.differences import trust_in
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
-from rbfoundry.fleet.rollout import trust_in
 from testbed.known import source
 from testbed.record_controllers import FIXTURES
 from tests.fleet.rollouts import NORTH, SOUTH, inventory, roll, rows  # noqa: F401

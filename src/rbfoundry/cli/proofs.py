@@ -1,7 +1,10 @@
 """Proves a protocol or a group's plans for a controller's use, which `bundle` and `node` both need."""
 
 from collections.abc import Sequence
+from hashlib import sha256
 from pathlib import Path
+
+import msgspec
 
 from rbfoundry.cli.files import read_plans
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof, check_runs_on, runnable
@@ -13,6 +16,8 @@ from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse, read_source
 from rbfoundry.proof.prove import DEFAULT_SECONDS, prove, prove_plan
+
+_proven: dict[bytes, Proof] = {}
 
 
 class Unproven(InputError):
@@ -62,11 +67,18 @@ def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = 
         raise InputError(
             f"{wrong[0]} has {what}: expected one for each node, since every member runs them all"
         )
-    plans, proofs = sorted(plans, key=lambda plan: plan.ranks), []
-    for plan in plans:
-        verdict = prove_plan(plan.source, problem.ranked(plan.ranks), seconds=seconds).verdict
-        proofs.append(_proof(verdict, f"the plan from {plan.ranks[0]} is not verified"))
+    plans = sorted(plans, key=lambda plan: plan.ranks)
+    proofs = [_plan_proof(plan.source, problem.ranked(plan.ranks), seconds) for plan in plans]
     return Bundle("", problem.n, tuple(proofs), tuple(plans))
+
+
+def _plan_proof(source: str, ranked: Problem, seconds: float) -> Proof:
+    """A verdict depends on the text and the placements alone, so alike origins and groups share one."""
+    subject = sha256(msgspec.msgpack.encode((source, ranked.n, ranked.adversary.placements))).digest()
+    if subject not in _proven:
+        verdict = prove_plan(source, ranked, seconds=seconds).verdict
+        _proven[subject] = _proof(verdict, f"the plan from {ranked.ranks[0]} is not verified")
+    return msgspec.structs.replace(_proven[subject], fault=ranked.adversary.fault, adversary=ranked.adversary)
 
 
 def _proof(verdict: Verdict, complaint: str) -> Proof:

@@ -8,18 +8,20 @@ from typing import Any, TypeVar
 
 import click
 
-from rbfoundry.api import KeyReport, NotFound
+from rbfoundry.api import InstalledPlan, KeyReport, NotFound
 from rbfoundry.cli.options import file_option, folder_option
-from rbfoundry.cli.proofs import prove_text
+from rbfoundry.cli.proofs import prove_plans, prove_text
 from rbfoundry.cli.terminal import paragraph
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.deployed import as_found
-from rbfoundry.fleet.epochs import Signer
+from rbfoundry.fleet.deployed import as_found, as_plans
+from rbfoundry.fleet.differences import Provers, trust_in
+from rbfoundry.fleet.epochs import Signer, epochs_of
+from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.rollout import Change, Rollout, trust_in
-from rbfoundry.fleet.solve import Result
+from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.rollout import Change, Rollout
 
 Command = TypeVar("Command", bound=Callable[..., Any])
 
@@ -90,7 +92,22 @@ def _report(client: Client, key: str) -> KeyReport | None:
 
 
 def make_rollout(client: Client, folder: Path, signer: Signer) -> Rollout:
-    return Rollout(folder, signer, cache(prove_text), lambda key: trust_in(_report(client, key)))
+    return Rollout(
+        folder, signer, Provers(cache(prove_text), prove_plans), lambda key: trust_in(_report(client, key))
+    )
+
+
+def installed_plans(
+    rollout: Rollout, groups: Iterable[Group], options: RolloutOptions
+) -> dict[Group, tuple[InstalledPlan, ...]]:
+    """What each group on a network runs today, unless it is to be renewed."""
+    found, renewed = {}, set(map(file_name, options.renew))
+    for group in groups:
+        if options.folder and group.network and (name := file_name(group.name)) not in renewed:
+            bundle = rollout.deployed(next(reversed(epochs_of(options.folder, name)), None))
+            plans = as_nodes(bundle, group.network) if bundle else ()
+            found[group] = tuple(InstalledPlan(plan.source, plan.ranks) for plan in plans)
+    return found
 
 
 def roll_out(
@@ -103,8 +120,13 @@ def roll_out(
     describe, shown = cache(partial(as_found, show=partial(_report, client))), []
     for result, change in zip(results, changes, strict=False):
         bundle = None if change.state == "blocked" else rollout.deployed(change.folder)
-        is_winner = bundle is None or (result.winner and result.winner.source == bundle.source)
-        shown.append(result if is_winner else replace(result, deployed=describe(bundle)))
+        if bundle and (network := result.group.network):
+            running = {(plan.ranks, plan.source) for plan in as_nodes(bundle, network)}
+            if running != {(plan.ranks, plan.source) for plan in result.plans}:
+                result = replace(result, deployed_plans=as_plans(bundle, network, partial(_report, client)))
+        elif bundle and not (result.winner and result.winner.source == bundle.source):
+            result = replace(result, deployed=describe(bundle))
+        shown.append(result)
     return shown, changes
 
 

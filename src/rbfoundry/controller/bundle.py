@@ -1,7 +1,7 @@
 """A protocol or plans with their proofs, and the foundry's signature. Proves nothing itself."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
@@ -80,6 +80,13 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"expected a bundle: {error}") from None
         return cls(source, n, (), origins)
+
+    def renamed(self, names: Mapping[str, str]) -> "Bundle":
+        """A proof speaks of ranks, so it holds under other names."""
+        origins = (
+            OriginPlan(tuple(names.get(one, one) for one in plan.ranks), plan.source) for plan in self.origins
+        )
+        return msgspec.structs.replace(self, origins=tuple(origins))
 
     def check(self, certificate: Certificate) -> None:
         """Refuse a bundle that the operator or a program has given, unless it may run under `certificate`."""

@@ -46,6 +46,14 @@ class _Figures(Collector):
         votes.add_metric(["sent"], health.messages_sent)
         votes.add_metric(["received"], health.messages_received)
         yield votes
+        by_link = CounterMetricFamily(
+            _PREFIX + "link_messages", "The same on each link.", labels=["peer", "direction"]
+        )
+        for name, key in {entry.name: key for key, entry in controller.machine.peers.items()}.items():
+            if counted := controller.machine.traffic.get(key):
+                by_link.add_metric([name, "sent"], counted.votes_sent)
+                by_link.add_metric([name, "received"], counted.votes_received)
+        yield by_link
         for unit in "frames", "bytes":
             meaning = f"The {unit} on each link, without TCP's headers."
             family = CounterMetricFamily(f"{_PREFIX}link_{unit}", meaning, labels=["peer", "direction"])

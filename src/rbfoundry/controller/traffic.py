@@ -41,8 +41,8 @@ class Volume(NamedTuple):
 class LinkBytes(NamedTuple):
     """Between two sites, or within one if they are the same.
 
-    `alarm` is what one broadcast of ALARM_BYTES adds, at most: a vote carries no copy of the alarm to a member
-    whose own vote has come first, and votes may share a frame.
+    `alarm` is what one broadcast of ALARM_BYTES adds, at most: a vote carries no copy of the alarm to a
+    member whose own vote has come first, and votes may share a frame.
     """
 
     sites: tuple[str, str]

@@ -87,6 +87,21 @@ def step_limit(cell: str) -> int | None:
     return None if is_free else whole_number(cell)
 
 
+def delay_limit(cell: str) -> int | None:
+    """In milliseconds. A cell such as "1.500" may be in seconds."""
+    text = re.sub(r"(?<=[\d ])(ms|msec|milliseconds)$", "", fold(cell)).strip()
+    if re.search(r"\d ?[^\W\d]|[.,]\d{3}$", text):
+        raise Unreadable("is not plain digits for a number of milliseconds")
+    return step_limit(text)
+
+
+def network_file(cell: str) -> str:
+    _require_result(fold(cell))
+    if not fold(cell).endswith(".toml"):
+        raise Unreadable("is not the name of a network file, which ends in .toml")
+    return cell.replace("\\", "/")
+
+
 def reads(read: Callable[[str], object], cell: str) -> bool:
     try:
         read(cell)
@@ -131,6 +146,7 @@ class Kind:
     counts: tuple[tuple[str, int | None], ...]
     both: Both | None = None
     uniform: bool = False
+    models: tuple[str, ...] = ()  # in place of the rest, if it names a network's domains
 
     @property
     def is_counted(self) -> bool:
@@ -165,11 +181,20 @@ _MODEL_SYNTAX = re.compile(
 )
 
 
+_TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
+_NETWORK_MODEL = re.compile(rf"{_TERM}(?:,{_TERM})*(?:,uniform)?")
+
+
 @lru_cache(maxsize=4096)
 def failure_kind(cell: str) -> Kind:
     """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
     text = fold(cell)
     _require_result(text)
+    if "@" in text:
+        models = tuple(re.sub(r" ?([:,@]) ?", r"\1", one.replace(";", ",")) for one in text.split(" or "))
+        if not all(map(_NETWORK_MODEL.fullmatch, models)):
+            raise Unreadable("is not a fault model such as byzantine:1,outage:1@site")
+        return Kind((), models=models)
     words = _without_synonyms(_classify(text))
     said = {name for name, _ in words}
     counts = _pair_up([word for word in words if word[0] in ("crash", "byzantine", "number")])

@@ -63,7 +63,8 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
         what = "is not known. It holds" if sort == "unknown" else "has text that is not known to be harmless:"
         text = f"The column {quoted(title)} {what} {examples(odd)}."
         answer = reading.ask(key, table.entries[values.index(odd[0])].place(column), text, choices)
-    for entry in _spread(table, column, sort) if sort in PLACES and "region" not in table.chosen else ():
+    spread = _spread(table, column, sort) if sort in PLACES and "region" not in table.chosen else []
+    for entry in (one for one in spread if one.group not in reading.on_networks):
         text = f"The group {quoted(entry.name)} has more than one {quoted(title)}, so it may be two groups."
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])
         odd.append(entry.row.cell(column))

@@ -1,21 +1,42 @@
-"""Describes the protocol in a rollout's bundle as an answer would, so that reports can show what runs."""
+"""Describes what is in a rollout's bundle as an answer would, so that reports can show what runs."""
 
 from collections.abc import Callable
 
 from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.core.model import Model
-from rbfoundry.proof.prove import prove
+from rbfoundry.core.problem import Problem
+from rbfoundry.fleet.installed import as_nodes
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import charges
+from rbfoundry.proof.prove import prove, prove_plan
 
 
 def as_found(bundle: Bundle, show: Callable[[str], api.KeyReport | None]) -> api.Found:
     """`show` gives what the ledger holds under a key."""
-    proofs = tuple(_evidence(bundle, proof, show(proof.key)) for proof in bundle.proofs)
+    proofs = tuple(
+        _evidence(bundle.source, Model.parse(bundle.n, proof.fault), proof, show(proof.key))
+        for proof in bundle.proofs
+    )
     messages, steps = max(one.messages for one in bundle.proofs), max(one.steps for one in proofs)
     return api.Found(proofs[0].key, messages, steps, bundle.source, proofs)
 
 
-def _evidence(bundle: Bundle, proof: Proof, report: api.KeyReport | None) -> api.Proof:
+def as_plans(
+    bundle: Bundle, problem: Problem, show: Callable[[str], api.KeyReport | None]
+) -> tuple[api.Plan, ...]:
+    """At today's prices, in the network file's order."""
+    plans = {}
+    for plan, proof in zip(as_nodes(bundle, problem), bundle.proofs, strict=True):
+        ranked, origin = problem.ranked(plan.ranks), plan.ranks[0]
+        price, delay, sends = charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network)
+        evidence = _evidence(plan.source, ranked, proof, show(proof.key))
+        costs = price, delay or 0, sends, proof.messages, evidence.steps
+        plans[origin] = api.Plan(origin, plan.ranks, plan.source, proof.key, *costs, False, True, evidence)
+    return tuple(plans[node] for node in problem.ranks)
+
+
+def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.KeyReport | None) -> api.Proof:
     """A protocol that the ledger lacks is proved again, since a bundle does not say how it was checked."""
     verdicts = [one.result() for one in report.verdicts if not one.withdrawn] if report else []
     passes = [one for one in verdicts if one.outcome == "verified"]
@@ -25,7 +46,7 @@ def _evidence(bundle: Bundle, proof: Proof, report: api.KeyReport | None) -> api
     if passes and rechecks:
         verdict, rechecker = passes[-1], rechecks[-1].build
     else:
-        verdict = prove(bundle.source, Model.parse(bundle.n, proof.fault))
+        verdict = prove(source, under) if isinstance(under, Model) else prove_plan(source, under).verdict
         rechecker = verdict.recheck_build or ""
     live = report.live[-1] if report and report.live else None
     return api.Proof(proof.fault, proof.key, proof.steps or 0, verdict.states, verdict.build, rechecker, live)

@@ -125,6 +125,13 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
     sorts, present = table.sorts, {*table.sorts.values(), *table.roles}
     has_members = not present.isdisjoint((*_SORTS["controller"][:2], "host", "serial", "size"))
     kinds = [cell for column, sort in sorts.items() if sort == "kind" for cell in samples[column]]
+    has_networks = "network" in table.roles or any(
+        re.search(
+            r"\b(file|toml)\b", " ".join([title_words(table.header.cell(column)), *samples[column]]).lower()
+        )
+        for column, sort in sorts.items()
+        if sort == "network"
+    )
     for column, sort in sorts.items():
         name, sample = title_words(table.header.cell(column)), samples[column]
         names = sum(bool(re.match(r"[^\W\d]\S* ?\d|[^\W\d]+[,;\n]", one)) for one in sample)
@@ -136,6 +143,10 @@ def _refine(table: Table, samples: dict[int, list[str]]) -> None:
             sorts[column] = "controller"
         elif sort == "name" and "group" in present and 2 * sum(map(_has_digit, sample)) < len(sample):
             sorts[column] = "site" if has_members else "unknown"  # They may be people's names.
+        elif sort in ("network", "delay") and not has_networks:
+            sorts[column] = (
+                "unknown"  # It may hold subnets, or a limit that no threshold protocol is held to.
+            )
         elif sort == "quantity" and not has_members:
             sorts[column] = "size"
         elif name == "count" and present.isdisjoint(("kind", "crashes", "liars")):

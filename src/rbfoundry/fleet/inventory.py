@@ -1,4 +1,4 @@
-"""Reads an inventory into groups, each with a size, fault models and a budget.
+"""Reads an inventory into groups, each with a size, fault models, and a budget or a network.
 
 Every row, cell and note of the file is parsed, known to be harmless, or asked about, and `Claims` checks
 that none is passed over. A value that the file does not settle is None. Nothing is guessed.
@@ -17,6 +17,7 @@ from rbfoundry import api
 from rbfoundry.controller.group import Member
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES
+from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet import cells, rows
 from rbfoundry.fleet.addresses import read_roster
@@ -27,11 +28,12 @@ from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_names
 from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
+from rbfoundry.fleet.networks import read_problem
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Question
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
 from rbfoundry.fleet.requirements import Asked, Values
-from rbfoundry.fleet.shapes import DOCUMENT, is_footer, is_label, is_name, unknown_words
+from rbfoundry.fleet.shapes import DOCUMENT, PLACEHOLDER, is_footer, is_label, is_name, unknown_words
 from rbfoundry.fleet.sheets import read_sheets
 from rbfoundry.fleet.statuses import read_statuses
 from rbfoundry.fleet.titles import ROLES
@@ -57,6 +59,9 @@ class Group:
     max_steps: int | None = None
     roster: tuple[Member, ...] = ()
     provisional: bool = False  # All its values were read, and its only problem is an open question.
+    network_file: str | None = None  # as the inventory names it
+    network: Problem | None = None
+    max_delay: int | None = None
 
     @property
     def fault(self) -> str | None:
@@ -64,7 +69,8 @@ class Group:
 
     def to_json(self) -> dict[str, object]:
         names = ("name", "n", "fault", "budget", "problem", "faults", "max_steps", "place", "provisional")
-        return {name: getattr(self, name) for name in names}
+        on_network = {"network": self.network_file, "max_delay": self.max_delay}
+        return {name: getattr(self, name) for name in names} | on_network
 
 
 @dataclass(frozen=True)
@@ -107,13 +113,19 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     entries: dict[str, list[Entry]] = defaultdict(list)
     for entry in (entry for table in tables for entry in table.entries):
         entries[entry.group].append(entry)
+        if entry["network"] and not PLACEHOLDER.fullmatch(fold(entry["network"])):
+            reading.on_networks.add(entry.group)
     for table in tables:
         table.titles_elsewhere = {cell for one in tables if one is not table for cell in one.header.cells}
         read_statuses(table, set(entries), reading)
         check_columns(table, reading)
         check_looks(table, reading)
     _count(tables, entries, reading)
-    read = {key: _group(its, reading) for key, its in entries.items() if any(one.fate != OUT for one in its)}
+    read = {
+        key: _group(its, reading, path.parent)
+        for key, its in entries.items()
+        if any(one.fate != OUT for one in its)
+    }
     if not read:
         why = "".join(f"; {one.place}: {one.text}" for one in list(interview.open.values())[:1])
         raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}{why}")
@@ -225,7 +237,7 @@ def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Readin
     check_groups(tables, members, reading)
 
 
-def _group(entries: list[Entry], reading: Reading) -> tuple[Group, bool]:
+def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group, bool]:
     """The group with its problems, and whether all of its values were read."""
     values, problems, unread = Values(entries, reading), list[str](), list[object]()
 
@@ -237,19 +249,29 @@ def _group(entries: list[Entry], reading: Reading) -> tuple[Group, bool]:
             unread.append(find)
             return None
 
-    def required_budget() -> int:
-        if (budget := values.agreed("budget", cells.message_count)) is None:
+    def read_budget() -> int | None:
+        if (budget := values.agreed("budget", cells.message_count)) is None and needs_budget:
             raise missing(entries, "budget")
         return budget
 
+    file = settled(lambda: values.agreed("network", cells.network_file))
+    needs_budget, network = not (file or unread), None
     live = [entry for entry in entries if entry.fate != OUT]
     n = settled(lambda: size_of(live, values.agreed("size", cells.whole_number)))
-    faults, budget = settled(values.faults) or (), settled(required_budget)
+    faults, budget = settled(values.faults) or (), settled(read_budget)
     steps = settled(lambda: values.agreed("steps", cells.step_limit))
+    delay = settled(lambda: values.agreed("delay", cells.delay_limit))
     try:
         if n is not None and not 2 <= n <= MAX_NODES:
             raise InputError(f"a group has 2 to {MAX_NODES} controllers, and this one has {n:,}")
-        if n and faults:
+        if file and steps is not None:
+            raise InputError("a group on a network has no limit on steps: limit its delay instead")
+        if needs_budget and (delay is not None or "@" in "".join(faults)):
+            raise InputError("a limit on delay, or a fault model with @, needs a network file for the group")
+        if n and faults and file:
+            network = read_problem(folder / file, faults, n, live, reading)
+            faults = network.faults
+        elif n and faults and needs_budget:
             api.Question(n, faults, 0).require_askable()
     except InputError as error:
         problems.append(f"{entries[0].place()}: {error}")
@@ -258,8 +280,9 @@ def _group(entries: list[Entry], reading: Reading) -> tuple[Group, bool]:
         size = n
         roster = settled(lambda: read_roster(live, size, lambda: values.agreed("port", cells.whole_number)))
     name = Counter(entry.name for entry in entries).most_common(1)[0][0]
+    problem = "; ".join(problems) or None
     group = Group(
-        name, entries[0].place(), n, faults, budget, "; ".join(problems) or None, steps, roster or ()
+        name, entries[0].place(), n, faults, budget, problem, steps, roster or (), False, file, network, delay
     )
     return group, not (problems or unread)
 
@@ -305,6 +328,8 @@ def _lines(
             "Fault model": group.fault if group else None,
             "Budget": group.budget if group else None,
             "Most steps": group.max_steps if group else None,
+            "Network": group.network_file if group else None,
+            "Most delay (ms)": group.max_delay if group else None,
             "Problem": group.problem if group else None,
             "Cells": row.text,
         }

@@ -31,15 +31,15 @@ def count_members(tables: list[Table], reading: Reading) -> None:
     """Sets each entry's `controllers`."""
     entries = [entry for table in tables for entry in table.entries if entry.fate == "controller"]
     rows = Counter(entry.group for entry in entries)
-    names = {entry: _listed(entry["controller"], rows[entry.group] == 1) for entry in entries}
+    names = {entry: names_in(entry["controller"], rows[entry.group] == 1) for entry in entries}
     for entry, its in names.items():
         entry.controllers = len(its)
-    _ask_odd_names(names, reading)
+    _ask_odd_names({one: its for one, its in names.items() if one.group not in reading.on_networks}, reading)
     sure = {entry: its for entry, its in names.items() if entry.controllers and not entry.is_in_question}
     _check_repeats(sure, _repeated_marks(tables, sure), reading)
 
 
-def _listed(cell: str, is_only_row: bool) -> list[str]:
+def names_in(cell: str, is_only_row: bool) -> list[str]:
     """The names in a list such as "C1/C2", or "C1-C4, C7" on a group's only row. Otherwise the cell."""
     parts = _JOINT.split(cell)
     if len(parts) == 1 and not is_only_row:
@@ -166,6 +166,7 @@ def _check_repeats(counted: Collection[Entry], marks: dict[Entry, list[Mark]], r
         if len(rows) > 1 and title not in restarting
         for first, *others in [rows.values()]
         for entry in others
+        if not {entry.group, first.group} <= reading.on_networks
     ]
     text, meaning = (
         "Some controllers may be in two groups",

@@ -114,6 +114,8 @@ class Reading:
         self.options, self.interview, self.claims = options, interview, claims
         self.meanings = {fold(tidy(words)): meaning for words, meaning in options.meanings.items()}
         self.ask = interview.ask
+        self.on_networks: set[str] = set()
+        """The groups that name a network file. It must list just their controllers, and so confirms them."""
 
     def one_by_one(self, key: Key, odd: Sequence[tuple[str, Entry]], text: str, meaning: str) -> bool:
         """Whether to ask about each odd name. If there are several, one question for all goes first."""

@@ -1,10 +1,10 @@
-"""Writes a fleet's answers into a folder: a table as CSV and xlsx, an HTML report, and the protocols."""
+"""Writes a fleet's answers: a table as CSV and xlsx, an HTML report, and the protocols or plans."""
 
 import csv
 import io
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
@@ -12,18 +12,22 @@ from pathlib import Path
 from msgspec.structs import replace
 from xlsxwriter import Workbook
 
-from rbfoundry.api import MAX_BUDGET, Found, Question
-from rbfoundry.explain.answers import live_result
+from rbfoundry.api import MAX_BUDGET, Found, Plan, Question
+from rbfoundry.controller.files import pretty
+from rbfoundry.controller.traffic import ALARM_BYTES
+from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.pages import environment, stylesheet
+from rbfoundry.explain.plans import plans_json
 from rbfoundry.explain.textbook import Textbook, textbook
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.inventory import Inventory
+from rbfoundry.fleet.plan_report import Cell, link_rows, network_cells, plan_sets, plans_id
+from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change
-from rbfoundry.fleet.solve import Result
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import write_file
 
-Cell = str | int | None
+LINKS = "plans/links.csv"
 
 _FORMULA_STARTS = ("=", "+", "-", "@")
 _WIDEST_COLUMN = 60
@@ -48,7 +52,9 @@ def protocol_id(found: Found) -> str:
 def row(result: Result) -> dict[str, Cell]:
     """A group's line in the table, by the columns' titles."""
     group, winner = result.group, result.winner
-    question = result.request.question if result.request else None
+    question = result.request.question if result.request and not group.network else None
+    costs: Sequence[Found | Plan] = [winner] if winner else result.plans
+    file = f"protocols/{protocol_id(winner)}.rbp" if winner else f"plans/{plans_id(result)}.json"
     published = _cheapest_published(question) if question else None
     return {
         "Group": group.name,
@@ -56,14 +62,14 @@ def row(result: Result) -> dict[str, Cell]:
         "Fault model": group.fault,
         "Budget": group.budget,
         "Outcome": result.outcome,
-        "Messages": winner.messages if winner else None,
-        "Steps": winner.steps if winner else None,
+        "Messages": max((one.messages for one in costs), default=None),
+        "Steps": max((one.steps for one in costs), default=None),
         "Textbook protocol": published.name if published else None,
         "Textbook messages": published.messages if published else None,
-        "Proof": "verified and re-checked" if winner else None,
-        "Live run": live_result(winner) if winner else None,
-        "Protocol file": f"protocols/{protocol_id(winner)}.rbp" if winner else None,
-        "Keys": " ".join(proof.key for proof in winner.proofs) if winner else None,
+        "Proof": "verified and re-checked" if costs else None,
+        "Live run": result.live if costs else None,
+        "Protocol file": file if costs else None,
+        "Keys": " ".join(dict.fromkeys(proof.key for proof in result.proofs)) or None,
         "Why not": result.why_not,
         "Most steps": group.max_steps,
         "Lower bound": lower_bound(question.models(), group.max_steps) if question else None,
@@ -82,12 +88,20 @@ def write_report(
 
     `changes` are those of a rollout: one for each result, and then those of unlisted groups.
     """
-    rows = [row(result) for result in results]
+    has_networks = any(result.group.network_file for result in results)
+    rows = [row(result) | (network_cells(result) if has_networks else {}) for result in results]
     for cells, (_, state, epoch, why) in zip(rows, changes, strict=False):
         cells |= {"Rollout": state, "Folder": _text(epoch), "Rollout note": _text(why)}
     deployments = _deployments(results)
     for name, deployment in deployments.items():
         write_file(folder / "protocols" / f"{name}.rbp", deployment.protocol.source.encode())
+    sets = plan_sets(results)
+    for name, plans in sets.items():
+        write_file(folder / "plans" / f"{name}.json", pretty(plans_json(plans.request)))
+    if sets:
+        write_file(folder / LINKS, as_csv(link_rows(sets)))
+    else:
+        (folder / LINKS).unlink(missing_ok=True)
     write_file(folder / "answers.csv", as_csv(rows))
     write_file(folder / "answers.xlsx", _xlsx(rows))
     html = (
@@ -104,11 +118,16 @@ def write_report(
             changes=changes,
             deployments=deployments,
             protocol_id=protocol_id,
+            has_networks=has_networks,
+            plan_sets=sets,
+            plans_id=plans_id,
+            review_plan=review_plan,
+            ALARM_BYTES=ALARM_BYTES,
         )
     )
     write_file(folder / "report.html", html.encode(errors="replace"))
-    for path in (folder / "protocols").glob("*.rbp"):
-        if _PROTOCOL_ID.fullmatch(path.stem) and path.stem not in deployments:
+    for path in (*folder.glob("protocols/*.rbp"), *folder.glob("plans/*.json")):
+        if _PROTOCOL_ID.fullmatch(path.stem) and path.stem not in deployments and path.stem not in sets:
             path.unlink()
     return rows
 
@@ -131,7 +150,7 @@ def _deployments(results: Sequence[Result]) -> dict[str, Deployment]:
     return dict(sorted(found.items(), key=lambda item: (item[1].question.n, item[1].question.faults)))
 
 
-def as_csv(rows: list[dict[str, Cell]]) -> bytes:
+def as_csv(rows: Sequence[Mapping[str, Cell]]) -> bytes:
     text = io.StringIO()
     writer = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
     writer.writerow(rows[0])

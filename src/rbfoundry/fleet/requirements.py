@@ -14,7 +14,7 @@ from rbfoundry.fleet.shapes import PLACEHOLDER
 
 T = TypeVar("T")
 
-_MODEL = {"MODEL": "its fault model as --fault takes it, if it is a number of crashes or liars"}
+_MODEL = {"MODEL": "its fault model as --fault takes it, such as crash:2, or on a network outage:1@site"}
 _BOTH = {"separately": "either kind may strike, but not both", "together": "both kinds strike at once"}
 _BLANK = {"none": "a blank means that there is none", "above": "a blank repeats the value above it"}
 
@@ -106,6 +106,14 @@ class Values:
             cells.reads(cells.fault_count, entry["count"] or "0") for entry in entries
         )
         kind = self.agreed("count" if is_in_words else "kind", self._kind, entries)
+        if kind and kind.models:
+            count = None if is_in_words else self.agreed("count", cells.fault_count, entries)
+            if by_column or count:
+                raise Unsettled(
+                    f"{place}: a fault model with @ has its own counts, so leave the others blank"
+                )
+            ending = ",uniform" * bool(self.agreed("uniform", cells.yes_or_no))
+            return tuple(model.removesuffix(ending) + ending for model in kind.models)
         if by_column:
             kind = _with_columns(kind, by_column, place)
         if kind is None:
@@ -138,7 +146,11 @@ class Values:
             text = fold(cell)
             for words, meaning in self._reading.meanings.items():
                 text = meaning.join(re.split(rf"(?<!\w){re.escape(words)}(?!\w)", text))
-        return cells.failure_kind(text)
+        kind = cells.failure_kind(text)
+        is_on_network = self._entries[0].group in self._reading.on_networks
+        if is_on_network and not kind.models and re.search("outage|power|pwr|supply", text):
+            raise Unreadable("could mean the loss of a controller or of a whole site")
+        return kind
 
 
 def _counter(name: str | None) -> Callable[[str], int]:

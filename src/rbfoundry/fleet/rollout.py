@@ -9,7 +9,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group as Certified
@@ -17,31 +16,18 @@ from rbfoundry.controller.group import Keys, make_group
 from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.explain.answers import live_result
-from rbfoundry.fleet import epochs
+from rbfoundry.fleet import epochs, installed
 from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.differences import DOUBTED, Provers, Trust, differences
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.solve import Result
+from rbfoundry.fleet.results import Result
 
-Trust = Literal["verified", "doubted", "unknown"]
-
-_DOUBTED = "its protocol was disputed or withdrawn"
 _LIVE_RUNS = {
     "not run": "it has had no live run",
     "inconclusive": "its live run is inconclusive",
     "violated": "its live run violated a property",
 }
-
-
-def trust_in(report: KeyReport | None) -> Trust:
-    """A key is unknown if it is from another ledger, or a restore has left it unproven."""
-    if report is None:
-        return "unknown"
-    if report.standing == "verified":
-        return "verified"
-    withdrawn = any(one.withdrawn for one in report.verdicts) or any(one.withdrawn for one in report.rechecks)
-    return "unknown" if report.standing in ("unconfirmed", "inconclusive") and not withdrawn else "doubted"
 
 
 class Change(NamedTuple):
@@ -76,16 +62,10 @@ class _MustFollow(InputError):
 
 
 class Rollout:
-    """`prove` checks a protocol's text again. `trust` asks the ledger about a key, as it stands now."""
+    """`trust` asks the ledger about a key, as it stands now."""
 
-    def __init__(
-        self,
-        folder: Path,
-        signer: Signer,
-        prove: Callable[[str, tuple[Model, ...]], Bundle],
-        trust: Callable[[str], Trust],
-    ) -> None:
-        self._folder, self._signer, self._prove, self._trust = folder, signer, prove, trust
+    def __init__(self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust]) -> None:
+        self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self._told: list[Path] = []
 
     def write(
@@ -174,19 +154,22 @@ class Rollout:
         last = next(reversed(epochs.epochs_of(self._folder, file_name(group.name))), None)
         if last and isinstance(error, _MustFollow):
             self._told.append(last)
-        doubt = "" if _DOUBTED in str(error) else self._doubt_of(file_name(group.name))
-        proof = bundle.proofs[0] if (bundle := self.deployed(last)) else None
-        kept = f"its latest epoch has the key {proof.key[:12]}, at {proof.messages} messages" if proof else ""
+        doubt = "" if DOUBTED in str(error) else self._doubt_of(file_name(group.name))
+        kept = ""
+        if bundle := self.deployed(last):
+            what = f"the key {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
+            kept = f"its latest epoch has {'plans' if bundle.origins else what}"
         return Change(group.name, "blocked", last, _joined([str(error), kept, doubt]))
 
     def _doubt_of(self, name: str) -> str:
         """A group that gets no new epoch runs on, whatever has become of its protocol."""
         for epoch in epochs.in_service(self._folder, name):
-            if (bundle := self.deployed(epoch)) and any(
-                self._trust(one.key) == "doubted" for one in bundle.proofs
-            ):
-                return _DOUBTED
+            if (bundle := self.deployed(epoch)) and "doubted" in self._trusts(bundle):
+                return DOUBTED
         return ""
+
+    def _trusts(self, bundle: Bundle) -> set[Trust]:
+        return set(map(self._trust, {proof.key for proof in bundle.proofs}))
 
     def _decide(self, result: Result, orders: Orders) -> Change | _Plan:
         group, winner = result.group, result.winner
@@ -197,8 +180,11 @@ class Rollout:
             return self._plan(group, None, self._winning_bundle(result, ""), orders, [])
         written, bundle = self._read(running[-1], orders.renew)
         before = epochs.continued(self._folder, written, self._signer)
-        trusts = {self._trust(proof.key) for proof in bundle.proofs}
-        reasons = [*self._differences(group, before, bundle, trusts), *["it was renewed"] * orders.renew]
+        trusts = self._trusts(bundle)
+        reasons = [
+            *differences(result, before, bundle, trusts, self._provers),
+            *["it was renewed"] * orders.renew,
+        ]
         if before.epoch > written.epoch:
             reasons.insert(0, f"this key has signed its epoch {before.epoch}, which the folder lacks")
         others = list(_ordered(before, orders, is_changing=bool(reasons)))
@@ -221,10 +207,13 @@ class Rollout:
 
     def _winning_bundle(self, result: Result, why: str) -> Bundle:
         group, winner = result.group, result.winner
-        if winner is None or live_result(winner) != "confirmed":
-            lack = _LIVE_RUNS[live_result(winner)] if winner else "it has no protocol"
+        if result.live != "confirmed":
+            lack = _LIVE_RUNS[result.live] if result.proofs else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
-        return self._prove(winner.source, tuple(Model.parse(len(group.roster), one) for one in group.faults))
+        if group.network:
+            return installed.bundle_of(result.plans, group.network, self._provers.plans)
+        models = tuple(Model.parse(len(group.roster), one) for one in group.faults)
+        return self._provers.protocol(winner.source if winner else "", models)
 
     def _plan(
         self, group: Group, before: Roster | None, bundle: Bundle, orders: Orders, reasons: list[str]
@@ -240,6 +229,7 @@ class Rollout:
                 foundry=self._signer.public,
                 after=before if isinstance(before, Certified) else None,
                 bundle=bundle,
+                network=installed.members_network(group.network) if group.network else None,
                 new_keys=orders.new_keys,
                 close=orders.close,
                 operator=self._signer.key,
@@ -267,29 +257,6 @@ class Rollout:
             )
         return roster, epochs.bundle_of(epoch, roster)
 
-    def _differences(self, group: Group, before: Roster, bundle: Bundle, trusts: set[Trust]) -> Iterator[str]:
-        old, new = ({one.name: one.address for one in some} for some in (before.members, group.roster))
-        for what, names in (
-            ("added", new.keys() - old.keys()),
-            ("removed", old.keys() - new.keys()),
-            ("moved", {name for name in old.keys() & new.keys() if old[name] != new[name]}),
-        ):
-            if names:
-                yield f"{what} {', '.join(sorted(names))}"
-        if set(before.faults) != set(group.faults):
-            yield f"its fault model is now {group.fault}"
-        if bundle.proofs[0].messages > (group.budget or 0):
-            yield f"its budget is now {group.budget}"
-        if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):
-            yield f"its limit on steps is now {group.max_steps}"
-        if "doubted" in trusts:
-            yield _DOUBTED
-        elif "unknown" in trusts:
-            try:
-                self._prove(bundle.source, tuple(before.models))
-            except InputError:
-                yield "its protocol could not be proved again"
-
     def _users(self) -> dict[str, set[str]]:
         """For each address, the groups whose controllers may be listening on it."""
         users = defaultdict(set)
@@ -310,7 +277,7 @@ class Rollout:
         held = {
             group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
             for group, plan in plans.items()
-            if any(self._trust(proof.key) != "verified" for proof in plan.bundle.proofs)
+            if self._trusts(plan.bundle) != {"verified"}
         }
         settled = {file_name(change.group) for change in others.values() if change.state == "unchanged"}
         rosters = {group: plan.roster for group, plan in plans.items()} | {

@@ -3,12 +3,13 @@
 A request improves its whole cell whatever its budget, so each shape is asked for once, at its loosest budget.
 Most of the time then goes to the few sizes from which the others are carried. At the end each shape is asked
 again, to get what has been found for the other sizes since.
+
+Groups on networks are asked for once, with a request's usual effort. The cluster recognizes one design under
+any names, and searches it once.
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
-from functools import cached_property
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -16,8 +17,8 @@ from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.client.leaving import Asked, cancelling
 from rbfoundry.core.errors import InputError
-from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.results import Result, budget_of
 from rbfoundry.language.resize import large_enough
 from rbfoundry.language.theorems import impossible_together, lower_bound
 
@@ -30,107 +31,59 @@ _AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
 
 
-@dataclass(frozen=True)
-class Result:
-    """`request` is closed, and may have had another group's budget. None means an unreadable group."""
-
-    group: Group
-    request: api.Request | None
-    refusal: str | None = None
-    """Why the cluster could not serve the request, which was then cancelled."""
-    deployed: api.Found | None = None
-    """What a rollout keeps in place of the cheapest protocol. It was confirmed when it was signed."""
-
-    @property
-    def answer(self) -> api.Answer | None:
-        return self.request.answer if self.request else None
-
-    @cached_property
-    def front(self) -> tuple[api.Found, ...]:
-        """The protocols within the group's own budget, cheapest first."""
-        protocols = self.answer.protocols if self.answer else ()
-        return tuple(found for found in protocols if found.messages <= (self.group.budget or 0))
-
-    @property
-    def winner(self) -> api.Found | None:
-        return self.deployed or next(iter(self.front), None)
-
-    @property
-    def is_confirmed(self) -> bool:
-        return self.deployed is not None or (
-            self.outcome != "provisional"
-            and self.winner is not None
-            and answers.live_result(self.winner) == "confirmed"
-        )
-
-    @property
-    def outcome(self) -> str:
-        if self.answer is None:
-            return "unreadable"
-        if self.group.problem:
-            return "provisional"
-        if self.deployed:
-            return "found"
-        if self.refusal and not self.winner:
-            return "cancelled"
-        return "none-found" if self.answer.protocols and not self.winner else self.answer.outcome
-
-    @property
-    def unproven(self) -> str | None:
-        """A note on a cheaper find that the answer leaves out."""
-        return answers.unproven_in_words(self.request) if self.request else None
-
-    @cached_property
-    def why_not(self) -> str | None:
-        if self.request is None or self.answer is None or self.group.problem:
-            return self.group.problem
-        if self.outcome == "cancelled":
-            return f"Its request was cancelled when the cluster said: {self.refusal}."
-        if self.outcome != "none-found":
-            return None if self.winner else self.answer.reason
-        # The request may have had a looser budget, and what it found is then the nearest miss.
-        question = replace(self.request.question, budget=_budget(self.group))
-        nearest = next(iter(self.answer.protocols), self.answer.cheapest_over_budget)
-        answer = replace(self.answer, outcome="none-found", protocols=(), cheapest_over_budget=nearest)
-        details = answers.none_found(replace(self.request, question=question, answer=answer))
-        return " ".join([f"Nothing was found for {answers.question_in_words(question)}.", *details])
-
-
 def solve(
     client: Client,
     groups: Sequence[Group],
     seconds: float | None = None,
     seed: int | None = None,
     on_progress: Callable[[int, str | None], None] = lambda waiting_groups, delay: None,
+    installed: Mapping[Group, tuple[api.InstalledPlan, ...]] | None = None,
 ) -> list[Result]:
     """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
     results = {group: Result(group, None) for group in groups}
-    seconds = DEFAULT_SECONDS if seconds is None else seconds
+    plan_seconds, seconds = seconds, DEFAULT_SECONDS if seconds is None else seconds
+    designs: dict[api.Question, list[Group]] = {}
     shapes: dict[api.Question, list[Group]] = {}
     for group in groups:
         if (group.problem and not group.provisional) or group.n is None:
             continue
+        if group.network:
+            question = api.Question(
+                group.n,
+                group.faults,
+                seed=seed,
+                network=group.network.network_text,
+                max_delay=group.max_delay and min(group.max_delay, api.MAX_PRICE),
+                installed=(installed or {}).get(group, ()),
+            )
+            designs.setdefault(question, []).append(group)
+            continue
         steps = group.max_steps and min(group.max_steps, api.MAX_BUDGET)
-        question = api.Question(group.n, group.faults, _budget(group), steps, seconds=seconds, seed=seed)
+        question = api.Question(group.n, group.faults, budget_of(group), steps, seconds=seconds, seed=seed)
         if reason := impossible_together(question.models(), question.most_messages, steps):
             answer = api.Answer("impossible", reason=reason)
             results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:
             shapes.setdefault(replace(question, budget=0), []).append(group)
-    members = {_question(shape, some): some for shape, some in shapes.items()}
-
+    sized = {
+        replace(shape, budget=max(map(budget_of, some)), label=_label(some)): some
+        for shape, some in shapes.items()
+    }
+    networked = {replace(design, label=_label(some)): some for design, some in designs.items()}
+    members = sized | networked
     refusals: dict[str, str] = {}
 
     def progress(left: list[api.Question], delay: str | None) -> None:
         on_progress(sum(len(members[question]) for question in left), delay)
 
-    def ask(questions: Iterable[api.Question], seconds: float) -> dict[api.Question, str]:
+    def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
         return _ask(client, questions, seconds, progress, refusals)
 
-    ids, stale = ask(members, seconds * _SURVEY), list(members) if seconds else []
+    ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
     if seconds:
         surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
         ids |= ask(_worth_more_time(surveyed), seconds * (1 - _SURVEY))
+    ids |= ask(networked, plan_seconds)
     for _ in range(_MOST_REPEATS):
         ids |= ask(stale, min(seconds, _AGAIN_SECONDS))
         # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
@@ -162,15 +115,14 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
         smaller[family] = gap
 
 
-def _question(shape: api.Question, groups: list[Group]) -> api.Question:
-    more = f" and {len(groups) - 1:,} more" if len(groups) > 1 else ""
-    return replace(shape, budget=max(map(_budget, groups)), label=f"fleet: {groups[0].name[:100]}{more}")
+def _label(groups: list[Group]) -> str:
+    return f"fleet: {groups[0].name[:100]}" + (f" and {len(groups) - 1:,} more" if len(groups) > 1 else "")
 
 
 def _ask(
     client: Client,
     questions: Iterable[api.Question],
-    seconds: float,
+    seconds: float | None,
     on_progress: Callable[[list[api.Question], str | None], None],
     refusals: dict[str, str],
 ) -> dict[api.Question, str]:
@@ -207,7 +159,3 @@ def _ask(
                 if request.closed:
                     del pending[request_id]
     return ids
-
-
-def _budget(group: Group) -> int:
-    return min(group.budget or 0, api.MAX_BUDGET)

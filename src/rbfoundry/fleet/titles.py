@@ -6,7 +6,7 @@ from functools import lru_cache
 from rbfoundry.fleet.cells import BROADCAST, UNIT
 from rbfoundry.fleet.grid import fold
 
-REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps")
+REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps", "network", "delay")
 ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
 
 IDENTIFIERS = ("serial", "id", "host", "ip", "address")
@@ -97,6 +97,10 @@ _SORTS = {
         + f"|(max |broadcast )?budget( {_EACH})?"
     ),
     "steps": _made_of("steps?|rounds?", f"budget|{_LIMIT}", may=f"{_EACH}|communication|number|no|of"),
+    "network": re.compile("(group )?(network|topology)( file| toml)?( name| path)?"),
+    "delay": _made_of(
+        "delay|latency", f"budget|{_LIMIT}", "ms|msec|milliseconds", may=f"{_EACH}|delivery|in"
+    ),
     "status": _made_of(
         "status|state|life ?cycle(status)?",
         may=f"{_THING}|service|operational|operating|op|hardware|install|installation|deployment|stage|phase"

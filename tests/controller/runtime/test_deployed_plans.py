@@ -3,10 +3,10 @@
 import asyncio
 from collections import Counter
 
-import pytest
-
 from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.traffic import ALARM_BYTES, link_bytes
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import traffic
 from testbed.networks.bundles import proven_bundle
 from testbed.networks.known import known_plans
 from testbed.networks.running import PATIENCE, running
@@ -48,7 +48,9 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
                 await group.events_up_to(node, [sent])
 
         def price_of(messages):
-            return sum(count * network.links[index(a)][index(b)].price for (a, b), count in messages.items())
+            return sum(
+                count * network.links[index(a)][index(b)].price for (a, b), count in (+messages).items()
+            )
 
         total = 0
         for plan in known_plans(NAME):
@@ -60,21 +62,60 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
         await group.settle(group.names)
 
         async def measure(origins, beats):
-            """Bytes between each two sites, and the time. It lasts a whole number of heartbeats."""
-            before, began, measured = group.links.bytes.copy(), asyncio.get_running_loop().time(), Counter()
+            """The bytes between each two sites, and the fewest and the most heartbeats of any member."""
+            before = await snapshot(group)
             for origin in origins:
                 await broadcast(origin)
-            await asyncio.sleep(beats * Timing().heartbeat)
-            await asyncio.sleep((began - asyncio.get_running_loop().time()) % Timing().heartbeat)
-            for (one, other), size in (group.links.bytes - before).items():
-                measured[min(one[0], other[0]), max(one[0], other[0])] += size
-            return measured, (asyncio.get_running_loop().time() - began) / 86_400
+            after = last = await snapshot(group)
+            while min(after[node] - last[node] for node in group.names) < beats:
+                await asyncio.sleep(0.2)
+                after = await snapshot(group)
+            counts = [after[node] - before[node] for node in group.names]
+            return after - before, min(counts), max(counts)
 
-        await measure([], 1.5)  # Pairs that met by a dearer route move to the cheapest.
-        (idle, idle_days), (busy, busy_days) = await measure([], 2.5), await measure(group.names, 1)
-        for sites, alarm, idle_day in link_bytes(group.problem, proven_bundle(NAME).origins):
-            each = (busy[sites] - idle_day.size * busy_days) / len(group.names)
-            print(sites, idle[sites] / idle_days / idle_day.size, each / alarm.size, alarm, idle_day)
-            assert idle[sites] / idle_days == pytest.approx(idle_day.size, rel=0.2)
-            assert 0.7 * alarm.size < each <= alarm.size
-        assert price_of(await group.sent("messages")) == total
+        await measure([], 2)  # Pairs that met by a dearer route move to the cheapest.
+        reported = link_bytes(group.problem, proven_bundle(NAME).origins)
+        beat = {one.sites: round(one.idle_day.size * Timing().heartbeat / 86_400) for one in reported}
+        idle, fewest, most = await measure([], 3)
+        for sites, size in beat.items():
+            assert fewest * size <= idle[sites] <= most * size
+        busy, fewest, most = await measure(group.names, 1)
+        for sites, alarm, _ in reported:
+            assert busy[sites] - most * beat[sites] <= len(group.names) * alarm.size
+            assert busy[sites] - fewest * beat[sites] >= len(group.names) * alarm.size - spared()[sites]
+        assert price_of(await group.sent("messages")) == 2 * total
+
+
+def sites_of(one, other):
+    return min(one[0], other[0]), max(one[0], other[0])
+
+
+async def snapshot(group):
+    """Bytes by pair of sites and heartbeats by member, from a moment in which nothing was sent."""
+    readings = None
+    while readings != (readings := (await group.sent("frames"), group.links.bytes.copy())):
+        await asyncio.sleep(0.01)
+    frames, sizes = readings
+    counts = Counter(
+        {node: frames[node, group.names[at - 6]] for at, node in enumerate(group.names)}
+    )  # no link
+    for pair, size in sizes.items():
+        counts[sites_of(*pair)] += size
+    return counts
+
+
+def spared():
+    """The most that timing can save of all the origins' alarms.
+
+    A vote in reply needs no copy, two votes may share a frame, and a young group's counters are short.
+    """
+    copy, seal, counters, saved = ALARM_BYTES + 95, 21, 2, Counter()
+    for plan in known_plans(NAME):
+        votes = traffic(parse(plan.source, plan.problem.adversary))
+        for (one, other), count in votes.items():
+            is_reply = 0 < other < one and (other, one) in votes
+            sites = sites_of(plan.problem.ranks[one], plan.problem.ranks[other])
+            saved[sites] += copy * is_reply + seal * (count - 1) + counters * (count + 2)
+    return Counter(
+        {sites: size + counters * 54 * 15 for sites, size in saved.items()}
+    )  # up to 54 statuses a link

@@ -4,9 +4,7 @@ import dataclasses
 from collections.abc import Collection, Sequence
 from random import Random
 
-from msgspec.structs import replace
-
-from rbfoundry.controller.bundle import Bundle, OriginPlan
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.core.families import largest
 from rbfoundry.core.model import Model
 from rbfoundry.core.network import Network
@@ -49,13 +47,8 @@ class Plans:
         self._bundle, self._problem = bundle, problem
 
     def files(self, members: Sequence[str]) -> tuple[Bundle, Network | None]:
-        """A proof speaks of ranks, so it holds under other names."""
-        names = dict(zip(self._problem.ranks, members, strict=True))
-        plans = (
-            OriginPlan(tuple(names[one] for one in plan.ranks), plan.source) for plan in self._bundle.origins
-        )
-        network = dataclasses.replace(self._problem.network, nodes=tuple(members))
-        return replace(self._bundle, origins=tuple(plans)), network
+        bundle = self._bundle.renamed(dict(zip(self._problem.ranks, members, strict=True)))
+        return bundle, dataclasses.replace(self._problem.network, nodes=tuple(members))
 
     def draw_faulty(self, random: Random, members: Sequence[str]) -> list[str]:
         return [members[at] for at in ranks(random.choice(self._problem.adversary.placements[1:]).faulty)]

@@ -12,22 +12,31 @@ from typing import Any
 import click
 from msgspec.structs import asdict
 
+from rbfoundry.api import InstalledPlan
 from rbfoundry.cli.asking import EXIT_CODES, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
-from rbfoundry.cli.rollouts import RolloutOptions, make_rollout, print_changes, roll_out, rollout_options
+from rbfoundry.cli.rollouts import (
+    RolloutOptions,
+    installed_plans,
+    make_rollout,
+    print_changes,
+    roll_out,
+    rollout_options,
+)
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
-from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.epochs import opened
-from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.inventory import Group, Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.plan_report import Cell
 from rbfoundry.fleet.questions import Key, Question, load_answers, mapping_path, save_questions
-from rbfoundry.fleet.report import Cell, as_csv, write_report
+from rbfoundry.fleet.report import LINKS, as_csv, write_report
+from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change
-from rbfoundry.fleet.solve import DEFAULT_SECONDS, Result, solve
+from rbfoundry.fleet.solve import DEFAULT_SECONDS, solve
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.system.durable import write_file
 
@@ -40,6 +49,7 @@ _ONLY_IN_THE_REPORT = (
     "Why not",
     "Most steps",
     "Rollout note",
+    "Network",
 )
 
 
@@ -68,8 +78,8 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     multiple=True,
     callback=_pairs,
     help=(
-        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, status, region, "
-        "address or port from this column: a header, a letter, or none."
+        "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, network, delay, "
+        "status, region, address or port from this column: a header, a letter, or none."
     ),
 )
 @click.option("--sheet", "sheets", metavar="NAME", multiple=True, help="Read this sheet. May be repeated.")
@@ -145,7 +155,8 @@ def command(
         key = stack.enter_context(opened(rollout, key_file)) if rollout else None
         client = stack.enter_context(connected(cluster, data, workers))
         writer = make_rollout(client, rollout, key) if rollout and key else None
-        results = _solve(client, inventory, seconds, seed)
+        installed = installed_plans(writer, inventory.groups, orders) if writer else {}
+        results = _solve(client, inventory, seconds, seed, installed)
         try:
             results, changes = roll_out(client, writer, results, orders) if writer else (results, [])
             answers = write_report(folder, printable(file.name), inventory, results, changes)
@@ -179,7 +190,13 @@ def command(
     sys.exit(EXIT_CODES["found" if complete and not inventory.questions else "none-found"])
 
 
-def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: int | None) -> list[Result]:
+def _solve(
+    client: Client,
+    inventory: Inventory,
+    seconds: float | None,
+    seed: int | None,
+    installed: dict[Group, tuple[InstalledPlan, ...]],
+) -> list[Result]:
     noted: set[str] = set()
     with status_line() as show:
 
@@ -190,12 +207,12 @@ def _solve(client: Client, inventory: Inventory, seconds: float | None, seed: in
             why = f"; {delay}" if delay else ""
             show(f"waiting for {waiting:,} of {counted(len(inventory.groups), 'group')}{why}")
 
-        return solve(client, inventory.groups, seconds, seed, progress)
+        return solve(client, inventory.groups, seconds, seed, progress, installed)
 
 
 def _writable(folder: Path, file: Path) -> Path:
     """Refuse now what would otherwise fail, or do harm, after the whole search."""
-    if file.resolve() in ((folder / name).resolve() for name in ("answers.csv", "answers.xlsx")):
+    if file.resolve() in ((folder / name).resolve() for name in ("answers.csv", "answers.xlsx", LINKS)):
         raise InputError(f"the report would overwrite {file}: choose another folder with --out")
     try:
         folder.mkdir(parents=True, exist_ok=True)
@@ -297,8 +314,17 @@ def _print_groups(inventory: Inventory, mapping: Path) -> None:
     verdict = f"{counted(len(groups), 'group')} with {size}: {_tally(states)}."
     click.secho(verdict, bold=True)
     _print_reading(inventory, mapping)
-    rows = ((g.name, g.n, g.fault, g.budget, g.max_steps, g.problem or "") for g in groups)
-    table(("Group", "Size", "Fault model", "Budget", "Most steps", "Problem"), rows)
+    shown = {
+        "Group": "name",
+        "Size": "n",
+        "Fault model": "fault",
+        "Budget": "budget",
+        "Most steps": "max_steps",
+    }
+    if any(group.network_file for group in groups):
+        shown |= {"Network": "network_file", "Most delay (ms)": "max_delay"}
+    rows = ([*(getattr(group, field) for field in shown.values()), group.problem or ""] for group in groups)
+    table((*shown, "Problem"), rows)
 
 
 def _tally(words: Iterable[str]) -> str:
@@ -311,10 +337,12 @@ def _to_json(result: Result) -> dict[str, object]:
         "outcome": result.outcome,
         "reason": result.why_not,
         "unproven": result.unproven,
-        "lower_bound": result.request
-        and lower_bound(result.request.question.models(), result.group.max_steps),
+        "lower_bound": lower_bound(result.request.question.models(), result.group.max_steps)
+        if result.request and not result.group.network
+        else None,
         "request": (result.request and result.request.id) or None,
-        "protocol": asdict(winner) | {"live": live_result(winner)} if winner else None,
+        "protocol": asdict(winner) | {"live": result.live} if winner else None,
+        "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
     }
 
 
@@ -330,13 +358,15 @@ def _print_verdict(results: list[Result], changes: list[Change], folder: Path) -
 
 def _print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:
     titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
+    if all(result.group.network_file for result in results):
+        titles = [title for title in titles if any(cells[title] is not None for cells in rows)]
     table(titles, ([cells[title] for title in titles] for cells in rows))
     click.echo()
     for result in results:
         if result.why_not and not result.group.provisional:  # Its questions stand above.
             paragraph(f"{result.group.name}: {result.why_not}", "- ")
-        elif result.winner and not (result.is_confirmed or result.why_not):
-            live = live_result(result.winner)
+        elif result.proofs and not (result.is_confirmed or result.why_not):
+            live = result.live
             advice = "run again with a --time above 0" if live == "not run" else "run again"
             said = "it has had no live run" if live == "not run" else f"its live run is {live}"
             paragraph(f"{result.group.name} is not confirmed, since {said}: {advice}.", "- ")

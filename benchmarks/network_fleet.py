@@ -1,0 +1,149 @@
+"""A fleet on networks from an empty ledger: its time, its workers' memory, and a check of every answer.
+
+Half of the groups have one of a few common designs, each under its own names. The rest are uneven one-offs.
+"""
+
+import csv
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import click
+import psutil
+
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.language.plan_bounds import floors
+from rbfoundry.proof.prove import prove_plan
+from testbed.networks.known import problem_of
+from testbed.networks.realistic import drawn_network
+
+COMMON = {"pair-8": 8, "triangle-9": 5, "mesh-12-outage": 3, "ring-15": 2, "dual-hub-16": 1}  # how often
+DELAY_SLACK = 5  # A third of the one-offs limit the delay to this many times the fastest path's.
+
+
+def write_fleet(folder: Path, groups: int, seed: int) -> list[tuple[Problem, int | None]]:
+    """Returns each group's problem and limit on delay."""
+    rng, asked, rows = Random(seed), [], []
+    (folder / "networks").mkdir(parents=True)
+    for number in range(groups):
+        (common,) = rng.choices(list(COMMON), list(COMMON.values()))
+        design = drawn_network(10_000 * (seed + 1) + number // 2) if number % 2 else problem_of(common)
+        delay = None
+        if number % 6 == 1:
+            delay = DELAY_SLACK * max(floors(one).slowest.delay for one in design.origins())
+        names = {node: f"c{number:03}{at:02}" for at, node in enumerate(rng.sample(design.ranks, design.n))}
+        text = re.sub(r"\b[a-h][1-5]\b", lambda node, names=names: names[node[0]], design.network_text)
+        (folder / (file := f"networks/{number}.toml")).write_text(text)
+        asked.append((Problem.on_network(text, design.faults), delay))
+        for at, name in enumerate(sorted(names.values()), 1):
+            address = f"10.{number // 250}.{number % 250}.{at}"
+            rows.append((f"Group {number}", name, file, " or ".join(design.faults), delay, address))
+    with (folder / "fleet.csv").open("w", newline="") as inventory:
+        titles = "Group", "Controller", "Network file", "Fault model", "Max delay (ms)", "IP address"
+        csv.writer(inventory).writerows([titles, *rows])
+    return asked
+
+
+def watch(process: subprocess.Popen) -> tuple[int, int]:
+    """Until it ends. The most resident bytes of a worker with its children, and of any other process."""
+    worker = other = 0
+    while process.poll() is None:
+        with suppress(psutil.Error):
+            root, sizes = psutil.Process(process.pid), Counter()
+            owners = {}  # for each process, the worker that it is or descends from
+            for one in (root, *root.children(recursive=True)):
+                with suppress(psutil.Error):
+                    owners[one.pid] = owners.get(one.ppid()) or (one.pid if is_worker(one) else None)
+                    size = one.memory_info().rss
+                    sizes[owners[one.pid]] += size
+                    other = other if owners[one.pid] else max(other, size)
+            worker = max([worker, *(size for owner, size in sizes.items() if owner)])
+        time.sleep(0.5)
+    return worker, other
+
+
+def is_worker(process: psutil.Process) -> bool:
+    return bool(re.match(r"rbfoundry worker-\d", " ".join(process.cmdline())))
+
+
+def flaw(plan: dict, problem: Problem, max_delay: int | None) -> str | None:
+    ranked = problem.ranked(plan["ranks"])
+    verdict, charges = prove_plan(plan["source"], ranked)
+    if verdict.outcome != "verified" or floodable(parse(plan["source"], ranked.adversary), ranked.adversary):
+        return f"the plan from {plan['origin']} is not verified, or is floodable"
+    stated = plan["key"], plan["price"], plan["delay"], plan["most_sends"]
+    if (verdict.key, *charges) != stated or charges.delay > (max_delay or charges.delay):
+        return f"the plan from {plan['origin']} has {charges}, not {stated} within {max_delay} ms"
+    return None
+
+
+def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
+    if answer["plans"] and tuple(plan["ranks"][0] for plan in answer["plans"]) != problem.ranks:
+        return [f"{answer['name']} lacks an origin"]
+    return [found for plan in answer["plans"] if (found := flaw(plan, problem, max_delay))]
+
+
+@click.command(help=__doc__)
+@click.option("--groups", default=400, show_default=True)
+@click.option("--workers", type=int, help="Of the cluster, and for the check.  [default: all cores]")
+@click.option("--seed", default=0, show_default=True, help="Another seed has other one-offs.")
+@click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
+def main(groups: int, workers: int | None, seed: int, rollout: bool) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        asked = write_fleet(folder, groups, seed)
+
+        def fleet(*options: str) -> tuple[dict, float, int, int]:
+            command = [
+                sys.executable,
+                "-m",
+                "rbfoundry",
+                "fleet",
+                "fleet.csv",
+                "--json",
+                "--data=ledger",
+                *options,
+            ]
+            began = time.monotonic()
+            with (folder / "printed").open("w") as output:
+                memory = watch(
+                    subprocess.Popen(
+                        command + [f"--workers={workers}"] * bool(workers), cwd=folder, stdout=output
+                    )
+                )
+            return json.loads((folder / "printed").read_text()), time.monotonic() - began, *memory
+
+        printed, seconds, worker, other = fleet()
+        for _ in range(2 * rollout):
+            again, its_seconds, *_ = fleet("--rollout=rollout")
+            click.echo(
+                f"Rollout in {its_seconds:.0f} s: {dict(Counter(one['state'] for one in again['rollout']))}"
+            )
+    answers = printed["groups"]
+    confirmed = [one for one in answers if one["plans"] and one["plans"][0]["live"] == "confirmed"]
+    for one in (one for one in answers if one not in confirmed):
+        click.echo(f"{one['name']}, {one['fault']}: {one['reason'] or one['plans'][0]['live']}")
+    with ProcessPoolExecutor(workers or os.cpu_count()) as pool:
+        if wrong := [one for some in pool.map(flaws, answers, *zip(*asked, strict=True)) for one in some]:
+            raise click.ClickException("; ".join(wrong))
+    searches = len({origin.digest for problem, _ in asked for origin in problem.origins()})
+    click.echo(
+        f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
+        f"All {sum(len(one['plans']) for one in answers)} plans were proved again. "
+        f"Peak memory: {worker >> 20} MiB for a worker with its children, {other >> 20} MiB for any other."
+    )
+
+
+if __name__ == "__main__":
+    main()

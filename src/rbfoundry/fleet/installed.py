@@ -1,0 +1,74 @@
+"""What a rollout needs to know of the plans that a group runs: whether they still serve, and what would gain.
+
+A rollout names each controller as it does its folder, which need not be how the network file spells it.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from itertools import combinations
+
+from rbfoundry import api
+from rbfoundry.controller.bundle import Bundle, OriginPlan
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.routes import cheapest_route
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import Network
+from rbfoundry.core.problem import Problem
+from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.inventory import Group
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import Limits, charges, undelayed
+
+ProvePlans = Callable[[Sequence[OriginPlan], Problem], Bundle]
+
+
+def members_network(problem: Problem) -> Network:
+    return replace(problem.network, nodes=tuple(map(file_name, problem.ranks)))
+
+
+def as_nodes(bundle: Bundle, problem: Problem) -> tuple[OriginPlan, ...]:
+    """A bundle's plans, in the network file's names."""
+    return bundle.renamed({file_name(node): node for node in problem.ranks}).origins
+
+
+def bundle_of(plans: Sequence[api.Plan], problem: Problem, prove: ProvePlans) -> Bundle:
+    proven = prove([OriginPlan(plan.ranks, plan.source) for plan in plans], problem)
+    return proven.renamed({node: file_name(node) for node in problem.ranks})
+
+
+def misfits(group: Group, problem: Problem, signed: Certificate, bundle: Bundle) -> Iterator[str]:
+    """Why an epoch with the same members no longer serves. A new tariff matters only if it moves a route."""
+    order = [{file_name(node): node for node in problem.ranks}[name] for name in signed.names]
+    now, before = members_network(problem.ranked(order)), signed.network
+    if problem.ranked(order).adversary.placements != signed.adversary.placements:
+        yield "other controllers may now fail together"
+    pairs = combinations(range(signed.n), 2)
+    if any(cheapest_route(now, *pair) != cheapest_route(before, *pair) for pair in pairs):
+        yield "its links or their cheapest routes have changed"
+    if group.budget is not None and any(proof.messages > group.budget for proof in bundle.proofs):
+        yield f"its budget is now {group.budget}"
+    for plan in as_nodes(bundle, problem) if group.max_delay is not None else ():
+        ranked = problem.ranked(plan.ranks)
+        try:
+            charged = charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network)
+        except InputError:  # A link is gone, which has been said.
+            continue
+        if not Limits(max_delay=group.max_delay).admit(charged):
+            yield f"the plan from {plan.ranks[0]} takes more than {group.max_delay} ms"
+            return
+
+
+def gains(plans: Sequence[api.Plan], problem: Problem, bundle: Bundle) -> Iterator[str]:
+    """Only for installed plans that still fit. The cluster keeps each unless another is 5% cheaper."""
+    cheaper = {plan.origin: plan.price for plan in plans if not plan.kept}
+    origins = [
+        plan.ranks[0]
+        for plan in as_nodes(bundle, problem)
+        if plan.ranks[0] in cheaper
+        for price in [
+            undelayed(parse(plan.source, problem.adversary), problem.network.ranked(plan.ranks)).price
+        ]
+        if cheaper[plan.ranks[0]] <= 0.95 * price
+    ]
+    if origins:
+        yield f"there are plans from {', '.join(origins)} that are at least 5% cheaper"

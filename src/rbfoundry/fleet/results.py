@@ -1,0 +1,102 @@
+"""What a fleet's run has for one group: a protocol, plans on its network, or the reason for neither."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.explain import answers
+from rbfoundry.fleet.inventory import Group
+
+
+@dataclass(frozen=True)
+class Result:
+    """`request` is closed, and may have had another group's budget. None means an unreadable group."""
+
+    group: Group
+    request: api.Request | None
+    refusal: str | None = None
+    """Why the cluster could not serve the request, which was then cancelled."""
+    deployed: api.Found | None = None
+    """What a rollout keeps in place of the cheapest protocol. It was confirmed when it was signed."""
+    deployed_plans: tuple[api.Plan, ...] = ()
+    """The same on a network."""
+
+    @property
+    def answer(self) -> api.Answer | None:
+        return self.request.answer if self.request else None
+
+    @cached_property
+    def front(self) -> tuple[api.Found, ...]:
+        """The protocols within the group's own budget, cheapest first."""
+        protocols = self.answer.protocols if self.answer else ()
+        return tuple(found for found in protocols if found.messages <= (self.group.budget or 0))
+
+    @property
+    def winner(self) -> api.Found | None:
+        return self.deployed or next(iter(self.front), None)
+
+    @property
+    def plans(self) -> tuple[api.Plan, ...]:
+        """One for each origin, or none. A search limits only prices, so the budget is applied here."""
+        if self.deployed_plans or not (self.request and self.answer and self.answer.outcome == "found"):
+            return self.deployed_plans
+        budget = self.group.budget
+        is_within = budget is None or all(plan.messages <= budget for plan in self.request.plans)
+        return self.request.plans if is_within else ()
+
+    @property
+    def proofs(self) -> tuple[api.Proof, ...]:
+        """Of the protocol or of the plans. It is empty if the group has neither."""
+        return self.winner.proofs if self.winner else tuple(plan.proof for plan in self.plans)
+
+    @property
+    def live(self) -> str:
+        return answers.live_result(api.Found("", 0, 0, "", self.proofs))
+
+    @property
+    def is_confirmed(self) -> bool:
+        is_signed = bool(self.deployed or self.deployed_plans)
+        return is_signed or (self.outcome != "provisional" and self.live == "confirmed")
+
+    @property
+    def outcome(self) -> str:
+        if self.answer is None:
+            return "unreadable"
+        if self.group.problem:
+            return "provisional"
+        if self.proofs:
+            return "found"
+        if self.refusal:
+            return "cancelled"
+        return "impossible" if self.answer.outcome == "impossible" else "none-found"
+
+    @property
+    def unproven(self) -> str | None:
+        """A note on a cheaper find that the answer leaves out."""
+        return answers.unproven_in_words(self.request) if self.request else None
+
+    @cached_property
+    def why_not(self) -> str | None:
+        if self.request is None or self.answer is None or self.group.problem:
+            return self.group.problem
+        if self.outcome == "cancelled":
+            return f"Its request was cancelled when the cluster said: {self.refusal}."
+        if self.outcome != "none-found":
+            return None if self.proofs else self.answer.reason
+        if self.group.network and self.answer.outcome == "found":
+            most = max(plan.messages for plan in self.request.plans)
+            return f"The cheapest plans take up to {most} messages, and the budget is {self.group.budget}."
+        if self.group.network:
+            return self.answer.reason
+        # The request may have had a looser budget, and what it found is then the nearest miss.
+        question = replace(self.request.question, budget=budget_of(self.group))
+        nearest = next(iter(self.answer.protocols), self.answer.cheapest_over_budget)
+        answer = replace(self.answer, outcome="none-found", protocols=(), cheapest_over_budget=nearest)
+        details = answers.none_found(replace(self.request, question=question, answer=answer))
+        return " ".join([f"Nothing was found for {answers.question_in_words(question)}.", *details])
+
+
+def budget_of(group: Group) -> int:
+    return min(group.budget or 0, api.MAX_BUDGET)
