@@ -33,6 +33,7 @@ class Scenario:
     window: int = 1  # in batches
     forgets: bool = False  # members may drop the hashes of closed epochs
     fills: bool = False  # any fork may make a member give up the lane
+    overtaken: bool = False  # the origin may sign in an epoch that has ended, and is not up until it has
 
 
 @cache

@@ -61,8 +61,12 @@ class Space:
         parents += bits(lane.heads(me.held) & me.accepted)  # it may stay on its own branch
         for batch in lane.all:
             unsigned = not (state.signed | lane.fake) >> batch & 1
-            if unsigned and lane.born[batch] == me.epoch and lane.parent[batch] in parents:
+            closed = self.epochs[-1].closed if state.issued else 0
+            late = self.scenario.overtaken and closed < lane.born[batch] < me.epoch
+            if unsigned and (late or lane.born[batch] == me.epoch) and lane.parent[batch] in parents:
                 after = me._replace(held=me.held | 1 << batch, accepted=me.accepted | 1 << batch)
+                if late:
+                    after = after._replace(named=put(me.named, me.epoch, me.named[me.epoch] | 1 << batch))
                 members, signed = put(state.members, at, after), state.signed | 1 << batch
                 yield (at, "accepts", batch), state._replace(members=members, signed=signed), False
 

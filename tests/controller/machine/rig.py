@@ -161,6 +161,8 @@ class Rig:
                 return f"{kind} {self._batch(message.lane, ref.place, ref.hash)}"
             case wire.Hello() | wire.Ready() | wire.Ask():
                 return f"{kind} {message.certificate}.{message.round}"
+            case wire.Loss():
+                return None
             case wire.Ping() | wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp():
                 return None
         return kind

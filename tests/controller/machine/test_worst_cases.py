@@ -234,7 +234,6 @@ def test_a_replay_on_an_old_copy_lasts_until_the_origin_has_been_met():
     assert kinds(rig, last.position) == [(Replayed, b"2")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version has its batch's certificate")
 def test_versions_rise_across_the_lanes_though_one_is_full_when_the_certificate_changes():
     rig = Rig("abc", "crash:1,uniform", "majority-ack", share=512)
     rig.cut("a")
@@ -249,7 +248,8 @@ def test_versions_rise_across_the_lanes_though_one_is_full_when_the_certificate_
     assert versions(rig) == [b"1", b"2", b"3"]
 
 
-def test_an_origin_whose_branch_has_become_old_waits_for_the_round():
+def a_cannot_fetch_its_lost_share():
+    """It has seen the lost branch's last header, and is given a line."""
     world = World.running("liar-4", share=SHARE)
     world.send("a", 10, size=20_000)
     world.run(4)
@@ -257,8 +257,14 @@ def test_an_origin_whose_branch_has_become_old_waits_for_the_round():
     world.hold("bcd", "a", trap=is_a(wire.Batch))
     world.start("a")
     lines = world.send("a")
-    world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
+    machine = world["a"].machine
+    world.run_until(lambda: machine.context.own_lane(False).caught_up, step=0.1)
     world.mend()
+    return world, lines
+
+
+def test_an_origin_whose_next_place_is_old_keeps_its_lines_in_order():
+    world, lines = a_cannot_fetch_its_lost_share()
     world.run(2)
     lines += world.send("a")
     world.run(60)
@@ -311,20 +317,10 @@ def test_an_origin_does_not_leave_an_old_branch_that_it_has_confirmed_alone(rest
     assert rig.got("b")[5:] == [b"open", b"close"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="peers vouch for an old batch without holding it"
-)
-def test_a_broadcast_at_an_old_place_is_not_confirmed_while_only_its_origin_has_it():
-    world = World.running("liar-4", share=SHARE)
-    world.send("a", 10, size=20_000)
-    world.run(4)
-    world.lose_folder("a")
-    world.hold("bcd", "a", trap=is_a(wire.Batch))
-    world.start("a")
-    [line] = world.send("a")
+def test_a_broadcast_after_a_lost_share_is_not_confirmed_while_only_its_origin_has_it():
+    world, [line] = a_cannot_fetch_its_lost_share()
     sent = world.record.programs["a"].sent[-1]
-    world.run_until(lambda: sent.line, step=0.1)
-    world.mend()
     world.hold("a", trap=is_a(wire.Batch))
     world.run(12)
+    assert sent.line
     assert sent.confirmed_at is None or line in world.got("b")

@@ -54,7 +54,7 @@ CAUGHT = {
         handover.test_under_a_uniform_model_what_only_the_dead_had_delivered_reaches_the_rest,
         True,
     ),
-    "no-word-is-enough": ("needless miss", GAP, "liar-4", "bcde"),
+    "no-word-is-enough": ("totality", GAP, "liar-4", "bcde"),
     "one-word-in-the-epoch": ("decided", LIE, "liar-4", lies.vouch_for_anything),
     "first-handover-only": (
         "health",

@@ -7,7 +7,6 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
-from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -50,30 +49,23 @@ ONCE_FAILED = {
     "a member that had no room for a tip never asked about a lower slot": 124221,
     "a head before a skip was named after its hash was dropped": 113373,
     "a peer's header did not raise the bound on replays": 138526,
+    "a member was up before it had what its lost folder had held": 1040336,
+    "hashes were dropped before a closed batch had been reported": 1076286,
+    "members that had given a lane up stopped voting": 1086131,
+    "a peer that had given a lane up was behind for good": 1013252,
+    "the same, after a change": 1077243,
+    "a closed batch was reported while its descendant was on its way": 1020012,
+    "a ninth vouch was counted without end": 1044537,
+    "an origin signed at a place that a peer had skipped": 1071599,
+    "an origin pruned its unconfirmed batches": 2007902,
+    "a replay did not end while no program read it": 2017679,
+    "a new member took a slow holder for a missing one": 2035695,
 }
 
 
 @pytest.mark.parametrize("fault", ONCE_FAILED)
 def test_a_seed_that_once_failed(fault):
     assert simulate(ONCE_FAILED[fault])["delivery"]
-
-
-STILL_FAILING = {
-    1040336: "totality",
-    1076286: "totality",
-    1086131: "totality",
-    1013252: "health",
-    1077243: "health",
-    1020012: "missed count",
-    1044537: "livelock",
-    1071599: "starved",
-}
-
-
-@pytest.mark.xfail(strict=True, raises=Violation, reason="see docs/known-issues.md")
-@pytest.mark.parametrize("seed", STILL_FAILING, ids=lambda seed: f"{STILL_FAILING[seed]}-{seed}")
-def test_a_seed_that_still_fails(seed):
-    simulate(seed)
 
 
 def test_a_seed_tells_the_same_story_again():

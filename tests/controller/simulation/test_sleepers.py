@@ -130,7 +130,7 @@ def test_a_sleeper_brings_its_side_of_a_fork_whomever_it_meets_first(company, re
     assert all(sorted(world.got(label)) == [*lines, *payloads(world, other)] for label in world.roster)
 
 
-@pytest.mark.parametrize("forks_at", [58])
+@pytest.mark.parametrize("forks_at", [0, 1, 58])
 def test_each_line_of_a_sleepers_fork_is_delivered_or_counted(forks_at):
     world = short("three-crashes-4")
     world.stop("d")
@@ -151,9 +151,8 @@ def test_each_line_of_a_sleepers_fork_is_delivered_or_counted(forks_at):
     assert [accounted(world, label, "c") for label in "abde"] == [61] * 4
 
 
-@pytest.mark.parametrize("emptied", ["", "cde"])
 @pytest.mark.parametrize("told", ["a", "abcdef"])
-@pytest.mark.parametrize("forks_at", [98])
+@pytest.mark.parametrize(("forks_at", "emptied"), [(0, ""), (0, "de"), (98, ""), (98, "cde")])
 def test_all_account_alike_for_a_fork_that_a_liar_hands_over_after_some_have_skipped(emptied, told, forks_at):
     world = short("two-liars-7")
     world.stop("f")

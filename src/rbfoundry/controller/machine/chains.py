@@ -151,9 +151,11 @@ class Chains:
 
     def _continues(self, lane: Lane, record: Record) -> bool:
         epoch, header = self._context.epoch, record.header
+        if record.signed_here:  # an origin signs on a head
+            return True
         if epoch is None or (header.certificate, header.round) != epoch.id:  # only a rule may make it a head
             return False
-        if header.parent is None or record.signed_here:  # an origin signs on a head
+        if header.parent is None:
             return True
         parent = self.record(lane, header.parent)
         return parent is not None and parent.held and record.follows(parent)

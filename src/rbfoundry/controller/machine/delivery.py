@@ -13,9 +13,12 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.pacing import SURE_RATE
 from rbfoundry.controller.machine.wire import Header, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
+_LINE_BYTES = 4096  # this many bytes count as one more broadcast
+_LONGEST_DEBT = 60  # seconds
 
 
 class _Path(NamedTuple):
@@ -150,20 +153,13 @@ class Deliveries:
         lane.gap, lane.walks = None, True
         return filled
 
-    def report(self, lane: Lane, ref: Ref, lines: int) -> None:
-        """Say that the broadcasts up to this batch are missed. `lines` is the running total there."""
-        state = lane.state
-        self._log.add_missed(
-            lane, lines - state.lines if ref.place > state.delivered and lines > state.lines else lines
-        )
-
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
-        state = lane.state
-        self.report(lane, ref, lines)
+        state, count = lane.state, lane.lacks(ref, lines)
+        self._log.add_missed(lane, count)
         if ref.place > state.delivered:
-            state.delivered, state.lines, state.last = ref.place, lines, None
+            state.last = None
         state.skipped = ref.place
-        lane.changed()
+        lane.account(ref, lines, count)
 
     def _deliver_one(self, lane: Lane, ref: Ref) -> None:
         chains, state = self._chains, lane.state
@@ -177,12 +173,20 @@ class Deliveries:
         chains.marks.add(lane, ref)
         if ref[:3] > state.delivered:
             self._abandon(lane, state.last, parent)
-            state.delivered, state.lines, state.last = ref.place, record.header.lines, ref
+            state.last = ref
         elif not record.fork:
             chains.count_fork(lane, record)
         chains.save(lane, ref, record)
         state.newest = max(state.newest, (ref.certificate, record.time))
-        lane.changed()
+        lane.account(ref, record.header.lines, record.count)
+        if ref[:2] != self._context.running.id and lane.caught_up:
+            self._charge(lane, record)
+
+    def _charge(self, lane: Lane, record: Record) -> None:
+        """A liar can go on signing in an epoch that has ended, and gets only a lane's sure rate there."""
+        now, timing = self._context.now, self._context.timing
+        seconds = max(timing.pace, (record.count + record.weight // _LINE_BYTES) / SURE_RATE)
+        lane.follow_at = min(max(lane.follow_at, now - timing.retry) + seconds, now + _LONGEST_DEBT)
 
     def _abandon(self, lane: Lane, ref: Ref | None, parent: Ref | None) -> None:
         """A later epoch's batch may pass a branch by without meeting it at any place. That is a fork."""

@@ -19,6 +19,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.outbox import Frame, Link, Peer
 from rbfoundry.controller.machine.wire import (
     MAX_HEADERS,
@@ -85,10 +86,11 @@ class Handovers:
         chains: Chains,
         deliveries: Deliveries,
         fetching: Fetching,
+        losses: Losses,
         confirm: Callable[[Lane, Ref], None],
     ) -> None:
         self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
-        self._store, self._confirm = context.store, confirm
+        self._store, self._losses, self._confirm = context.store, losses, confirm
         self.named: dict[Lane, dict[Ref, Named]] = {}
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
         self._writing: dict[Link, _Writing] = {}
@@ -105,6 +107,7 @@ class Handovers:
         rows.clear(self._store, rows.NAMED)
         self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
         for lane in self._context.lanes.values():
+            lane.follow_at = -math.inf
             for ref, header in self._chains.heads(lane):
                 if ref.epoch < self._context.running.id:
                     self._count(lane, ref, _Vouch(header, 0), self._context.running.bit)
@@ -162,7 +165,9 @@ class Handovers:
         """In an open epoch, the list needs neither a stable batch's ancestors nor what was skipped."""
         chains = self._chains
         for ref, vouch in self._list(lane, stable, _NEAR):
-            skipped = vouch.settled and not chains.has_delivered(lane, ref) and not chains.is_head(lane, ref)
+            if chains.is_head(lane, ref):
+                continue
+            skipped = vouch.settled and not chains.has_delivered(lane, ref)
             brought = (
                 ref != stable and chains.has_delivered(lane, stable) and chains.descends(lane, stable, ref)
             )
@@ -171,14 +176,17 @@ class Handovers:
 
     def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
         del self.named[lane][ref]
+        self.name(lane, ref, named.header, named.vouchers)
+
+    def name(self, lane: Lane, ref: Ref, header: Header, vouchers: int = 0) -> None:
         self._context.levels_changed = True
         for link, writing in self._writing.items():
             if len(writing.fresh) < MAX_HEADERS // 2:
-                writing.fresh.append(named.header)
+                writing.fresh.append(header)
             else:
                 writing.more[lane.id] = max(ref, writing.more.get(lane.id, ref))
             link.wake()
-        self._count(lane, ref, _Vouch(named.header, 0), named.vouchers | self._context.running.bit)
+        self._count(lane, ref, _Vouch(header, 0), vouchers | self._context.running.bit)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.running.certificate.closed_before
@@ -229,7 +237,11 @@ class Handovers:
             if reading := self._reading[link].get(lane := context.lane(id)):
                 reading.asked = None
                 lane.stir()
-        link.handed_over |= handover.complete
+        if handover.complete and not link.handed_over:
+            link.handed_over = True
+            self._losses.on_handover()
+            for lane in self.named:
+                lane.stir()
         self._context.levels_changed = True
 
     def _on_named(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
@@ -240,6 +252,8 @@ class Handovers:
             return
         if self._is_closed(ref) and self._chains.has_delivered(lane, ref):
             self._chains.marks.pin(lane, ref)
+        elif self._is_closed(ref):
+            self._losses.on_closed_batch(lane)
         waiting = self.named.setdefault(lane, {})
         if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
             self._note_rest(link, lane, ref)
@@ -281,7 +295,6 @@ class Handovers:
         context, chains = self._context, self._chains
         paging = any(each[lane].is_unread for each in self._reading.values() if lane in each)
         by_peer: dict[Peer, list[Want]] = {}
-        unconfirmed: list[Named] = []
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
             if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
@@ -290,9 +303,10 @@ class Handovers:
                     if peer.link and peer.link.common:
                         peer.link.say(Covered(lane.id, ref))
             elif not self.may_follow(ref, named):
-                unconfirmed.append(named)
                 if paging:
                     self._probe(lane, named)
+            elif context.now < lane.follow_at and not context.running.quorums.is_honest(named.vouchers):
+                lane.wake(lane.follow_at)
             elif (
                 chains.holds(lane, ref)
                 or lane.is_old(ref)
@@ -305,32 +319,41 @@ class Handovers:
                     by_peer.setdefault(peer, []).append(named.want)
         for peer, wants in by_peer.items():
             self._fetching.pursue(lane, ("handover", peer), wants)
-        if unconfirmed and not by_peer and not lane.tasks:
-            self._report(lane, unconfirmed)
+        if all(want.tried for wants in by_peer.values() for want in wants):
+            self._report(lane)
         unread = False
         for link, readings in self._reading.items():
             if reading := readings.get(lane):
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
+            if lane.state.unsure:
+                lane.state.unsure = False
+                lane.changed()
 
-    def _report(self, lane: Lane, unconfirmed: list[Named]) -> None:
+    def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
-        context, chains, state, epoch = self._context, self._chains, lane.state, self._context.running
-        spoken = sum(link.peer.bit for link in context.links if link.handed_over)
-        if state.doubted == epoch.id[0] or not epoch.quorums.is_quorum(spoken | epoch.bit):
+        chains, certificate = self._chains, self._context.running.certificate
+        if lane.state.doubted == certificate.number or not certificate.closed_before:
+            return []
+        return [
+            named
+            for ref, named in self.named[lane].items()
+            if not self.may_follow(ref, named)
+            and not (chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref))
+        ]
+
+    def _report(self, lane: Lane) -> None:
+        """Not while a batch that may bring them as ancestors is on its way to delivery."""
+        context = self._context
+        if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane):
             return
-        for named in unconfirmed:
-            ref, due = named.want.ref, max(named.since, context.quorum_since) + context.timing.overdue
-            if chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref):
-                continue
-            if context.now < due:
-                lane.wake(due)
-                continue
-            state.doubted = epoch.id[0]
-            lane.changed()
-            self._deliveries.report(lane, ref, named.header.lines)
-            return
+        due = max(min(named.since for named in batches), context.quorum_since) + context.timing.overdue
+        highest = max(batches, key=lambda named: named.want.ref)
+        if context.now < due:
+            lane.wake(due)
+        elif all(vouch.settled or self._is_closed(ref) for ref, vouch in self._list(lane, limit=_NEAR)):
+            self._losses.doubt(lane, highest.want.ref, highest.header.lines)
 
     def _probe(self, lane: Lane, named: Named) -> None:
         """A batch of a closed epoch needs an honest set, whose vouches may be on pages yet unread."""
@@ -409,6 +432,8 @@ class Handovers:
                 for readings in self._reading.values()
                 for reading in readings.values()
             ):
+                return
+            if any(map(self._unreported, self.named)):  # only the hashes show that they were not delivered
                 return
             self._forgetting = self._forget(context.running.certificate.closed_before)
         for steps, _ in enumerate(self._forgetting):

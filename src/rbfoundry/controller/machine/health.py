@@ -8,6 +8,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Peer
@@ -52,11 +53,12 @@ class Watch:
         epochs: Epochs,
         vouching: Vouching,
         handovers: Handovers,
+        losses: Losses,
         origin: Origin,
         log: Log,
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
-        self._origin, self._log = origin, log
+        self._losses, self._origin, self._log = losses, origin, log
         self.started = False
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
@@ -116,10 +118,10 @@ class Watch:
                 if self.started and link.epoch and link.epoch[0] and not link.common
                 else "recovering"
             )
-        due = context.now - context.timing.overdue
-        for lane, tally in self._vouching.tallies.items():
-            owed = max((slots for at, slots in tally.owed if at <= due), default=0)
-            if tally.slots.get(peer, 0) < owed and not lane.given_up:
+        for lane in self._vouching.tallies:
+            if self._vouching.lags(link, lane) and not (
+                lane.given_up or self._losses.has_given_up(link, lane)
+            ):
                 return "behind"
         return "up" if link.level else "behind"
 

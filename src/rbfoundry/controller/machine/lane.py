@@ -6,7 +6,7 @@ from collections.abc import Generator
 
 import msgspec
 
-from rbfoundry.controller.machine.wire import EVERYWHERE, NOWHERE, Header, Place, Ref
+from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_COUNT, NOWHERE, Header, Place, Ref
 
 
 class Record(msgspec.Struct, array_like=True, gc=False):
@@ -51,6 +51,8 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     staged_bytes: int = 0
     fork_bytes: int = 0
     forked: bool = False  # its key has signed a fork
+    strays: int = 0  # the broadcasts that have been delivered or skipped, beyond `lines`
+    unsure: bool = False  # the folder began after a closing, and has yet to get this lane's closed history
 
 
 class Lane:
@@ -69,6 +71,8 @@ class Lane:
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then
         self.pushed_at = -math.inf  # when it last sent a piece of an own batch that a quorum still lacked
+        self.follow_at = -math.inf  # rule 8: when one member's word is next enough
+        self.shown: Place = NOWHERE  # the highest own batch in any `Hello` that may have made places old
         self.steps = 0  # how many more rows it may work through in this tick
         self.due = math.inf
         self._agenda = agenda
@@ -89,6 +93,21 @@ class Lane:
 
     def is_skipped(self, ref: Ref) -> bool:
         return ref[:3] <= self.state.skipped
+
+    def lacks(self, ref: Ref, lines: int) -> int:
+        """How many broadcasts lead up to an undelivered batch, whose running total is `lines`."""
+        state = self.state
+        return lines - state.lines if ref.place > state.delivered and lines > state.lines else lines
+
+    def account(self, ref: Ref, lines: int, count: int) -> None:
+        """So many broadcasts up to this batch have been delivered or skipped."""
+        state = self.state
+        if ref[:3] > state.delivered:
+            count -= lines - state.lines
+            state.delivered, state.lines = ref.place, lines
+        if count > 0:
+            state.strays = min(state.strays + count, MAX_COUNT)
+        self.changed()
 
     def note_progress(self, size: int, enough: int, now: float) -> None:
         self._fetched += size

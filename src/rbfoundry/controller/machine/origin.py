@@ -6,16 +6,16 @@ from typing import NamedTuple
 
 import msgspec
 
-from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT, MAX_LINES, Line, line_id, make_batch, weight_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import Header, Ref, pack
+from rbfoundry.controller.machine.wire import EpochId, Header, Ref, pack
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
@@ -30,6 +30,7 @@ class _Waiting(NamedTuple):
     lifetime: int
     confirm: bool
     row: bytes = b""
+    epoch: EpochId | None = None  # one that has ended, in which it is to be signed
 
 
 class _Unconfirmed(NamedTuple):
@@ -47,6 +48,7 @@ class _Queue:
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
         self.last: Header | None = None  # the last that has been signed since the start
+        self.late: Ref | None = None  # the same, in an epoch that had ended
 
 
 def leave_unsent(store: Store, payload: bytes, urgent: bool) -> None:
@@ -57,8 +59,8 @@ def leave_unsent(store: Store, payload: bytes, urgent: bool) -> None:
 
 
 class Origin:
-    def __init__(self, context: Context, chains: Chains, voting: Voting) -> None:
-        self._context, self._chains, self._voting = context, chains, voting
+    def __init__(self, context: Context, chains: Chains, voting: Voting, handovers: Handovers) -> None:
+        self._context, self._chains, self._voting, self._handovers = context, chains, voting, handovers
         self._queues = _Queue(), _Queue()
         self._tickets = self._time = 0  # the highest that have been given out
         self._signed_ticket = self._signed_time = 0  # and that have been signed
@@ -79,15 +81,12 @@ class Origin:
         """For a confirmation."""
         return min(queue.since for queue in self._queues)
 
-    def _entry(self) -> Entry | None:
-        context = self._context
-        return (context.epoch.certificate if context.epoch else context.chain.latest).entry(
-            context.keys.public
-        )
-
-    def check(self, payload: bytes) -> None:
+    def check(self, payload: bytes, epoch: EpochId | None = None) -> None:
         check_payload(payload)
-        if (entry := self._entry()) and not entry.may_send(payload):
+        context = self._context
+        present = context.epoch.certificate if context.epoch else context.chain.latest
+        certificate = context.chain.get(epoch[0]) if epoch else present
+        if certificate and (entry := certificate.entry(context.keys.public)) and not entry.may_send(payload):
             allowed = ", ".join(repr(prefix.decode(errors="replace")) for prefix in entry.prefixes or ())
             start = payload[:32].decode(errors="replace")
             raise InputError(
@@ -125,19 +124,32 @@ class Origin:
             lane.stir()
 
     def end_epoch(self, new_certificate: bool) -> None:
-        """Versions rise with the certificate, so nothing may be left that a later broadcast has overtaken.
+        """Versions rise with the certificate, so a line that a later one has overtaken stays in this epoch.
 
         A clock that has run ahead bears on versions only until then.
         """
-        for urgent, queue in enumerate(self._queues):
-            lane = self._context.own_lane(bool(urgent))
-            while new_certificate and queue.waiting and queue.waiting[0].ticket < self._signed_ticket:
-                if not (lane.caught_up and self._sign(lane, queue)):
-                    break
+        for queue in self._queues:
             queue.unstarted.clear()
+            if new_certificate:
+                queue.waiting = deque(
+                    line._replace(epoch=self._context.running.id)
+                    if line.ticket < self._signed_ticket and not line.epoch
+                    else line
+                    for line in queue.waiting
+                )
         if new_certificate:
             self._signed_time = 0
             self._restamp(0)
+
+    @property
+    def is_handing_over(self) -> bool:
+        """Whether it has lines for an epoch that has ended, which must then not be closed."""
+        closed = self._context.running.certificate.closed_before
+        return any(
+            (queue.waiting and queue.waiting[0].epoch)
+            or (queue.late and queue.late in queue.unconfirmed and queue.late.certificate >= closed)
+            for queue in self._queues
+        )
 
     def _restamp(self, floor: int) -> None:
         """Give the waiting lines times above `floor`, in the order in which they came."""
@@ -146,8 +158,9 @@ class Origin:
         for queue in self._queues:
             queue.waiting.clear()
         for line, queue in sorted(waiting, key=lambda each: each[0].ticket):
-            self._time = max(line.clock, self._time + 1)
-            queue.waiting.append(line._replace(time=self._time))
+            if not line.epoch:
+                self._time = max(line.clock, self._time + 1)
+            queue.waiting.append(line if line.epoch else line._replace(time=self._time))
 
     def count_closed(self) -> None:
         """Batches of a closed epoch go only with a later one, so they must leave room for it."""
@@ -200,9 +213,21 @@ class Origin:
 
     def _sign(self, lane: Lane, queue: _Queue) -> bool:
         context, chains, state, limits = self._context, self._chains, lane.state, self._context.limits
-        if (found := self._parent(lane, queue)) is None or not (taken := self._take(lane, queue)):
+        epoch, (parent, parent_header) = context.running.id, self._parent(lane, queue)
+        tally, ended = self._voting.vouching.tally(lane), queue.waiting[0].epoch
+        if (
+            ended
+            and ended[0] >= context.running.certificate.closed_before
+            and (parent is None or parent.epoch <= ended)
+            and not self._may_be_old(lane, ended, parent)
+        ):
+            epoch = ended
+        elif self._may_be_old(lane, epoch, parent):
+            tally.blocked_at = min(tally.blocked_at, context.now)
             return False
-        epoch, (parent, parent_header) = context.running.id, found
+        tally.blocked_at = math.inf
+        if not (taken := self._take(lane, queue)):
+            return False
         time = 0  # versions rise along a chain, until the next certificate
         if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
             time = record.time
@@ -210,7 +235,6 @@ class Origin:
         for each in taken:
             time = max(each.time, time + 1)
             lines.append(Line(each.payload, time, time - each.clock, each.lifetime))
-        self._time, self._signed_time = max(self._time, time), max(self._signed_time, time)
         self._signed_ticket = max(self._signed_ticket, taken[-1].ticket)
         size = sum(len(each.payload) for each in taken)
         filling = 2 * (queue.lines + len(lines)) >= limits.window or (
@@ -224,8 +248,13 @@ class Origin:
         chains.add(lane, ref, record, body)
         state.signed, state.passed_by, queue.last = ref, None, header
         self._await(lane, ref, record)
-        self._voting.vouching.expect(lane, ref, owed=True)
-        queue.unstarted.append(ref)
+        if epoch == ended:
+            queue.late = ref
+            self._handovers.name(lane, ref, header)
+        else:
+            self._time, self._signed_time = max(self._time, time), max(self._signed_time, time)
+            self._voting.vouching.expect(lane, ref, owed=True)
+            queue.unstarted.append(ref)
         for index, each in enumerate(taken):
             if each.row:
                 context.store.put(each.row, None)
@@ -233,11 +262,8 @@ class Origin:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         return True
 
-    def _parent(self, lane: Lane, queue: _Queue) -> tuple[Ref | None, Header | None] | None:
-        """The highest head, unless that is a lost folder's, and passes by what this one last signed.
-
-        Returns None if the origin must wait for the next round, because its own branch has become old.
-        """
+    def _parent(self, lane: Lane, queue: _Queue) -> tuple[Ref | None, Header | None]:
+        """The highest head, unless that is a lost folder's, and passes by what this one last signed."""
         chains, state = self._chains, lane.state
         mine, header = state.signed, queue.last or state.passed_by
         if mine is None or mine == state.highest:
@@ -249,17 +275,19 @@ class Origin:
             while ref and ref.place > mine.place and (record := chains.record(lane, ref)):
                 ref = record.header.parent
             header = own.header if (ref is None or ref.place <= mine.place) and ref != mine else None
-        if header and (mine.epoch < self._context.running.id or not lane.is_old(mine)):
-            return mine, header
-        if header is None:
-            return state.highest, state.highest_header
-        tally = self._voting.vouching.tally(lane)
-        tally.split_at = min(tally.split_at, self._context.now)
-        return None
+        return (mine, header) if header else (state.highest, state.highest_header)
+
+    def _may_be_old(self, lane: Lane, epoch: EpochId, parent: Ref | None) -> bool:
+        """Whether a lost folder's batch may have made the next place old. No place of a new round is."""
+        state, top = lane.state, lane.shown
+        if state.highest and state.highest_header and state.highest_header.size > self._context.share:
+            top = max(top, state.highest.place)
+        slot = parent.slot + 1 if parent and parent.epoch == epoch else 0
+        return top > (*epoch, slot) and top[:2] <= self._context.running.id and not lane.given_up
 
     def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""
-        context, size = self._context, 0
+        context, size, epoch = self._context, 0, queue.waiting[0].epoch
         taken: list[_Waiting] = []
         room = min(MAX_PAYLOAD, context.share - queue.weight)
         if queue.weight and room < LEAST_WEIGHT:
@@ -268,24 +296,27 @@ class Origin:
             line = queue.waiting[0]
             cost = len(line.payload) + _LINE_BYTES
             alone = not taken and (not queue.weight or queue.weight + cost <= context.share)
-            if size + cost > room and not alone:
+            if (size + cost > room and not alone) or line.epoch != epoch:
                 break
             queue.waiting.popleft()
             queue.waiting_bytes -= cost
             try:  # a new certificate may have taken a prefix away
                 self.check(line.payload)
+                if line.epoch:
+                    self.check(line.payload, line.epoch)
                 if lane.given_up:
                     raise InputError(
                         f"the key of {lane.name} has flooded this lane with forks: expected a new key"
                     )
             except InputError as error:
-                self._refuse(line, str(error))
+                self._refuse(lane, line, str(error))
             else:
                 taken.append(line)
                 size += cost
         return taken
 
-    def _refuse(self, line: _Waiting, reason: str) -> None:
+    def _refuse(self, lane: Lane, line: _Waiting, reason: str) -> None:
+        lane.stir()
         if line.row:
             self._context.store.put(line.row, None)
             self._context.alarm(f"a broadcast from before the upgrade was not sent again: {reason}")
@@ -323,6 +354,7 @@ class Origin:
             if ref.certificate >= closed:
                 queue.lines -= batch.lines
                 queue.weight -= batch.weight
+            context.levels_changed |= ref == queue.late
             queue.since = context.now if queue.unconfirmed else math.inf
             if ref not in lost and chains.has_delivered(lane, ref):
                 context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]

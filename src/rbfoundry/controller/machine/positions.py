@@ -69,14 +69,18 @@ class Positions:
 
     def cover(self, run: Run, events: int) -> Run:
         """The last run of its series, which then has room for more than so many events."""
-        while run.next is not None:
-            run = self.following(run)
+        run = self.last_of(run)
         if run.last > events:
             return run
         following = self.begin(run.last, events, run.doubt)
         run.next, run.doubt = following.end, Doubt()
         self.save(run)
         return following
+
+    def last_of(self, run: Run) -> Run:
+        while run.next is not None:
+            run = self.following(run)
+        return run
 
     def following(self, run: Run) -> Run:
         if run.next is None or (following := self.find(run.next)) is None:

@@ -104,6 +104,12 @@ class Pruning:
                 break
             if freed >= wanted or (record.entry > self._done and wanted < math.inf):
                 return bool(freed)
+            if (
+                lane.own
+                and wanted < math.inf
+                and self._context.store.get(rows.ref_key(rows.UNCONFIRMED, lane.id, ref))
+            ):
+                return bool(freed)  # no other member may have it yet
             freed += record.weight
             self._chains.drop(lane, ref, record)
             self._log.drop(record.entry)

@@ -21,6 +21,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
+_MOST_DOUBTING = 32  # series that get their bounds while no program reads them
 
 
 class Readers:
@@ -38,6 +39,7 @@ class Readers:
         self._seen: dict[int, Place] = {}
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
+        self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
         self._save_at: float | None = None
         for id in (2 * context.number, 2 * context.number + 1):
             self.bounds[id] = self.seen(id)
@@ -70,8 +72,12 @@ class Readers:
             self._covered = min((reader.tail.last for reader in self._readers), default=1 << 62)
 
     def _update(self, reader: "Reader") -> None:
+        reader.tail = self._narrow(reader.tail)
+
+    def _narrow(self, run: Run) -> Run:
+        """Give the series the bounds that it lacks, and return its last run."""
         context = self.context
-        run = reader.tail = self.positions.cover(reader.tail, self.log.last)
+        run = self.positions.cover(run, self.log.last)
         doubt = run.doubt
         if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
             doubt.bounds = self.bounds | doubt.bounds
@@ -81,6 +87,10 @@ class Readers:
             ):
                 doubt.keys = len(context.numbered)
             self.positions.save(run)
+        if doubt.lanes and doubt.keys is None and run.end not in self._doubting:
+            self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
+            rows.write_note(context.store, "doubting", self._doubting)
+        return run
 
     def is_settled(self, lane: int) -> bool:
         return lane in self.bounds
@@ -110,6 +120,9 @@ class Readers:
         for id in sorted(self._told):
             self.bounds[id] = self._seen[id]
         self._told.clear()
+        for run in filter(None, map(self.positions.find, self._doubting)):  # their programs may come back
+            if self.positions.last_of(run).doubt.keys is None:
+                self._narrow(run)
         for reader in self._readers:
             self._update(reader)
 
@@ -123,6 +136,7 @@ class Readers:
                 tail = positions.cover(run, self.log.last)
                 tail.doubt.lanes = True
                 positions.save(tail)
+                self._narrow(tail)
         for reader in self._readers:
             self._update(reader)
             reader.opened = positions.writes

@@ -8,7 +8,7 @@
 | 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles` |
-| 8 and 10, hand over and close | `handover` |
+| 8 and 10, hand over and close | `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
 """
 
@@ -30,6 +30,7 @@ from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import Marks
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, Peer
@@ -73,13 +74,18 @@ class Rules:
         self.deliveries = Deliveries(context, chains, self.fetching, self.log)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
-        self.handovers = Handovers(context, chains, self.deliveries, self.fetching, self._confirm)
+        self.losses = Losses(context, self.log)
+        self.handovers = Handovers(
+            context, chains, self.deliveries, self.fetching, self.losses, self._confirm
+        )
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
-        self.origin = Origin(context, chains, self.voting)
+        self.origin = Origin(context, chains, self.voting, self.handovers)
         self.starting = Starting(
             context, identity, chains, self.fetching, self.vouching, self.handovers, self.readers
         )
-        self.watch = Watch(context, self.epochs, self.vouching, self.handovers, self.origin, self.log)
+        self.watch = Watch(
+            context, self.epochs, self.vouching, self.handovers, self.losses, self.origin, self.log
+        )
         self.removed = self.epochs.removed  # an epoch without this key has begun, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
         if epoch := self.epochs.open(self.epochs.proof):
@@ -171,7 +177,7 @@ class Rules:
         link.peer.link, link.peer.away_since = None, self.context.now
         del self.context.links[link]
         self.context.busy_links.pop(link, None)
-        for part in (self.voting, self.vouching, self.handovers, self.sources, self.serving):
+        for part in (self.voting, self.vouching, self.handovers, self.losses, self.sources, self.serving):
             part.on_disconnect(link)
         self.on_links_changed()
 
@@ -216,8 +222,8 @@ class Rules:
             if link.bundle == epoch.bundle:
                 link.begin_epoch(common=True)
                 link.status_due = True
-                self.handovers.on_common(link)
-                self.voting.on_common(link)
+                for part in (self.handovers, self.voting, self.vouching, self.losses):
+                    part.on_common(link)
             else:
                 self.context.alarm(f"{link.peer.name} runs another bundle in this epoch")
         self.epochs.repeat(link)
@@ -282,6 +288,8 @@ class Rules:
                 self.handovers.on_handover(link, message)
             case wire.More():
                 self.handovers.on_more(link, message)
+            case wire.Loss():
+                self.losses.on_loss(link, message)
             case wire.Ask():
                 self.epochs.on_ask(link, message)
 
@@ -367,6 +375,8 @@ class Rules:
         self.voting.advance(lane)
         self.vouching.advance(lane)
         self.pruning.advance(lane)
+        self.losses.count_strays(lane)
+        self.losses.tell(lane)
 
     def _tidy(self, epoch: Epoch) -> None:
         context, handovers = self.context, self.handovers
@@ -377,7 +387,7 @@ class Rules:
         if context.levels_changed:
             context.levels_changed = False
             for link in context.common_links():
-                if link.told_level != handovers.is_level(link):
+                if link.told_level != self._is_level(link):
                     link.send_status()
         if epoch.certificate.closed_before and self.watch.started:
             handovers.forget()
@@ -417,10 +427,13 @@ class Rules:
         elif link.closing:
             self._hang_up(link)
 
+    def _is_level(self, link: Link) -> bool:
+        return self.handovers.is_level(link) and not self.origin.is_handing_over
+
     def _status(self, link: Link) -> Status:
         if not link.common:
             return Status([], self.watch.started, False, 0)
-        link.told_level = self.handovers.is_level(link)
+        link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
         filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

@@ -98,9 +98,12 @@ class Starting:
             is_new = (lane.own or not readers.is_settled(lane.id)) and ref.place > readers.seen(lane.id)
             adopts = lane.own and not lane.caught_up
             wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
-            if is_new or wanted:
+            ages = lane.own and header.size > context.share and ref.place > lane.shown
+            if is_new or wanted or ages:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
+            if ages:
+                lane.shown = ref.place
             if wanted and (lane, peer) not in self._shown:
                 self._shown[lane, peer] = ref
                 wants = self._wants.setdefault(lane, {})

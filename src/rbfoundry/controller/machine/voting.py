@@ -6,6 +6,8 @@ It keeps true what the proof assumes of a correct node.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
   had no room for them. The lowest undecided slot always has room, so each slot gets its turn.
 - *A message holds its value.* A vote counts only once the batch is held, so every correct voter can serve it.
+- *It never stops.* In a lane that it has given up, it stores nothing and votes on signed headers. Its peers
+  then fetch a batch from whoever has decided it.
 """
 
 import math
@@ -21,7 +23,7 @@ from rbfoundry.controller.machine.outbox import Frame, Link, Peer
 from rbfoundry.controller.machine.pacing import Pacing
 from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import Again, Batch, Inline, Malformed, Ref, Vote, pack
+from rbfoundry.controller.machine.wire import Again, Batch, Fetch, Inline, Malformed, Ref, Vote, pack
 from rbfoundry.core.step import LocalRule
 
 _CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
@@ -48,7 +50,8 @@ class Voting:
             slots.base = min(slots.base, slot)
             if (hash := instance.node.delivered) is not None:
                 slots.decided[slot] = ref = instance.candidates[hash].ref
-                self.vouching.expect(lane, ref)
+                if not lane.given_up:
+                    self.vouching.expect(lane, ref)
 
     def save(self) -> None:
         for instance in self._unsaved:
@@ -105,7 +108,7 @@ class Voting:
         peer.traffic.votes_received += 1
         if vote.type >= slots.program.types:
             raise Malformed("a vote of an unknown type")
-        if vote.slot < slots.base or lane.given_up:
+        if vote.slot < slots.base:
             return
         batch, header = vote.batch, None
         if isinstance(batch, Inline):
@@ -119,7 +122,8 @@ class Voting:
         candidate.holders |= peer.bit
         if not candidate.held and not candidate.stored and header and isinstance(batch, Inline):
             self.chains.check_header(lane, ref, header)
-            self.chains.add(lane, ref, self.chains.check_body(lane, header, batch.body), batch.body)
+            if not lane.given_up:
+                self.chains.add(lane, ref, self.chains.check_body(lane, header, batch.body), batch.body)
             self._on_stored(instance, candidate, len(batch.body))
         if candidate.held:
             self.receive(instance, slots.rank_of[peer.index], vote.type, ref.hash)
@@ -157,7 +161,7 @@ class Voting:
         slots, lane = instance.slots, instance.lane
         self._unsaved[instance] = None
         instance.cast.append((hash, kind, ranks))
-        if slots.epoch.quorums.uniform:
+        if slots.epoch.quorums.uniform and not lane.given_up:
             self.vouching.expect(lane, instance.candidates[hash].ref)
         for peer in slots.receivers(ranks):
             if (link := peer.link) and link.common:
@@ -242,6 +246,11 @@ class Voting:
     def on_pushed(self, peer: Peer, lane: Lane, ref: Ref, batch: Batch) -> None:
         """A piece that nobody asked for. An origin sends its large batches to all."""
         context = self.context
+        if lane.given_up and lane in self.lanes and (instance := self.lanes[lane].instances.get(ref.slot)):
+            if (wanted := instance.candidates.get(ref.hash)) and wanted.ref == ref and not wanted.held:
+                self.chains.check_header(lane, ref, batch.header)
+                self._on_held(instance, wanted)
+            return
         if not batch.length or lane.key != peer.key or ref.epoch != context.running.id or lane.given_up:
             return
         slots = self.slots(lane)
@@ -276,7 +285,7 @@ class Voting:
         slots.lane.stir()
 
     def _on_stored(self, instance: Instance, candidate: Candidate, size: int) -> None:
-        if self.chains.attach(instance.lane, candidate.ref):
+        if instance.lane.given_up or self.chains.attach(instance.lane, candidate.ref):
             self._on_held(instance, candidate)
         elif self.chains.staged(instance.lane, candidate.ref):
             instance.slots.charge(candidate, size)
@@ -330,12 +339,29 @@ class Voting:
         for peer, waiting in slots.waiting.items():
             if (due := slots.look_at.get(peer, -math.inf)) > self.context.now:
                 lane.wake(due)
+            elif lane.given_up:
+                slots.look_at[peer] = min(self._ask_header(slots, each) for each in waiting)
+                lane.wake(slots.look_at[peer])
             elif not self._fetching.is_busy(lane, ("vote", peer)):
                 wants = [
                     each.want for each in waiting if each.want and self._may_store(slots, peer, each.ref)
                 ]
                 wants.sort(key=lambda want: want.ref)
+                for want in wants:
+                    if want.tried:  # its voters may have given the lane up
+                        want.sources |= tally.past(want.ref)
                 slots.look_at[peer] = self._fetching.pursue(lane, ("vote", peer), wants)
+
+    def _ask_header(self, slots: Slots, candidate: Candidate) -> float:
+        """Returns when to ask again."""
+        context, want = self.context, candidate.want
+        if want and want.due <= context.now:
+            for peer in want.sources | slots.tally.past(want.ref):
+                if peer.link:
+                    peer.link.say(Fetch(slots.lane.id, want.ref, 0, want.ref.place, bodies=False))
+            want.pause = min(2 * want.pause + context.timing.retry, context.timing.overdue)
+            want.due = context.now + want.pause
+        return want.due if want else math.inf
 
     def _ask_again(self, lane: Lane, slots: Slots) -> None:
         tally = slots.tally

@@ -39,6 +39,7 @@ class Tally:
         self.version = 1  # of the tips
         self.unsettled: dict[Ref, float] = {}  # rule 11: what this member needs to see stable, and since when
         self.split_at = math.inf  # when it met a branch that only a handover can settle
+        self.blocked_at = math.inf  # since when this member, as origin, has had no place to sign at
         self.settling: set[Ref] = set()  # stable, and on their way to delivery
         self.settled_at = -math.inf  # when the highest stable slot last rose
         self.claims: dict[Peer, list[Ref]] = {}  # the peers' tips that may still matter
@@ -62,6 +63,10 @@ class Tally:
     @property
     def own_slots(self) -> int:
         return max((tip.slot + 1 for tip in self.saved.tips), default=0)
+
+    def past(self, ref: Ref) -> dict[Peer, None]:
+        """The peers that vouch for this slot or a later one."""
+        return dict.fromkeys(peer for peer, slots in self.slots.items() if slots > ref.slot)
 
     def owe(self, slots: int, now: float, overdue: float) -> None:
         owed = self.owed
@@ -88,6 +93,7 @@ class Vouching:
         self.tallies: dict[Lane, Tally] = {}
         self.stuck: set[Lane] = set()  # rule 11
         self._said: dict[Link, dict[Lane, int]] = {}  # the versions of the tips that each link has had
+        self._met: dict[Link, tuple[float, dict[Lane, int]]] = {}  # when, and the slots that were owed then
         self._unsaved: dict[Lane, None] = {}
 
     def load(self) -> None:
@@ -157,6 +163,8 @@ class Vouching:
         tips = sorted([ref, *(tip for tip in saved.tips if not chains.descends(lane, ref, tip))])
         if len(tips) > MAX_TIPS and not lane.given_up:  # a status cannot list them, but a handover can
             tally.split_at = min(tally.split_at, context.now)
+        if saved.tips == tips[-MAX_TIPS:]:
+            return
         saved.tips = tips[-MAX_TIPS:]
         self._note_tips(lane, tally)
         for peer in [peer for peer, slot in tally.awaited.items() if slot <= ref.slot]:
@@ -202,7 +210,29 @@ class Vouching:
 
     # What the peers say.
 
+    def on_common(self, link: Link) -> None:
+        self._met[link] = (
+            self._context.now,
+            {lane: tally.owed[-1][1] for lane, tally in self.tallies.items() if tally.owed},
+        )
+
+    def lags(self, link: Link, lane: Lane) -> bool:
+        """A peer gets a while for each batch, but none for those from before the connection began.
+
+        It may have been one of their few holders, and have lost its folder since.
+        """
+        tally, peer, due = self.tallies[lane], link.peer, self._context.now - self._context.timing.overdue
+        met_at, then = self._met.get(link, (-math.inf, {}))
+        owed = max((slots for at, slots in tally.owed if at <= due), default=0)
+        if tally.slots.get(peer, 0) < max(owed, then.get(lane, 0)):
+            return True
+        return met_at > due and any(
+            since <= met_at and not tally.counted.get(ref, 0) & peer.bit
+            for ref, since in tally.unsettled.items()
+        )
+
     def on_disconnect(self, link: Link) -> None:
+        self._met.pop(link, None)
         self._said.pop(link, None)
 
     def on_status(self, link: Link, status: Status) -> None:
@@ -276,13 +306,13 @@ class Vouching:
                 pause, want = want.pause, Want(ref, want.due, agreed=True)
                 want.pause = pause
         tally.following, tally.followed = want, max(tally.followed, want.ref)
-        want.sources |= dict.fromkeys(peer for peer, slots in tally.slots.items() if slots > want.ref.slot)
+        want.sources |= tally.past(want.ref)
         self._fetching.pursue(lane, "follow", [want])
         if not (want.job or want.has_source()) and any(self._has_source(tally, ref) for ref in tally.lacking):
             lane.stir()
 
     def _has_source(self, tally: Tally, ref: Ref) -> bool:
-        return any(peer.link and not peer.liar and slots > ref.slot for peer, slots in tally.slots.items())
+        return any(peer.link and not peer.liar for peer in tally.past(ref))
 
     def _may_vouch(self, lane: Lane, ref: Ref) -> bool:
         return self._chains.holds(lane, ref) or self._chains.has_passed(lane, ref)
@@ -415,7 +445,7 @@ class Vouching:
 
     def _watch(self, lane: Lane, tally: Tally) -> None:
         """Rule 11. A batch is not stuck while those before it become stable, or while it is being sent."""
-        context, since = self._context, tally.split_at
+        context, since = self._context, min(tally.split_at, tally.blocked_at)
         if tally.unsettled:
             ref, first = next(iter(tally.unsettled.items()))
             if ref.slot >= tally.saved.stable_slots:

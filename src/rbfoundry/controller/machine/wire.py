@@ -18,8 +18,9 @@ MAX_FRAME_BYTES = MAX_PAYLOAD + (1 << 18)  # the largest certificate, beside oth
 MAX_MESSAGES = 4096  # in one frame
 MAX_HEADERS = 256  # in one message
 MAX_TIPS = 8  # the branches of one lane that a status can list
+MAX_COUNT = (1 << 62) - 1
 
-Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
+Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
 Small = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Hash = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(max_length=64)]
@@ -257,6 +258,15 @@ class Ping(_Message, frozen=True, tag=19):
     nonce: Count
 
 
+class Loss(_Message, frozen=True, tag=20):
+    """What has gone wrong in one of the sender's lanes. It is sent only if something has."""
+
+    lane: Small
+    given_up: bool
+    doubted: Small  # the certificate under which it last reported a closed batch that too few vouch for
+    strays: Count  # the broadcasts that it has delivered or missed off its highest branch
+
+
 Message = (
     Vote
     | Status
@@ -278,6 +288,7 @@ Message = (
     | CaughtUp
     | Received
     | Ping
+    | Loss
 )
 
 pack = msgspec.msgpack.Encoder().encode

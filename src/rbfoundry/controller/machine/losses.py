@@ -1,0 +1,104 @@
+"""What members tell each other of a lane's losses, and the two kinds of `missed` that rest on their word.
+
+A member that skips sees only the branch that it skips along, so its peers tell it how many broadcasts lie on
+the others (rule 5). A member that began after a closing cannot tell a closed batch that the others lack from
+one whose holders are slow, so it waits for a peer that can (rule 10).
+"""
+
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.wire import Loss, Ref
+
+
+class Losses:
+    def __init__(self, context: Context, log: Log) -> None:
+        self._context, self._log = context, log
+        self._said: dict[Lane, Loss] = {}
+        self._heard: dict[Lane, dict[Link, Loss]] = {}
+        self._owed: dict[Lane, tuple[int, float]] = {}  # strays that an honest set has counted, and when
+        self._informed = rows.read_note(context.store, "informed", bool, False)  # by a quorum's handovers
+
+    def tell(self, lane: Lane) -> None:
+        state = lane.state
+        if state.strays or state.doubted or lane.given_up:
+            loss = Loss(lane.id, lane.given_up, state.doubted, state.strays)
+            if loss != self._said.get(lane):
+                self._said[lane] = loss
+                for link in self._context.common_links():
+                    link.say(loss)
+
+    def on_common(self, link: Link) -> None:
+        for loss in self._said.values():
+            link.say(loss)
+
+    def on_disconnect(self, link: Link) -> None:
+        for heard in self._heard.values():
+            heard.pop(link, None)
+
+    def on_loss(self, link: Link, loss: Loss) -> None:
+        lane = self._context.lane(loss.lane)
+        self._heard.setdefault(lane, {})[link] = loss
+        lane.stir()
+
+    def has_given_up(self, link: Link, lane: Lane) -> bool:
+        loss = self._heard.get(lane, {}).get(link)
+        return loss is not None and loss.given_up
+
+    # Rule 5.
+
+    def count_strays(self, lane: Lane) -> None:
+        """Those that it has not skipped get a while to arrive, so that they are not counted twice."""
+        context, state = self._context, lane.state
+        if not (heard := self._heard.get(lane)) or not any(state.skipped) or lane.given_up:
+            return
+        if lane in self._owed:
+            strays, due = self._owed[lane]
+            if context.now < due:
+                lane.wake(due)
+                return
+            del self._owed[lane]
+            if strays > state.strays:
+                self._log.add_missed(lane, strays - state.strays)
+                state.strays = strays
+                lane.changed()
+        members = 0
+        for link, loss in sorted(heard.items(), key=lambda each: -each[1].strays):
+            members |= link.peer.bit
+            if loss.strays > state.strays and context.running.quorums.is_honest(members):
+                self._owed[lane] = loss.strays, context.now + context.timing.overdue
+                lane.wake(context.now + context.timing.overdue)
+                return
+
+    # Rule 10.
+
+    def handed_over(self) -> int:
+        context = self._context
+        return context.running.bit | sum(link.peer.bit for link in context.links if link.handed_over)
+
+    def on_handover(self) -> None:
+        if not self._informed and self._context.running.quorums.is_quorum(self.handed_over()):
+            self._informed = True
+            rows.write_note(self._context.store, "informed", True)
+
+    def on_closed_batch(self, lane: Lane) -> None:
+        """What a folder's first handovers name may be the history that everyone else has."""
+        if not self._informed:
+            lane.state.unsure = True
+            lane.changed()
+
+    def may_doubt(self, lane: Lane) -> bool:
+        """Whether there is reason to think that the lane's unconfirmed closed batches will stay so."""
+        epoch, spoken = self._context.running, self.handed_over()
+        if not lane.state.unsure or any(
+            loss.doubted == epoch.id[0] for loss in self._heard.get(lane, {}).values()
+        ):
+            return epoch.quorums.is_quorum(spoken)
+        return spoken == epoch.quorums.everyone
+
+    def doubt(self, lane: Lane, ref: Ref, lines: int) -> None:
+        lane.state.doubted, lane.state.unsure = self._context.running.id[0], False
+        lane.changed()
+        self._log.add_missed(lane, lane.lacks(ref, lines))

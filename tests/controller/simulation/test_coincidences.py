@@ -1,0 +1,189 @@
+"""Faults that seldom meet in a seeded run, each brought together by a script."""
+
+import pytest
+
+from rbfoundry.controller.machine import wire
+from testbed.controller.world import World
+from tests.controller.simulation.situations import (
+    ECHO,
+    INIT,
+    NO_ROUNDS,
+    READY,
+    SHARE,
+    is_a,
+    liar_in,
+    payloads,
+    short,
+)
+
+
+def test_a_member_is_not_up_while_it_lacks_a_line_that_its_lost_folder_confirmed():
+    world = World.running("uniform-3")
+    world.cut("a")
+    lines = world.send("c", size=2000, confirm=True)
+    assert world.record.programs["c"].sent[0].confirmed_at
+    world.lose_folder("b")
+    world.mend()
+    world.hold("c", trap=is_a(wire.Batch))
+    world.start("b")
+    world.run(8)
+    assert world.shows("c", "b") == "behind"
+    world.mend()
+    world.run_until(world.all_are_up, step=0.001)
+    world.lose_folder("c")
+    world.rest()
+    assert world.got("a") == lines
+
+
+def flood(world, liar, labels):
+    """These members give the liar's lane up, and the rest never hear of the forks."""
+    for _ in range(5):
+        liar.broadcast(labels, liar.sign(size=SHARE), types=[READY])
+    world.run(1)
+    assert [label for label in world.honest if world.missed(label)] == list(labels)
+
+
+@pytest.mark.parametrize("size", [0, 1500])
+def test_a_member_that_has_given_a_lane_up_still_helps_the_others_to_agree(size):
+    world = short("liar-4", limits=NO_ROUNDS)
+    liar = liar_in(world, "d")
+    liar.manners.serves = "abc"
+    flood(world, liar, "c")
+    liar.manners.serves, batch = "ab", liar.sign(size=size)
+    liar.broadcast("a", batch)
+    liar.broadcast("b", batch, types=[INIT, ECHO])
+    world.run(1)
+    world.rest()
+    assert world.got("a") == world.got("b") == payloads(world, batch)
+
+
+def test_a_peer_that_has_given_a_lane_up_is_not_behind_in_it():
+    world = short("liar-4", limits=NO_ROUNDS)
+    liar = liar_in(world, "d")
+    liar.manners.serves, batch = "abc", liar.sign()
+    flood(world, liar, "bc")
+    liar.broadcast("abc", batch)
+    world.run(15)
+    assert world.got("a") == payloads(world, batch)
+    assert {world.shows("a", peer) for peer in "abc"} == {"up"}
+
+
+def closed():
+    world = World.running("liar-4")
+    lines = world.send("a", 3)
+    for close in False, True:
+        world.change(close=close)
+        world.rest()
+    return world, lines
+
+
+def test_a_new_member_does_not_report_a_closed_history_whose_holders_are_slow():
+    world, lines = closed()
+    liar_in(world, "d", quiet=False)
+    world.cut("b")
+    world.change("liar-4", "abde")
+    world.run(30)
+    assert world["e"].machine.started
+    world.rest()
+    assert (world.got("e"), world.missed("e")) == (lines, [])
+
+
+def test_a_new_member_reports_a_closed_line_once_an_older_member_does():
+    world = World.running("liar-4")
+    world.cut("a")
+    world.send("a")
+    copy = world["a"].backup()
+    world.lose_folder("a")
+    for close in False, True:
+        world.rest()
+        world.change(close=close)
+    world.lose_folder("a", copy)
+    world.crash("b")
+    world.start("a")
+    world.change("liar-4", "abde", via="d")
+    world.run(30)
+    assert world.missed("e") == world.missed("d") == [("a", 1)]
+
+
+def test_an_origin_keeps_what_is_unconfirmed_though_a_lost_branch_makes_it_old():
+    world = short("uniform-3")
+    world.cut("c")
+    world.send("a", 20)
+    world.run(4)
+    world.lose_folder("a")
+    world.mend()
+    world.cut("b")
+    world.start("a")
+    world.run(3)
+    world.crash("c")
+    lines = world.send("a", 3)
+    world.rest(dead="c")
+    assert world.got("b")[-3:] == lines
+
+
+def test_a_count_covers_a_lost_branch_that_the_member_had_delivered():
+    world = short("three-crashes-4")
+    world.cut("ab", "cd")
+    world.send("a", 3)
+    world.stop("b")
+    world.lose_folder("a")
+    world.mend()
+    world.start("a")
+    world.run(3)
+    world.send("a", 30)
+    world.start("b")
+    world.run(40)
+    world.change()
+    world.run(30)
+    assert len(world.got("b")) + sum(count for _, count in world.missed("b")) == 33
+
+
+@pytest.mark.parametrize("changes", [1, 2])
+def test_lines_that_were_overtaken_keep_their_versions_and_their_epoch_stays_open(changes):
+    world = short("liar-4")
+    world.cut("a")
+    lines = world.send("a", 1, SHARE)
+    for _ in range(3):  # as the runtime does when a writer changes lanes
+        lines.append(world.payload(SHARE))
+        world["a"].program._broadcast(lines[-1], False, None, False)
+    lines += world.send("a", urgent=True)
+    for _ in range(changes):
+        world.change(via="b")
+    world.mend()
+    world.run_until(world.all_are_up, step=0.001)
+    assert all(each.confirmed_at for each in world.record.programs["a"].sent[:4])
+    world.change(close=True)
+    lines += world.send("a")
+    world.rest()
+    events = sorted(world.record.programs["b"].events, key=lambda event: event.version)
+    assert [event.payload for event in events] == lines
+
+
+def test_a_replay_ends_though_its_program_is_away_when_the_origin_is_met():
+    world = World.running("pair")
+    world.send("b")
+    world.cut("b")
+    world.crash("b")
+    world.start("b", gives_position=False)
+    world.run(3)
+    world.send("b")
+    world.mend()
+    world.stop("b")
+    world.start("b", gives_position=False)
+    world.run(3)
+    world.stop("b")
+    lines = world.send("a")
+    world.rest()
+    assert world.got("b", "a", "delivery") == lines
+
+
+def test_a_liar_gets_only_the_sure_rate_in_an_epoch_that_has_ended():
+    world = World.running("liar-4")
+    liar, chain = liar_in(world, "d", quiet=False), [None]
+    liar.ask("abc")
+    world.run(1)
+    for _ in range(150):
+        chain.append(liar.sign(chain[-1], (1, 0), payloads=[b"x"] * 200))
+        liar.name("abc", chain[-1])
+        world.run(0.02)
+    assert 5000 < len(world.got("a")) < 20_000
