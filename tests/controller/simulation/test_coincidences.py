@@ -62,7 +62,9 @@ def test_a_peer_that_has_given_a_lane_up_is_not_behind_in_it():
     liar = liar_in(world, "d")
     liar.manners.serves, batch = "abc", liar.sign()
     flood(world, liar, "bc")
-    liar.broadcast("abc", batch)
+    for told in "a", "bc":  # these have room for it only once a has voted
+        liar.broadcast(told, batch)
+        world.run(0.1)
     world.run(15)
     assert world.got("a") == payloads(world, batch)
     assert {world.shows("a", peer) for peer in "abc"} == {"up"}
@@ -117,7 +119,9 @@ def test_an_origin_keeps_what_is_unconfirmed_though_a_lost_branch_makes_it_old()
     world.run(3)
     world.crash("c")
     lines = world.send("a", 3)
-    world.rest(dead="c")
+    world.mend()
+    world.run(30)
+    world.rest()
     assert world.got("b")[-3:] == lines
 
 
