@@ -1,14 +1,23 @@
-"""Proves a protocol file for a controller's use, which `bundle` and `node` both need."""
+"""Proves a protocol or a group's plans for a controller's use, which `bundle` and `node` both need."""
 
 from collections.abc import Sequence
+from hashlib import sha256
 from pathlib import Path
 
-from rbfoundry.controller.bundle import Bundle, Proof, runnable
+import msgspec
+
+from rbfoundry.cli.files import read_plans
+from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof, check_runs_on, runnable
+from rbfoundry.controller.changes import check_quorums
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.core.verdict import Outcome
-from rbfoundry.language.parse import read_source
-from rbfoundry.proof.prove import DEFAULT_SECONDS, prove
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.verdict import Outcome, Verdict
+from rbfoundry.language.fit import misfit
+from rbfoundry.language.parse import parse, read_source
+from rbfoundry.proof.prove import DEFAULT_SECONDS, prove, prove_plan
+
+_proven: dict[bytes, Proof] = {}
 
 
 class Unproven(InputError):
@@ -24,14 +33,58 @@ def prove_bundle(path: Path, models: Sequence[Model], seconds: float = DEFAULT_S
 def prove_text(
     source: str, models: Sequence[Model], seconds: float = DEFAULT_SECONDS, name: str = "the protocol"
 ) -> Bundle:
-    runnable(source, list(models))
-    proofs = []
-    for model in models:
-        verdict = prove(source, model, seconds=seconds)
-        if verdict.outcome is not Outcome.VERIFIED or not verdict.rechecked:
-            why = f"it violates {verdict.violation}" if verdict.violation else verdict.detail
-            raise Unproven(
-                f"{name} is not verified for n={model.n} with {model.fault}: {why}", verdict.outcome
-            )
-        proofs.append(Proof(model.fault, verdict.key, verdict.messages, verdict.steps))
+    runnable(source, models)
+    proofs = (
+        _proof(prove(source, model, seconds=seconds), f"{name} is not verified for n={model.n}")
+        for model in models
+    )
     return Bundle(source, models[0].n, tuple(proofs))
+
+
+def plans_in(file: Path, network: Path | None) -> list[OriginPlan]:
+    """Empty for a protocol file. Raises InputError unless there is a network just if there are plans."""
+    plans = [OriginPlan(plan.ranks, plan.source) for plan in read_plans(file) if plan.ranks]
+    if bool(plans) != bool(network):
+        raise InputError(
+            f"{file} holds plans: expected --network with the file that they were made for"
+            if plans
+            else f"{file} is one protocol: with --network, expected the output of `search --network --json`"
+        )
+    return plans
+
+
+def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = DEFAULT_SECONDS) -> Bundle:
+    """Needs one plan for each node of the network. Whatever is quick to refuse comes before the proofs."""
+    check_quorums(problem.adversary, problem.network)
+    for plan in plans:
+        if found := misfit(plan.source, plan.ranks, problem):
+            raise InputError(f"from {plan.ranks[0][:64]}, {found.detail}")
+        ranked = problem.ranked(plan.ranks)
+        check_runs_on(parse(plan.source, ranked.adversary), ranked.network, problem.faults)
+    origins = [plan.ranks[0] for plan in plans]
+    if wrong := [node for node in problem.ranks if origins.count(node) != 1]:
+        what = "several plans" if wrong[0] in origins else "no plan"
+        raise InputError(
+            f"{wrong[0]} has {what}: expected one for each node, since every member runs them all"
+        )
+    plans = sorted(plans, key=lambda plan: plan.ranks)
+    proofs = [_plan_proof(plan.source, problem.ranked(plan.ranks), seconds) for plan in plans]
+    return Bundle("", problem.n, tuple(proofs), tuple(plans))
+
+
+def _plan_proof(source: str, ranked: Problem, seconds: float) -> Proof:
+    """A verdict depends on the text and the placements alone, so alike origins and groups share one."""
+    subject = sha256(msgspec.msgpack.encode((source, ranked.n, ranked.adversary.placements))).digest()
+    if subject not in _proven:
+        verdict = prove_plan(source, ranked, seconds=seconds).verdict
+        _proven[subject] = _proof(verdict, f"the plan from {ranked.ranks[0]} is not verified")
+    return msgspec.structs.replace(_proven[subject], fault=ranked.adversary.fault, adversary=ranked.adversary)
+
+
+def _proof(verdict: Verdict, complaint: str) -> Proof:
+    faults = verdict.faults
+    if verdict.outcome is not Outcome.VERIFIED or not verdict.rechecked:
+        why = f"it violates {verdict.violation}" if verdict.violation else verdict.detail
+        raise Unproven(f"{complaint} with {faults.fault}: {why}", verdict.outcome)
+    adversary = None if isinstance(faults, Model) else faults
+    return Proof(faults.fault, verdict.key, verdict.messages, verdict.steps, adversary)
