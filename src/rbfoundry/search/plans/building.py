@@ -6,7 +6,6 @@ has heard so much that every correct node of the core must become ready, or on s
 done. No count is written here: each is the least that is safe for the node's senders under the placements.
 """
 
-import math
 from collections.abc import Callable, Generator, Iterable
 from itertools import accumulate
 from operator import or_
@@ -20,6 +19,7 @@ from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.plans.counting import TRUST_TERMS, Count, Counting, Rules
+from rbfoundry.search.plans.voting import Voting
 
 ECHO, READY, DONE = range(3)  # the origin's broadcast is its echo, and its word that it is ready
 _OWN_TERMS = 6 - TRUST_TERMS  # that a gate has room for, besides those that take others' word
@@ -55,7 +55,8 @@ class _Draft(NamedTuple):
 
 
 class Builder:
-    def __init__(self, layout: Layout, random: Random) -> None:
+    def __init__(self, layout: Layout, voting: Voting, random: Random) -> None:
+        self._voting = voting
         self._layout, self._random, self._counting = layout, random, Counting(layout)
         self._everyone, self._alive = (1 << layout.n) - 1, self._counting.alive
         self._clock = Walk(Group.on(layout), Tactics(), None, 0)  # only to time nets
@@ -66,7 +67,7 @@ class Builder:
         `thinning` is the number of tries at the core's messages. In a hasty net, each node of the core counts
         the votes itself, and the others need not wait to be told.
         """
-        order, drafts = self._by_distance(), list[tuple[tuple[int, int], int, _Draft]]()
+        order, drafts = self._voting.by_distance(), list[tuple[tuple[int, int], int, _Draft]]()
         prefixes = list(accumulate((1 << node for node in order), or_))
         able = [nodes for nodes in prefixes if self._counting.can_vote(nodes)] or prefixes[-1:]
         tellers = self._neighbours(self._everyone, self._everyone)
@@ -130,26 +131,6 @@ class Builder:
         if gaps or not (limit := self._layout.limit):
             return gaps, 0
         return (0, max(self._clock.delay - limit, 0)) if self._clock.start(self._net(draft, told)) else (1, 0)
-
-    def _by_distance(self) -> list[int]:
-        """The origin first, and then always a node that is cheap to reach from those before it."""
-        layout, random, order = self._layout, self._random, [0]
-        noise = random.choice([0.1, 0.5, 1.2])
-        crowding = random.choice([1, 2, 8])  # a node is this much further for each so far that fails with it
-        luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
-        if layout.limit and random.random() < 0.3:  # The origin's site is no nearer to the others than it is.
-            luck[next(site for site in layout.sites if site & ORIGIN)] = math.inf
-        dearest = 2 * max(map(max, layout.prices))
-
-        def remoteness(node: int) -> float:
-            site = next(site for site in layout.sites if site >> node & 1)
-            distance = sum(layout.prices[node][other] or dearest for other in order)
-            crowded: float = crowding ** (self._counting.fellows(node) & mask(order)).bit_count()
-            return distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
-
-        while rest := [node for node in range(layout.n) if node not in order]:
-            order.append(min(rest, key=remoteness))
-        return order
 
     def _neighbours(self, among: int, hearers: int) -> Senders:
         return {node: among & self._layout.linked[node] & ~(1 << node) for node in ranks(hearers)}

@@ -56,15 +56,11 @@ class Counting:
             if (nodes := liars | crashers) & ORIGIN:
                 self._excused[nodes] = self._excused.get(nodes, nodes) & (liars if uniform else nodes)
         units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
-        self._units = wide = sorted(unit for unit in units if unit.bit_count() > 1)
+        wide = sorted(unit for unit in units if unit.bit_count() > 1)
         pairs = combinations(wide, 2) if len(wide) <= _MOST_UNITS else ()
         self._left_out = [0, *wide, *(one | other for one, other in pairs)]
         self._by_size = [_meeting(Count(least, (1 << n) - 1), n) for least in range(n + 2)]
         self.trusted = lru_cache(maxsize=4096)(self._trusted)
-
-    def fellows(self, node: int) -> int:
-        """The nodes that are in a unit with it, and so can fail with it."""
-        return reduce(or_, (unit for unit in self._units if unit >> node & 1), 0)
 
     def can_vote(self, voters: int) -> bool:
         return not any(self.outvoted >> (voters & ~silent) & 1 for silent in self._layout.silent_sets)

@@ -12,6 +12,8 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.walk import LATE, Group, Proved, Walk
 from rbfoundry.search.plans.tactics import PlanTactics
 
+_LEAST_EFFORT, _REPLAYS_AN_EFFORT = 0.3, 400
+
 Slices = Iterator[list[Proved]]
 """What each slice proved within the limits."""
 
@@ -23,6 +25,7 @@ class PlanLine:
         self.walk = Walk(Group.on(layout), tactics.walk, layout.limit, random.getrandbits(64), most_sends)
         self.best: Proved | None = None
         self.idle = 0  # excursions since it last gained
+        self.effort = 0.0  # about how long its last slice took, in the annealer's slices
         self.dropped = False  # the checker has failed one of its nets
 
     @property
@@ -115,7 +118,9 @@ class PlanLine:
         return ratio if ratio > 1 else 0
 
     def _slice(self) -> list[Proved]:
+        replays = self.walk.progress.replays
         self.walk.run(SLICE)
+        self.effort = _LEAST_EFFORT + (self.walk.progress.replays - replays) / _REPLAYS_AN_EFFORT
         found = self.walk.take_cheapest()
         for proved in found:
             if not self.best or self._rank(proved) <= self._rank(self.best):

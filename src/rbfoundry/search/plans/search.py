@@ -11,11 +11,15 @@ from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.walk import Proved
+from rbfoundry.search.plans.annealing import Annealing
 from rbfoundry.search.plans.building import Builder, Built
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.voting import Voting
 
+
+_BUILD_EFFORT = 30  # about what building a start takes, in the annealer's slices
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -26,7 +30,8 @@ class PlanSearch:
     ) -> None:
         self._layout, self._limits, self._referee = layout, limits, referee
         self._tactics, self._random = tactics, random
-        self._builder = Builder(layout, random)
+        voting = Voting(layout, random)
+        self._builder = Builder(layout, voting, random)
         self._lines: list[PlanLine] = []
         self._leader: tuple[int, Net] | None = (
             None  # the cheapest seed within the limits, until it is taken up
@@ -34,18 +39,32 @@ class PlanSearch:
         self._follower: PlanLine | None = None  # the line that took up the last one
         self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
         self._slices: Counter[str] = Counter()
-        self._steps = self._run()
+        self._annealing = Annealing(layout, limits.max_sends or 0, voting, tactics, random)
+        self._walk_steps, self._annealer_steps = self._run(), self._anneal()
+        self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
+        self._idle = 0  # the annealer's slices since it last gained
+        self._walk_leads = False  # the last gain was a walk's
 
     def add_seed(self, net: Net, charges: Charges | None) -> None:
         """It has `charges` if it is this origin's and is thought to be right."""
-        if not charges or not self._limits.admit(charges):
+        charges = charges if charges and self._limits.admit(charges) else None
+        self._annealing.add_seed(net, charges.price if charges else None)
+        self._add_start(net, charges)
+
+    def step(self) -> None:
+        """One slice of the annealer, of one walk, or of building a start."""
+        tactics = self._tactics
+        if self._owed > 0 and next(self._annealer_steps, True) is None:
+            share = tactics.idle_share if self._walk_leads and self._idle > tactics.patience else tactics.annealed_share
+            self._owed -= (1 - share) / share
+        else:
+            next(self._walk_steps)
+
+    def _add_start(self, net: Net, charges: Charges | None) -> None:
+        if not charges:
             self._guesses.append(net)
         elif charges.price < min(self._bar, self._leader[0] if self._leader else math.inf):
             self._leader = charges.price, net
-
-    def step(self) -> None:
-        """One slice of one walk, or of building a start."""
-        next(self._steps)
 
     @property
     def _bar(self) -> float:
@@ -66,6 +85,17 @@ class PlanSearch:
             else:
                 bar = self._bar
                 yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
+
+    def _anneal(self) -> Iterator[None]:
+        for found in self._annealing.run(lambda: self._referee.cheapest(self._limits)[0]):
+            self._idle += 1
+            if found:
+                net, charges = found
+                self._add_start(net, charges)
+                if charges:
+                    self._idle, self._walk_leads = 0, False
+                    if not self._referee.judge(net): print("REFUTED", charges)
+            yield
 
     def _build(self) -> Generator[None, None, Built]:
         """The first net that has no flaw, or else the best of a few."""
@@ -89,6 +119,7 @@ class PlanSearch:
 
     def _try_start(self, line: PlanLine, net: Net, kind: str) -> Iterator[None]:
         self._slices[kind] += 1
+        self._owed += _BUILD_EFFORT if kind == _BUILT else 1
         yield
         if line.start(net, is_right=kind == _OLD):
             yield from self._follow(line, kind)
@@ -96,6 +127,7 @@ class PlanSearch:
     def _follow(self, line: PlanLine, kind: str) -> Iterator[None]:
         for found in line.excursion():
             self._slices[kind] += 1
+            self._owed += line.effort
             for proved in found:
                 self._offer(proved, line)
             yield
@@ -106,6 +138,7 @@ class PlanSearch:
 
     def _offer(self, proved: Proved, line: PlanLine) -> None:
         charges = Charges(proved.messages, proved.steps * self._layout.tick, proved.most_sends)
+        self._walk_leads |= charges.price < self._referee.cheapest(self._limits)[0]
         self._referee.offer(Candidate(charges, proved.net, partial(self._drop, line)))
 
     def _drop(self, line: PlanLine) -> None:

@@ -51,10 +51,83 @@ _WALK = Tactics(
 )
 
 
+class EditOdds(Struct, frozen=True):
+    """In the order of native/edits.h."""
+
+    drop_message: float = 1.5
+    add_message: float = 3
+    change_sender: float = 2.5
+    change_sender_in_site: float = 2
+    change_kind: float = 1.5
+    rely_on_site: float = 0.8
+    change_receiver: float = 2
+    trade_messages: float = 2.5
+    flip_input: float = 0.5
+    change_signal: float = 0.5
+    trade_readers: float = 0.4
+    reverse_message: float = 0.3
+
+
+class Cooling(Struct, frozen=True):
+    """Of one run of the annealer. Heats and weights are in *units*: the price of a message between sites."""
+
+    odds: EditOdds = EditOdds()
+    again: float = 0.35
+    spread: float = 0.15  # of a run's unit
+    first_heat: float = 0.23
+    last_heat: float = 0.035
+    toll: float = 1.5  # times the heat, for each message, or cheap ones would crowd in
+    flip_toll: float = 1.8
+
+    # native/annealer.h explains these.
+    weight: float = 0.35
+    rise: float = 0.045
+    late_weight: float = 0.03
+    late_rise: float = 0.01
+    growth: float = 0.012
+    decay: float = 0.0007
+    starving: float = 0.008
+    promotion: float = 0.3
+    focus: float = 0.3
+    hope: float = 0.1
+    audits: int = 8
+    restraint: float = 0.4
+    audit_states: int = 200
+    proof_states: int = 10_000
+
+    # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
+    ending: float = 0.12  # as a share of the cooling
+    overtime: float = 4  # the most endings
+    pressure: float = 5  # by which the weights have grown after one
+    quench: float = 0.05
+    quench_heat: float = 0.01
+    most_flaws: float = 20
+    flaw_price: float = 0.5
+    doubt: float = 1.06  # a wiring that was not proved counts as this many times its price
+
+
 class PlanTactics(Struct, frozen=True):
     """Lengths of time are in edits tried. A *unit* is the price that a walk counts as one message."""
 
     walk: Tactics = _WALK
+    cooling: Cooling = Cooling()
+
+    # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
+    annealed_share: float = 0.88
+    idle_share: float = 0.5
+    patience: float = 400  # slices
+
+    # The annealer's runs grow longer. Each is from a new start, or from one of the best wirings so far.
+    first_slices: float = 50
+    lengthening: float = 1.1
+    most_slices: float = 600
+    votes: int = 2  # new starts, before any other
+    fresh_share: float = 0.2
+    guessed_share: float = 0.5  # of the new starts, from a seed that needs repair
+    revote_share: float = 0.2  # of the others, with one voter replaced
+    lineage_tolerance: float = 0.04  # as `tolerance` below
+    warmth: float = 0.5
+    warmth_spread: float = 0.4
 
     # Each excursion draws its own unit and heat.
     unit: float = 0.35  # of the price of some link between sites

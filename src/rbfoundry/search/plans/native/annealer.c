@@ -28,7 +28,7 @@ typedef struct {
 /* The first has the scenarios that have stopped edits lately, so that most edits need no other. */
 typedef struct {
     Block block;
-    Lanes broken, trial;
+    Lanes broken, trial, unplayed, fired[2][SLOTS];
     float weight[LANES];
     Entry entry[LANES];
 } Pool;
@@ -45,6 +45,7 @@ struct Annealer {
     Progress *progress;
     int filled, pinned; /* lanes; the first `pinned` placements with a correct origin always have one */
     int stopper;        /* the lane that stopped the edit on trial */
+    int current; /* the side of `fired` that is not for the edit on trial */
     int next_placement, next_clock;
     int starving, late, trial_starving, trial_late;
     float late_weight, penalty;
@@ -87,7 +88,7 @@ static int sends_of(const Wiring *wiring, int sender) {
 static void set_clock(const Network *network, Times *silent, int lane, int index) {
     for (int node = 0; node < network->n; node++)
         silent[node].at[lane] =
-            network->silent_sets[index % network->silent_set_count] >> node & 1 ? network->never : 0;
+            network->silent_sets[index % network->silent_set_count] >> node & 1 ? NEVER : 0;
 }
 
 /* How far the edited wiring is over its limits on delay and on sends. */
@@ -114,10 +115,10 @@ WIDE static int count_excess(Annealer *a) {
 
 /* The penalty of the edited wiring, or anything over `limit` once that is passed. */
 static float assess(Annealer *a, float limit) {
-    Lanes fired[SLOTS];
     float sum = 0;
     a->trial_starving = 0;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
+        Lanes *fired = pool->fired[!a->current];
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
         a->progress->replays++, a->progress->work += REPLAY_WORK;
         EACH_LANE (lane, pool->trial) {
@@ -147,9 +148,9 @@ static void add_up_penalty(Annealer *a) {
 }
 
 static void adopt(Annealer *a) {
-    a->starving = a->trial_starving, a->late = a->trial_late;
+    a->starving = a->trial_starving, a->late = a->trial_late, a->current ^= 1;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
-        pool->broken = pool->trial;
+        pool->broken = pool->trial, pool->unplayed = (Lanes){0};
     add_up_penalty(a);
 }
 
@@ -162,7 +163,7 @@ static void store(Annealer *a, int place, const Entry *entry, float weight, bool
     int lane = place % LANES;
     store_scenario(&pool->block, lane, a->network->n, &entry->scenario);
     pool->entry[lane] = *entry, pool->weight[lane] = weight, set_lane(&pool->broken, lane, is_broken);
-    a->progress->work += STORE_WORK;
+    set_lane(&pool->unplayed, lane, true), a->progress->work += STORE_WORK;
 }
 
 /* Of a few places below `end`, the one that has made no difference for longest. */
@@ -186,7 +187,7 @@ static void promote(Annealer *a, int place) {
 }
 
 static void remember(Annealer *a, int placement) {
-    int room = a->tactics->blocks * LANES, place = a->filled;
+    int room = BLOCKS * LANES, place = a->filled;
     if (a->filled < room)
         a->filled++;
     else
@@ -206,12 +207,12 @@ static bool passes(Annealer *a, int placement, int states) {
     return !is_refuted && a->refuter.states >= 0;
 }
 
-static void audit(Annealer *a) {
+static bool audit(Annealer *a) {
     int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         EACH_LANE (lane, pool->broken)
-            if (pool->entry[lane].placement == placement) return;
-    passes(a, placement, a->tactics->audit_states);
+            if (pool->entry[lane].placement == placement) return false;
+    return !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
 }
 
 /* The delay over all silent sets. If it is over the limit, the slowest of them takes a clock. */
@@ -254,8 +255,7 @@ static void examine(Annealer *a) {
     Progress *progress = a->progress;
     prepare(&a->refuter);
     if (progress->flaws || progress->price >= progress->best_price) {
-        for (int left = a->network->hostile ? a->tactics->audits : 0; left--;)
-            audit(a);
+        for (int left = a->tactics->audits; a->network->hostile && left-- && audit(a);) continue;
         return;
     }
     int delay = prove(a);
@@ -273,16 +273,46 @@ static void copy_nodes(Wiring *to, const Wiring *from, unsigned nodes) {
     }
 }
 
+/* One of the scenarios that beat the wiring, by its weight. */
+static bool draw_flaw(Annealer *a, Flaw *flaw) {
+    float sum = 0;
+    int place = -1;
+    for (int index = 0; index < pools_in_use(a); index++)
+        EACH_LANE (lane, a->pools[index].broken) {
+            float weight = a->pools[index].weight[lane];
+            if (roll_unit(&a->dice) * (sum += weight) <= weight) place = index * LANES + lane;
+        }
+    if (place < 0) return false;
+    Pool *pool = &a->pools[place / LANES];
+    Lanes *fired = pool->fired[a->current];
+    if (has_lane(&pool->unplayed, place % LANES)) {
+        replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
+        pool->unplayed = (Lanes){0}, a->progress->work += REPLAY_WORK;
+    }
+    Placement placement = entry_at(a, place)->scenario.placement;
+    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
+    EACH (slot, a->circuit.version.derived)
+        sent |= (Slots)has_lane(&fired[slot], place % LANES) << slot;
+    Slots unique = sent & of_kind(UNIQUE);
+    Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
+    sent |= unique >> 1 | unique >> 2;
+    *flaw = (Flaw){owners(correct & ~sent & of_kind(FINAL)), owners(holding(&a->refuter, unique << 1 & counted, sent)),
+                   correct & sent, correct & ~sent};
+    return flaw->starved &= ~(unsigned)a->network->sure_of_itself;
+}
+
 static bool try_edit(Annealer *a) {
     const Tactics *tactics = a->tactics;
     Progress *progress = a->progress;
     Wiring *old = &progress->now, *new = &a->editor.wiring;
-    if (!edit(&a->editor, tactics)) return false;
+    Flaw flaw;
+    bool is_focused = a->progress->flaws && roll_chance(&a->dice, tactics->focus) && draw_flaw(a, &flaw);
+    if (!edit(&a->editor, tactics, is_focused ? &flaw : NULL)) return false;
     unsigned edited = a->editor.edited;
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(roll_unit(&a->dice));
-    if (limit < 0) return false;
+    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight))) return false;
     Version before = a->circuit.version;
     progress->derived++, progress->work += DERIVE_WORK * (2 + a->circuit.words);
     a->stopper = 0;
@@ -299,12 +329,12 @@ static bool try_edit(Annealer *a) {
 WIDE static void reweigh(Annealer *a) {
     const Tactics *tactics = a->tactics;
     float usual = tactics->weight, decay = tactics->decay;
-    a->late_weight += decay * (tactics->late_weight - a->late_weight) + (a->late ? tactics->late_raise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
+    a->late_weight += decay * (tactics->late_weight - a->late_weight) + (a->late ? tactics->late_rise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
         for (int lane = 0; lane < LANES; lane++)
             pool->weight[lane] += decay * (usual - pool->weight[lane]);
         EACH_LANE (lane, pool->broken)
-            pool->weight[lane] += tactics->raise + tactics->growth * fminf(pool->weight[lane], MOST_WEIGHTS * usual);
+            pool->weight[lane] += tactics->rise + tactics->growth * fminf(pool->weight[lane], MOST_WEIGHTS * usual);
     }
     add_up_penalty(a);
 }
@@ -320,6 +350,7 @@ void annealer_run(Annealer *a, int work) {
 
 /* The scenarios stay. False if a rule is too large, and then the annealer must be started again. */
 bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries, int honest, int count) {
+    if (count > 64 * (FORGERY_WORDS - 1)) return false;
     unsigned nodes = owners(a->circuit.all);
     a->progress->now = a->editor.wiring = *wiring, a->progress->price = price_at(a->network, wiring, nodes);
     set_forgeries(&a->circuit, forgeries, honest, count);
@@ -328,7 +359,7 @@ bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries,
     for (Pool *pool = a->pools; pool < a->pools + BLOCKS; pool++)
         for (int lane = 0; lane < LANES; lane++)
             pool->weight[lane] = a->tactics->weight;
-    assess(a, INFINITY), adopt(a);
+    assess(a, INFINITY), adopt(a), examine(a);
     return true;
 }
 
@@ -336,8 +367,15 @@ const Condition *annealer_condition(const Annealer *a, int slot) {
     return a->circuit.version.derived >> slot & 1 ? &rule_at(&a->circuit, slot)->when : NULL;
 }
 
+static bool implies(const Condition *strong, const Condition *weak) {
+    for (Slots heard = strong->reads; heard; heard = (heard - 1) & strong->reads)
+        if (holds(strong, heard) && !holds(weak, heard)) return false;
+    return true;
+}
+
 /* Keeps a stricter condition for one signal if the circuit is still right. No edit may follow, but a start. */
 bool annealer_narrow(Annealer *a, int slot, const Condition *condition) {
+    if (slot % KINDS == UNIQUE && !implies(&rule_at(&a->circuit, slot + 1)->when, condition)) return false;
     a->circuit.version.rule_side ^= one(slot);
     rule_at(&a->circuit, slot)->when = *condition;
     if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0 && (prepare(&a->refuter), prove(a) >= 0))
@@ -355,10 +393,10 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     a->editor = (Editor){&a->circuit, &a->dice};
     a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->dice};
     for (int node = 0; node < network->n; node++) {
-        Slots others = slots_of(network->linked[node]) & ~own(node) & ~one(HEARD) & ~one(UNIQUE);
-        a->editor.audible[node] = others | one(KINDS * node + AUTHENTIC);
+        a->editor.audible[node] = slots_of(network->linked[node]) & ~own(node) & (~own(0) | BROADCAST);
         a->circuit.near[node] = slots_of(network->near[node]);
     }
+    if (network->sure_of_itself) a->editor.audible[0] = 0;
     for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
         Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
         store(a, a->filled++, &entry, 0, false), a->pinned++;

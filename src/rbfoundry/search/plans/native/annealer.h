@@ -3,7 +3,8 @@
    A wiring says only who hears which signal. Node i owns slots 4i to 4i+3, one for each kind of signal, and
    slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears. */
 
-enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 12, TABLE_WORDS = 64, FORGERY_WORDS = 48 };
+enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 14, TABLE_WORDS = 256, FORGERY_WORDS = 128 };
+enum { NEVER = 16000 }; /* ticks, as for the walk */
 enum { EDIT_KINDS = 12, ODDS_TABLE = 256 };
 
 /* What the sender knows of the value. The first two take a lock, and are also relayed once it is UNIQUE. */
@@ -33,7 +34,7 @@ typedef struct {
     int n, limit, most_sends; /* a limit of 0 is none */
     bool sure_of_itself;      /* the origin delivers at once */
     int price[NODES][NODES];
-    int16_t delay[NODES][NODES], never;
+    int16_t delay[NODES][NODES];
     uint16_t linked[NODES], near[NODES];
     const uint8_t *enough;   /* a bit for each node and set of writers: whether Theorem N3 allows them */
     const uint8_t *can_fail; /* likewise: whether they can all be faulty while the node is correct */
@@ -46,13 +47,14 @@ typedef struct {
 typedef struct {
     uint8_t edits[ODDS_TABLE]; /* an edit is drawn evenly from this table */
     float heat, again;         /* again: the odds of one more edit */
-    float toll, flip_toll;     /* for each message, and each exception */
-    float weight, raise, decay; /* of a scenario: at first, more while it wins, and the return to the first */
-    float starving;            /* for each signal that is not sent where a correct origin is not delivered */
-    float late_weight, late_raise;
-    int audits, audit_states, proof_states; /* placements searched after an edit, and the states for each */
-    float promotion, growth;
-    int blocks;
+    float toll, flip_toll; /* for each message, and each exception */
+    float weight, rise; /* of a scenario: at first, and more for each period in which it wins */
+    float late_weight, late_rise; /* the same for each part by which a limit is missed */
+    float growth, decay; /* a share of a weight that it gains besides, and its return to the first */
+    float starving; /* for each vote or delivery that a run with a correct origin lacks */
+    float promotion; /* the odds that a scenario which stops an edit moves to the first block */
+    float focus, hope, restraint; int audits;
+    int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
 } Tactics;
 
 typedef struct {

@@ -9,6 +9,11 @@ typedef struct {
     int node, slot;  /* the message: this node hears that signal */
 } Editor;
 
+typedef struct {
+    unsigned starved, witnesses; /* the nodes that do not deliver, and with a faulty origin those that do */
+    Slots sent, unsent; /* by correct nodes, if anyone listened */
+} Flaw;
+
 static inline bool add(Editor *e, int node, int slot) {
     if (slot < 0 || !((e->audible[node] & ~e->wiring.heard[node]) >> slot & 1)) return false;
     e->wiring.heard[node] |= one(slot), e->edited |= 1 << node;
@@ -19,7 +24,7 @@ static inline bool drop(Editor *e, int node, int slot) {
     e->wiring.heard[node] &= ~one(slot), e->edited |= 1 << node;
     EACH (gate, own(node))
         e->wiring.flipped[gate] &= ~one(slot);
-    return node || slot;
+    return node != slot / KINDS; /* a voter always knows its own vote */
 }
 
 /* A member, or -1 if there is none. */
@@ -75,7 +80,7 @@ static bool trade_messages(Editor *e) {
 static bool flip_input(Editor *e) {
     e->wiring.flipped[draw(e, e->circuit->version.derived & own(e->node))] ^= one(e->slot);
     e->edited |= 1 << e->node;
-    return e->node || e->slot;
+    return e->node != e->slot / KINDS;
 }
 
 /* All who hear the signal, or those of them in one site, hear another of its sender's instead. */
@@ -109,13 +114,34 @@ static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
     drop_message,    add_message,    change_sender, change_sender_in_site, change_kind,   rely_on_site,
     change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message};
 
+/* One of the nodes hears one of the `wanted` signals, perhaps in place of another, or of another node. */
+static bool mend(Editor *e, unsigned nodes, Slots wanted) {
+    int node = e->node = draw(e, nodes), way = roll_below(e->dice, 4);
+    int slot = draw_signal(e, node, wanted), other = draw_signal(e, node, wanted);
+    if (slot < 0) return false;
+    const int *price = e->circuit->network->price[node];
+    add(e, node, slot = price[other / KINDS] < price[slot / KINDS] ? other : slot);
+    Slots spare = e->wiring.heard[node] & ~wanted, alike = spare & own(slot / KINDS);
+    if (way < 2) return (other = draw(e, alike ? alike : spare)) >= 0 && drop(e, node, other);
+    unsigned readers = 0;
+    for (int reader = 0; way == 2 && reader < NODES; reader++)
+        readers |= (reader != node && e->wiring.heard[reader] >> slot & 1) << reader;
+    return !readers || drop(e, draw(e, readers), slot);
+}
+
+/* A node that the run leaves out hears more of it, or a node that delivers waits for more than it holds. */
+static bool repair(Editor *e, const Tactics *tactics, const Flaw *flaw) {
+    if (flaw->witnesses && roll_chance(e->dice, tactics->restraint)) return mend(e, flaw->witnesses, flaw->unsent);
+    return mend(e, flaw->starved, flaw->sent);
+}
+
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
-static bool edit(Editor *e, const Tactics *tactics) {
+static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     const Network *network = e->circuit->network;
     e->edited = 0, e->node = roll_below(e->dice, network->n);
     for (;; e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
-        if (!EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e)) return false;
+        if (!(flaw && !e->edited ? repair(e, tactics, flaw) : EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e))) return false;
         if (!roll_chance(e->dice, tactics->again)) break;
     }
     EACH (node, e->edited) {

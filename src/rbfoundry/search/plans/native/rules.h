@@ -139,9 +139,13 @@ static void strike(uint64_t *table, const uint64_t *inputs, int count, unsigned 
 static void tabulate_unforged(const Circuit *circuit, Condition *when, int slot, int words) {
     for (int word = 0; word < words; word++) {
         uint64_t inputs[MOST_INPUTS], count = 0;
-        EACH (input, when->reads)
-            inputs[count++] = circuit->forged[circuit->version.forged_side][word][input];
-        strike(when->table, inputs, count, 0, circuit->used[word] & ~circuit->lying[word][slot]);
+        const uint64_t *forged = circuit->forged[circuit->version.forged_side][word], *lying = circuit->lying[word];
+        /* Where the node lies itself, it only matters that its fellows alone cannot set off a relay. */
+        EACH (input, when->reads) {
+            bool floods = slot % KINDS == UNIQUE && !(own(slot / KINDS) >> input & 1);
+            inputs[count++] = (forged[input] & ~lying[slot]) | (floods ? lying[input] : 0);
+        }
+        strike(when->table, inputs, count, 0, circuit->used[word]);
     }
 }
 

@@ -144,10 +144,10 @@ static inline int16_t later(int16_t a, int16_t b) {
     return a > b ? a : b;
 }
 
-static inline void time_rule(const Rule *rule, const Times *arrivals, int16_t never, Times *result) {
+static inline void time_rule(const Rule *rule, const Times *arrivals, Times *result) {
     Times value[MOST_STEPS + 2];
     EACH_CLOCK (lane)
-        value[0].at[lane] = never, value[1].at[lane] = 0;
+        value[0].at[lane] = NEVER, value[1].at[lane] = 0;
     for (int i = 0; i < rule->steps; i++) {
         Step step = rule->step[i];
         Times time;
@@ -159,14 +159,14 @@ static inline void time_rule(const Rule *rule, const Times *arrivals, int16_t ne
     *result = value[rule->root];
 }
 
-/* When each node delivers, or 0 where it is silent. `silent` is `never` there, and otherwise 0. */
+/* When each node delivers, or 0 where it is silent. `silent` is NEVER there, and otherwise 0. */
 WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring, Times *delivered) {
     const Network *network = circuit->network;
     Slots sent = circuit->version.sent & ~BROADCAST;
     Times fired[SLOTS], arrivals[SLOTS], unique, now;
     EACH (slot, sent | BROADCAST)
         EACH_CLOCK (lane)
-            fired[slot].at[lane] = slot ? network->never : 0;
+            fired[slot].at[lane] = slot ? NEVER : 0;
     for (Slots news = 0, first = BROADCAST; news | first; first = 0)
         for (int node = 0; node < network->n; node++) {
             bool is_due = wiring->heard[node] & (news | first) && sent & own(node);
@@ -175,12 +175,12 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
             EACH (slot, wiring->heard[node])
                 EACH_CLOCK (lane)
                     arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
-            time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, network->never, &unique);
+            time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, &unique);
             int16_t change = 0;
             Times changes = {0};
             EACH (slot, sent & own(node)) {
                 now = unique;
-                if (slot % KINDS != UNIQUE) time_rule(rule_at(circuit, slot), arrivals, network->never, &now);
+                if (slot % KINDS != UNIQUE) time_rule(rule_at(circuit, slot), arrivals, &now);
                 if (slot % KINDS < UNIQUE)
                     EACH_CLOCK (lane)
                         now.at[lane] = sooner(now.at[lane], unique.at[lane]);
@@ -198,7 +198,7 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
         EACH (slot, wiring->heard[node])
             EACH_CLOCK (lane)
                 arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
-        time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, network->never, &now);
+        time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, &now);
         EACH_CLOCK (lane)
             now.at[lane] = silent[node].at[lane] ? 0 : now.at[lane];
         delivered[node] = node || !network->sure_of_itself ? now : (Times){0};

@@ -1,0 +1,206 @@
+"""The native annealer, which searches over who hears whom. It releases the GIL, and returns after its work.
+
+A wiring holds no rule. Each signal is of one of four kinds, which say what its sender knows of the value, and
+is sent on whatever gives its sender that knowledge. native/annealer.h lists the kinds.
+"""
+
+import math
+from collections.abc import Callable, Generator, Iterator
+from functools import cached_property, reduce
+from itertools import accumulate
+from operator import or_
+from random import Random
+from statistics import geometric_mean
+from typing import Any, NamedTuple
+
+from msgspec.structs import astuple
+
+from rbfoundry.core.families import family_of, subsets
+from rbfoundry.core.protocol import ORIGIN, mask, ranks
+from rbfoundry.language.tariff import Charges
+from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery, slots
+from rbfoundry.search.plans._native import ffi, lib
+from rbfoundry.search.plans.tactics import Cooling
+from rbfoundry.search.plans.terms import Product, products, table_of
+from rbfoundry.search.plans.voting import Vote
+from rbfoundry.search.plans.wirings import KINDS, Wiring
+
+_SLICE = 25_000  # of work, which takes about four milliseconds
+_NO_PRICE = 1 << 30
+
+
+class Annealed(NamedTuple):
+    vote: Vote
+    wiring: Wiring
+    energy: float = _NO_PRICE  # its price, and more if it has flaws
+    charges: Charges | None = None  # if it was proved within the limits
+
+
+class Annealer:
+    """Its pool of scenarios lasts from one run to the next. One run must end before another begins."""
+
+    def __init__(self, layout: Layout, most_sends: int, cooling: Cooling, random: Random) -> None:
+        self._layout, self._cooling, self._random = layout, cooling, random
+        self._network, self._arrays = _network(layout, most_sends)
+        self._tactics, self._progress = _tactics(cooling), ffi.new("Progress *")
+        native = lib.annealer_new(self._network, self._tactics, self._progress, random.getrandbits(64))
+        if native == ffi.NULL:
+            raise MemoryError("there is no room for an annealer")
+        self._native = ffi.gc(native, lib.annealer_free)
+        self._steer(self._unit, cooling.first_heat, 1)
+
+    def flaws(self, annealed: Annealed) -> float:
+        """How many of the known scenarios beat it."""
+        return self._progress.flaws if self._load(annealed) else math.inf
+
+    def run(
+        self, start: Annealed, slices: int, warmth: float = 1, bar: Callable[[], float] = lambda: math.inf
+    ) -> Generator[None, None, Annealed]:
+        """Yields after each slice. With less `warmth` than 1, it leaves out the hottest part of the cooling.
+
+        A wiring that cools to a price above the `bar`, or with many flaws, is returned as it is.
+        """
+        cooling, progress = self._cooling, self._progress
+        unit = self._unit * self._random.lognormvariate(0, cooling.spread)
+        self._steer(unit, cooling.first_heat, 1)
+        progress.best_price = _NO_PRICE
+        yield
+        if not self._load(start):
+            return start
+        for left in range(slices, 0, -1):
+            heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
+            yield from self._slice(unit, heat, 1)
+        energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
+        cooled, ending = Annealed(start.vote, self._copy(progress.now), energy), 1 + round(cooling.ending * slices)
+        is_hopeful = progress.flaws <= cooling.most_flaws and progress.price < bar() * cooling.doubt
+        for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
+            if done >= ending and progress.best_price <= progress.price + unit:
+                break
+            yield from self._slice(unit, cooling.last_heat, cooling.pressure ** min((done + 1) / ending, 2))
+        if progress.best_price == _NO_PRICE:
+            return cooled
+        if progress.best_price < bar() * cooling.doubt:
+            self._load(self._best(start.vote))
+            for _ in range(1 + round(cooling.quench * slices)):
+                yield from self._slice(unit, cooling.quench_heat, cooling.pressure)
+        return self._best(start.vote)
+
+    def net(self, annealed: Annealed) -> Generator[None, None, Net | None]:
+        """Its rules as a threshold circuit, without the terms that a proved wiring can do without."""
+        if not self._load(annealed):
+            return None
+        gates: dict[int, Gate] = {}
+        sent = reduce(or_, annealed.wiring.heard)
+        for node in range(self._layout.n):
+            first, spare = KINDS * node, annealed.charges is not None
+            final = yield from self._terms(first + lib.FINAL, relay=False, thin=spare)
+            gates[delivery(node)] = gates[WIDTH * node + lib.FINAL] = final
+            if kinds := [kind for kind in range(lib.FINAL) if node and sent >> first + kind & 1]:
+                unique = yield from self._terms(first + lib.UNIQUE, relay=True, thin=spare)
+                for kind in kinds:
+                    gates[WIDTH * node + kind] = unique
+                    if kind != lib.UNIQUE:
+                        gates[WIDTH * node + kind] += yield from self._terms(first + kind, relay=False, thin=spare)
+        if self._layout.sure_of_itself:
+            gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
+        return Net(self._layout.n, gates).pruned()
+
+    def _terms(self, slot: int, *, relay: bool, thin: bool) -> Generator[None, None, Gate]:
+        reads, table = self._condition(slot)
+        inputs = list(slots(reads))
+        chosen = list(products(table, table, len(inputs)))
+        for product in chosen[::-1] if thin and len(chosen) > (slot % KINDS >= lib.UNIQUE) else ():
+            fewer = reduce(or_, (table_of(one, len(inputs)) for one in chosen if one != product), 0)
+            narrower = ffi.new("Condition *", [reads])
+            ffi.buffer(narrower.table)[:] = fewer.to_bytes(8 * lib.TABLE_WORDS, "little")
+            if lib.annealer_narrow(self._native, slot, narrower):
+                chosen.remove(product)
+                yield
+        places = [WIDTH * (signal // KINDS) + signal % KINDS for signal in inputs]
+
+        def term(product: Product) -> Term:
+            return Term(tuple(Quorum(k, mask(places[i] for i in ranks(some))) for k, some in product), relay)
+
+        return tuple(map(term, chosen))
+
+    def _best(self, vote: Vote) -> Annealed:
+        progress = self._progress
+        charges = Charges(progress.best_price, progress.best_delay * self._layout.tick, progress.best_sends)
+        return Annealed(vote, self._copy(progress.best), charges.price, charges)
+
+    def _copy(self, native: Any) -> Wiring:
+        return Wiring(list(native.heard)[: self._layout.n], list(native.flipped)[: KINDS * self._layout.n])
+
+    def _condition(self, slot: int) -> tuple[int, int]:
+        condition = lib.annealer_condition(self._native, slot)
+        table = int.from_bytes(ffi.buffer(condition.table), "little")
+        return condition.reads, table & (1 << (1 << condition.reads.bit_count())) - 1
+
+    @cached_property
+    def _unit(self) -> float:
+        """The price of a usual message from another site."""
+        layout = self._layout
+        far = [
+            sorted(layout.prices[node][other] for other in ranks(linked & ~layout.near[node] or linked ^ 1 << node))
+            for node, linked in enumerate(layout.linked)
+        ]
+        return geometric_mean(price for prices in far for price in prices[: len(prices) // 2 + 1])
+
+    def _load(self, annealed: Annealed) -> bool:
+        forgeries = annealed.vote.forgeries
+        honest = sum(not liars & ORIGIN for liars, _ in forgeries)
+        native = ffi.new("Forgery[]", forgeries)
+        return bool(lib.annealer_start(self._native, ffi.new("Wiring *", annealed.wiring), native, honest, len(forgeries)))
+
+    def _slice(self, unit: float, heat: float, pressure: float) -> Iterator[None]:
+        self._steer(unit, heat, pressure)
+        lib.annealer_run(self._native, _SLICE)
+        yield
+
+    def _steer(self, unit: float, heat: float, pressure: float) -> None:
+        cooling, native = self._cooling, self._tactics
+        native.heat = unit * heat
+        native.toll, native.flip_toll = cooling.toll * native.heat, cooling.flip_toll * native.heat
+        native.weight, native.late_weight = unit * cooling.weight, unit * cooling.late_weight
+        native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
+        native.starving = unit * cooling.starving
+
+
+def _tactics(cooling: Cooling) -> Any:
+    running = list(accumulate(astuple(cooling.odds)))
+    ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
+    edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
+    names = ("restraint", "focus", "hope", "audits", "again", "decay", "growth", "promotion", "audit_states", "proof_states")
+    return ffi.new("Tactics *", {"edits": edits} | {name: getattr(cooling, name) for name in names})
+
+
+def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
+    """The native network, and the arrays that it points to."""
+    n, placements = layout.n, Random(0).sample(layout.placements, len(layout.placements))
+    placements.sort(key=lambda one: not one.faulty & ORIGIN)
+    faulty = {one.faulty for one in placements}
+    can_fail = sum(
+        subsets(family_of((nodes for nodes in faulty if not nodes >> node & 1), n), n) << (node << n)
+        for node in range(n)
+    )
+    arrays = {
+        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
+        "can_fail": ffi.from_buffer("uint8_t[]", can_fail.to_bytes((n << n) // 8 + 1, "little")),
+        "placements": ffi.new("Placement[]", placements),
+        "silent_sets": ffi.new("uint16_t[]", layout.silent_sets),
+    }
+    fields = {
+        "n": n,
+        "limit": layout.limit or 0,
+        "most_sends": min(most_sends, n * KINDS),
+        "sure_of_itself": layout.sure_of_itself,
+        "price": layout.prices,
+        "delay": layout.ticks,
+        "linked": layout.linked,
+        "near": layout.near,
+        "hostile": sum(one.faulty & ORIGIN for one in placements),
+        "placement_count": len(placements),
+        "silent_set_count": len(layout.silent_sets),
+    }
+    return ffi.new("Network *", fields | arrays), arrays

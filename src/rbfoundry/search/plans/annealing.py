@@ -1,0 +1,110 @@
+"""Decides what the annealer tries under one pair of limits: a new vote, or another run from a good wiring."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import dataclass
+from random import Random
+
+from rbfoundry.core.protocol import ranks
+from rbfoundry.language.tariff import Charges
+from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.nodes.net import Net
+from rbfoundry.search.plans.annealer import Annealed, Annealer
+from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.voting import Vote, Voting
+from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
+
+_KEPT = 8
+LOG=None
+
+
+@dataclass
+class _Lineage:
+    best: Annealed
+    idle: int = 0  # runs since it last gained
+
+
+class Annealing:
+    def __init__(
+        self, layout: Layout, most_sends: int, voting: Voting, tactics: PlanTactics, random: Random
+    ) -> None:
+        self._layout, self._most_sends, self._voting = layout, most_sends, voting
+        self._tactics, self._random = tactics, random
+        self._lineages: list[_Lineage] = []
+        self._leader: tuple[int, Net] | None = None  # the cheapest seed that is right, until it is taken up
+        self._guesses: deque[Net] = deque(maxlen=_KEPT)
+
+    def add_seed(self, net: Net, price: int | None) -> None:
+        """It has a `price` if it is thought to be right, and keeps the limits."""
+        if price is None:
+            self._guesses.append(net)
+        elif not self._leader or price < self._leader[0]:
+            self._leader = price, net
+
+    def run(self, bar: Callable[[], float]) -> Iterator[tuple[Net, Charges | None] | None]:
+        """Yields after each slice, and each circuit that is cheaper than `bar`. One that is right has charges.
+
+        It ends at once if no vote is possible.
+        """
+        if not self._voting.can_vote((1 << self._layout.n) - 1):
+            return
+        tactics, random, slices = self._tactics, self._random, self._tactics.first_slices
+        annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
+        while True:
+            yield from self._take_up_leader(annealer)
+            lineage, warmth = yield from self._choose()
+            before=lineage.best
+            ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
+            if LOG: LOG(f"anneal {slices:.0f} w{warmth:.2f} {ended.vote.voters:016b} {len(ended.vote.forgeries)} {before.energy:.0f} -> {ended.energy:.0f} {ended.charges}")
+            slices = min(slices * tactics.lengthening, tactics.most_slices)
+            lineage.idle = 0 if ended.energy < lineage.best.energy else lineage.idle + 1
+            lineage.best = min(ended, lineage.best, key=lambda one: one.energy)
+            self._keep(lineage)
+            if ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar() and (
+                net := (yield from annealer.net(ended))
+            ):
+                yield net, ended.charges
+
+    def _keep(self, lineage: _Lineage) -> None:
+        others = [one for one in self._lineages if one is not lineage]
+        self._lineages = sorted([lineage, *others], key=lambda one: one.best.energy)[:_KEPT]
+
+    def _choose(self) -> Generator[None, None, tuple[_Lineage, float]]:
+        """Where the next run starts, and how warm."""
+        tactics, random, voting = self._tactics, self._random, self._voting
+        warmth = min(tactics.warmth * random.lognormvariate(0, tactics.warmth_spread), 1)
+        if len(self._lineages) < tactics.votes or random.random() < tactics.fresh_share:
+            if self._guesses and self._lineages and random.random() < tactics.guessed_share:
+                wiring = read(self._guesses.pop(), self._layout)
+                return self._start(wiring, (yield from voting.draw(wiring.likely_voters()))), warmth
+            return self._start(blank(self._layout.n), (yield from voting.draw())), 1
+        least = self._lineages[0].best.energy
+        lineage = min(
+            self._lineages,
+            key=lambda one: math.log(one.idle + 1) + (one.best.energy / least - 1) / tactics.lineage_tolerance,
+        )
+        wiring, voters = lineage.best.wiring, lineage.best.vote.voters
+        if not voters or random.random() >= tactics.revote_share:
+            return lineage, warmth
+        staying = random.sample(list(ranks(voters)), voters.bit_count())
+        vote = yield from voting.draw(staying[1:], staying[:1])
+        for old, new in zip(ranks(voters & ~vote.voters), ranks(vote.voters & ~voters), strict=False):
+            wiring = with_vote_moved(wiring, old, new)
+        return self._start(wiring, vote), warmth
+
+    def _take_up_leader(self, annealer: Annealer) -> Iterator[None]:
+        """A text does not say what its quorums are, so it takes those with which it has the fewest flaws."""
+        leader, self._leader = self._leader, None
+        if not leader or any(one.best.charges and one.best.energy <= leader[0] for one in self._lineages):
+            return
+        wiring, starts = read(leader[1], self._layout), []
+        for by_units in (False, True):
+            vote = yield from self._voting.draw(wiring.likely_voters(), by_units=by_units)
+            starts.append(self._start(wiring, vote).best._replace(energy=leader[0]))
+        if LOG: LOG(f"leader {leader[0]} {list(map(annealer.flaws,starts))}")
+        if annealer.flaws(start := min(starts, key=annealer.flaws)) <= self._tactics.cooling.most_flaws:
+            self._keep(_Lineage(start))
+
+    def _start(self, wiring: Wiring, vote: Vote) -> _Lineage:
+        return _Lineage(Annealed(vote, fitted(wiring, vote.voters, self._layout, self._random)))
