@@ -164,6 +164,7 @@ class Annealer:
         native.toll, native.flip_toll = cooling.toll * native.heat, cooling.flip_toll * native.heat
         native.weight, native.late_weight = unit * cooling.weight, unit * cooling.late_weight
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
+        native.step_toll = cooling.step_toll * native.heat
         native.starving = unit * cooling.starving
 
 

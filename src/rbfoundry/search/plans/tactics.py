@@ -77,6 +77,7 @@ class Cooling(Struct, frozen=True):
     first_heat: float = 0.23
     last_heat: float = 0.035
     toll: float = 1.5  # times the heat, for each message, or cheap ones would crowd in
+    step_toll: float = 0.1
     flip_toll: float = 1.8
 
     # native/annealer.h explains these.

@@ -17,7 +17,7 @@
 #include "flaws.h"
 
 enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 256, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
-enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, REPLAY_WORK = 40, TIMING_WORK = 50 };
+enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
 
 typedef struct {
     Scenario scenario;
@@ -60,6 +60,10 @@ static inline int pools_in_use(const Annealer *a) {
     return (a->filled + LANES - 1) / LANES;
 }
 
+static inline int replay_work(const Annealer *a) {
+    return a->network->n / 2 + a->circuit.version.steps / 16;
+}
+
 static int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
     int price = 0;
     EACH (node, nodes)
@@ -100,7 +104,7 @@ WIDE static int count_excess(Annealer *a) {
     if (!network->limit) return excess;
     Times delivered[NODES], late = {0};
     time_circuit(a->silent, &a->circuit, &a->editor.wiring, delivered);
-    a->progress->work += TIMING_WORK;
+    a->progress->work += replay_work(a);
     int shift = 31 - __builtin_clz(network->limit / LATE_SHARES | 1);
     int16_t grace = network->limit - (1 << shift) + 1;
     for (int node = 0; node < network->n; node++)
@@ -120,7 +124,7 @@ static float assess(Annealer *a, float limit) {
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
         Lanes *fired = pool->fired[!a->current];
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
-        a->progress->replays++, a->progress->work += REPLAY_WORK;
+        a->progress->replays++, a->progress->work += replay_work(a);
         EACH_LANE (lane, pool->trial) {
             pool->entry[lane].useful = a->progress->edits;
             a->stopper = (pool - a->pools) * LANES + lane;
@@ -224,7 +228,7 @@ static int time_fully(Annealer *a) {
         EACH_CLOCK (lane)
             set_clock(network, silent, lane, first + lane);
         time_circuit(silent, &a->circuit, &a->editor.wiring, delivered);
-        a->progress->work += 2 * TIMING_WORK;
+        a->progress->work += 2 * replay_work(a);
         for (int node = 0; node < network->n; node++)
             EACH_CLOCK (lane)
                 if (delivered[node].at[lane] > delay) delay = delivered[node].at[lane], slowest = first + lane;
@@ -287,7 +291,7 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
     Lanes *fired = pool->fired[a->current];
     if (has_lane(&pool->unplayed, place % LANES)) {
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
-        pool->unplayed = (Lanes){0}, a->progress->work += REPLAY_WORK;
+        pool->unplayed = (Lanes){0}, a->progress->work += replay_work(a);
     }
     Placement placement = entry_at(a, place)->scenario.placement;
     Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
@@ -314,9 +318,11 @@ static bool try_edit(Annealer *a) {
                   tactics->heat * logf(roll_unit(&a->dice));
     if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight))) return false;
     Version before = a->circuit.version;
-    progress->derived++, progress->work += DERIVE_WORK * (2 + a->circuit.words);
+    progress->derived++, progress->work += DERIVE_WORK;
     a->stopper = 0;
-    if (!derive(&a->circuit, new, edited) || assess(a, limit) > limit) {
+    bool fits = derive(&a->circuit, new, edited);
+    limit -= tactics->step_toll * (a->circuit.version.steps - before.steps);
+    if (!fits || limit < 0 || assess(a, limit) > limit) {
         if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
         return a->circuit.version = before, false;
     }
@@ -389,7 +395,7 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     if (!a) return NULL;
     memset(a, 0, sizeof *a);
     a->network = a->circuit.network = network, a->tactics = tactics, a->progress = progress;
-    a->dice.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
+    a->circuit.work = &progress->work, a->dice.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
     a->editor = (Editor){&a->circuit, &a->dice};
     a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->dice};
     for (int node = 0; node < network->n; node++) {

@@ -47,7 +47,7 @@ typedef struct {
 typedef struct {
     uint8_t edits[ODDS_TABLE]; /* an edit is drawn evenly from this table */
     float heat, again;         /* again: the odds of one more edit */
-    float toll, flip_toll; /* for each message, and each exception */
+    float toll, flip_toll, step_toll; /* for each message, each exception, and each step of a rule */
     float weight, rise; /* of a scenario: at first, and more for each period in which it wins */
     float late_weight, late_rise; /* the same for each part by which a limit is missed */
     float growth, decay; /* a share of a weight that it gains besides, and its return to the first */

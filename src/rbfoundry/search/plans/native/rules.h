@@ -70,6 +70,7 @@ typedef struct {
     Slots derived; /* those, and each node's last two */
     Slots rule_side;
     int forged_side;
+    int steps; /* of all the rules */
 } Version;
 
 typedef struct {
@@ -79,6 +80,7 @@ typedef struct {
     uint64_t used[FORGERY_WORDS], lying[FORGERY_WORDS][SLOTS], barred[FORGERY_WORDS][NODES];
     uint64_t forged[2][FORGERY_WORDS][SLOTS];
     Version version;
+    int64_t *work;
     Rule rules[SLOTS][2];
 } Circuit;
 
@@ -130,22 +132,20 @@ static bool compile(Rule *rule) {
 }
 
 /* Strikes out this pattern, which the `lanes` forge, and every larger one that any of them forges. */
-static void strike(uint64_t *table, const uint64_t *inputs, int count, unsigned pattern, uint64_t lanes) {
+static int strike(uint64_t *table, const uint64_t *inputs, int count, unsigned pattern, uint64_t lanes) {
     table[pattern / 64] &= ~one(pattern % 64);
+    int struck = 1;
     while (count--)
-        if (lanes & inputs[count]) strike(table, inputs, count, pattern | 1 << count, lanes & inputs[count]);
+        if (lanes & inputs[count]) struck += strike(table, inputs, count, pattern | 1 << count, lanes & inputs[count]);
+    return struck;
 }
 
 static void tabulate_unforged(const Circuit *circuit, Condition *when, int slot, int words) {
     for (int word = 0; word < words; word++) {
         uint64_t inputs[MOST_INPUTS], count = 0;
-        const uint64_t *forged = circuit->forged[circuit->version.forged_side][word], *lying = circuit->lying[word];
-        /* Where the node lies itself, it only matters that its fellows alone cannot set off a relay. */
-        EACH (input, when->reads) {
-            bool floods = slot % KINDS == UNIQUE && !(own(slot / KINDS) >> input & 1);
-            inputs[count++] = (forged[input] & ~lying[slot]) | (floods ? lying[input] : 0);
-        }
-        strike(when->table, inputs, count, 0, circuit->used[word]);
+        EACH (input, when->reads) /* the origin has no doubt of its own broadcast */
+            inputs[count++] = input || slot >= KINDS ? circuit->forged[circuit->version.forged_side][word][input] : 0;
+        *circuit->work += 1 + strike(when->table, inputs, count, 0, circuit->used[word]) / 8;
     }
 }
 
@@ -186,6 +186,7 @@ static bool derive_rules(Circuit *circuit, const Wiring *wiring, Slots slots) {
         else if (kind != HEARD)
             tabulate_unforged(circuit, when, slot, kind == UNIQUE ? circuit->words : circuit->honest_words);
         if (!compile(rule)) return false;
+        *circuit->work += table_words(when->reads) * (kind == FINAL ? 2 : 1);
     }
     return true;
 }
@@ -234,7 +235,7 @@ static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
     EACH (slot, live & before & slots_of(edited))
         stale |= (Slots)(reads_of(circuit, wiring, slot) != rule_at(circuit, slot)->when.reads) << slot;
     if (stale & LOCKED || !before) {
-        version->forged_side ^= 1;
+        version->forged_side ^= 1, *circuit->work += 3 * circuit->words;
         derive_rules(circuit, wiring, stale & of_kind(HEARD));
         changed = forge(circuit, 0, circuit->honest_words, live & of_kind(HEARD));
         stale |= reading(circuit, live & of_kind(AUTHENTIC), changed);
@@ -242,7 +243,11 @@ static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
         changed |= forge(circuit, circuit->honest_words, circuit->words, live & LOCKED);
     }
     stale |= reading(circuit, live & of_kind(UNIQUE), changed);
-    return derive_rules(circuit, wiring, (stale & ~LOCKED) | (stale & of_kind(UNIQUE)) << 1);
+    if (!derive_rules(circuit, wiring, (stale & ~LOCKED) | (stale & of_kind(UNIQUE)) << 1)) return false;
+    version->steps = 0;
+    EACH (slot, live)
+        version->steps += rule_at(circuit, slot)->steps;
+    return true;
 }
 
 static void set_forgeries(Circuit *circuit, const Forgery *forgeries, int honest, int count) {
