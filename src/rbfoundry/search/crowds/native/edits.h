@@ -1,0 +1,310 @@
+/* The edits of a circuit of crowds. None of them is specific to broadcast. */
+
+/* Where an edit applies: a gate, its crowd, one of its terms, and a signal that the crowd hears. */
+typedef struct {
+    Draft *draft;
+    Dice *dice;
+    int slot, crowd, term, heard;
+} Site;
+
+/* What a count does when its inputs come to stand for more messages, or for fewer. */
+typedef enum { STAY, FOLLOW, FOLLOW_BY_CHANCE, FOLLOW_IF_HIGH, FOLLOW_PARTLY, RESPONSES } Response;
+
+static inline Response draw_response(const Site *at) {
+    return roll_below(at->dice, RESPONSES);
+}
+static inline int draw_sign(Dice *dice) {
+    return 2 * roll_coin(dice) - 1;
+}
+
+/* Call it before the inputs or the sizes change. */
+static inline void respond(const Site *at, Term *T, Response response, int change) {
+    if (response == FOLLOW_BY_CHANCE) change *= roll_coin(at->dice);
+    if (response == FOLLOW_IF_HIGH) change *= T->count > at->draft->group.liars + 1;
+    if (response == FOLLOW_PARTLY) change = min(change, 0) + roll_below(at->dice, abs(change) + 1);
+    if (response != STAY) T->count = max(T->count + change, 1);
+}
+
+static inline void set_inputs(const Site *at, Term *T, Set inputs, Response response) {
+    respond(at, T, response, mass(at->draft, inputs) - mass(at->draft, T->inputs));
+    T->inputs = inputs;
+}
+
+/* In these crowds, every term that reads `signal` loses some inputs and gains others. */
+static inline bool rewire(const Site *at, Set crowds, int signal, Set lost, Set gained) {
+    Response response = draw_response(at);
+    EACH (crowd, crowds)
+        EACH (slot, gates_at(at->draft, crowd)) {
+            if (!has(at->draft->gate[slot].reads, signal)) continue;
+            Gate *gate = edit_gate(at->draft, slot);
+            EACH_TERM (T, gate)
+                if (has(T->inputs, signal)) set_inputs(at, T, (T->inputs & ~lost) | gained, response);
+        }
+    return true;
+}
+
+/* The signals that the crowd can read without another message. */
+static inline Set free_inputs(const Site *at) {
+    const Draft *draft = at->draft;
+    Set own = draft->is.size[at->crowd] == 1 ? signals_in(draft) & slots_of(at->crowd) : 0;
+    return draft->is.hears[at->crowd] | own;
+}
+static inline Set unheard(const Site *at) {
+    return signals_in(at->draft) & ~at->draft->is.hears[at->crowd];
+}
+static inline Set one_of(const Site *at, Set set) {
+    return just(pick(at->dice, set)) & set;
+}
+static inline Set some_readers(const Site *at) {
+    Set chosen = roll_coin(at->dice) ? ~(Set)0 : roll(at->dice);
+    return (readers_of(at->draft, at->heard) & chosen) | just(at->crowd);
+}
+static inline int spare_slot(const Draft *draft, int crowd) {
+    Set spare = slots_of(crowd) & ~DELIVERIES & ~draft->is.live;
+    return spare ? __builtin_ctzll(spare) : 0;
+}
+static inline int spare_crowd(const Draft *draft) {
+    return __builtin_ctzll(~(draft->is.crowds | draft->was.crowds)) % CROWDS;
+}
+static inline Term *edit_term(const Site *at) {
+    return &edit_gate(at->draft, at->slot)->term[at->term];
+}
+
+static inline bool append(Gate *gate, Term term) {
+    if (gate->terms == TERMS) return false;
+    gate->term[gate->terms++] = term;
+    return true;
+}
+
+/* Most counts are one more than the liars, all but the faulty, or a quorum. */
+static inline Term term_over(const Draft *draft, Dice *dice, Set inputs) {
+    const Group *group = &draft->group;
+    int all = mass(draft, inputs), any = 1 + roll_below(dice, all);
+    int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, any};
+    int count = counts[roll_below(dice, 4)];
+    count -= roll_chance(dice, 0.15f);
+    return (Term){inputs, count > 0 && count <= all ? count : any, roll_coin(dice)};
+}
+
+static inline Term draw_term(const Site *at) {
+    const Gate *gate = &at->draft->gate[pick(at->dice, gates_at(at->draft, at->crowd))];
+    Set all = free_inputs(at), used = gate->term[roll_below(at->dice, gate->terms)].inputs;
+    Set one = one_of(at, all), half = all & roll(at->dice);
+    Set choices[] = {at->draft->is.hears[at->crowd], all & ~one, half, one, all & ~used, used};
+    return term_over(at->draft, at->dice, choices[roll_below(at->dice, 6)]);
+}
+
+/* The gate in `slot`, as this crowd would have it if it changed places with that gate's crowd. */
+static inline Gate mirror(const Site *at, int slot) {
+    Gate gate = at->draft->gate[slot];
+    int here = at->crowd * STRIDE, there = crowd_of(slot) * STRIDE;
+    if (here && there)
+        EACH_TERM (T, &gate) {
+            Set differing = (T->inputs >> here ^ T->inputs >> there) & slots_of(0);
+            T->inputs ^= differing << here ^ differing << there;
+        }
+    return gate;
+}
+
+static inline Gate draw_gate(const Site *at, Set slots) {
+    int slot = pick(at->dice, slots);
+    Gate gate = roll_chance(at->dice, 0.3f) ? mirror(at, slot) : at->draft->gate[slot];
+    EACH_TERM (T, &gate)
+        T->inputs &= at->draft->is.live;
+    return gate;
+}
+
+/* Edits of who hears what. */
+
+static bool drop_message(const Site *at) {
+    Set left = at->draft->is.hears[at->crowd] & ~just(at->heard);
+    if (at->crowd && mass_from_others(at->draft, at->crowd, left) < at->draft->group.degree) return false;
+    return rewire(at, just(at->crowd), at->heard, just(at->heard), 0);
+}
+
+static bool add_message(const Site *at) {
+    return rewire(at, just(at->crowd), at->heard, 0, one_of(at, unheard(at)));
+}
+
+static bool swap_message(const Site *at) {
+    return rewire(at, just(at->crowd), at->heard, just(at->heard), one_of(at, unheard(at)));
+}
+
+static bool withdraw_signal(const Site *at) {
+    return rewire(at, some_readers(at), at->heard, just(at->heard), 0);
+}
+
+static bool spread_signal(const Site *at) {
+    Set gained = one_of(at, signals_in(at->draft));
+    return rewire(at, some_readers(at), at->heard, 0, gained);
+}
+
+static bool merge_signals(const Site *at) {
+    Draft *draft = at->draft;
+    Set others = signals_in(draft) & ~just(at->heard), siblings = others & gates_at(draft, crowd_of(at->heard));
+    int heir = pick(at->dice, siblings && roll_chance(at->dice, 0.7f) ? siblings : others);
+    if (has(siblings, heir) && roll_coin(at->dice))
+        EACH_TERM (T, &draft->gate[at->heard])
+            append(edit_gate(draft, heir), (Term){T->inputs, T->count, T->relay || roll_coin(at->dice)});
+    return rewire(at, readers_of(draft, at->heard), at->heard, just(at->heard), just(heir));
+}
+
+/* Any crowd gets a new signal, which some readers of an old one hear as well or instead. */
+static bool new_signal(const Site *at) {
+    Draft *draft = at->draft;
+    Site sender = {draft, at->dice, .crowd = pick(at->dice, draft->is.crowds)};
+    int slot = spare_slot(draft, sender.crowd), source = roll_below(at->dice, 3);
+    if (!slot) return false;
+    Gate gate = source == 0 && at->heard ? draft->gate[at->heard]
+                : source == 1            ? draft->gate[pick(at->dice, gates_at(draft, sender.crowd))]
+                                         : (Gate){{draw_term(&sender)}, 1};
+    if (roll_chance(at->dice, 0.3f)) gate.term[0].count += draw_sign(at->dice);
+    *edit_gate(draft, slot) = gate;
+    Set readers = roll_chance(at->dice, 0.3f) ? just(at->crowd) : some_readers(at);
+    return rewire(at, readers, at->heard, roll_chance(at->dice, 0.6f) ? just(at->heard) : 0, just(slot));
+}
+
+/* Edits of the crowds. */
+
+static bool copy_crowd(const Site *at) {
+    Draft *draft = at->draft;
+    int model = pick(at->dice, draft->is.crowds & ~just(at->crowd));
+    bool mirrored = roll_coin(at->dice);
+    if (!model || !at->crowd) return false;
+    EACH (slot, gates_at(draft, model))
+        *edit_gate(draft, at->crowd * STRIDE + slot % STRIDE) = mirrored ? mirror(at, slot) : draft->gate[slot];
+    return true;
+}
+
+/* Some of the crowd's nodes join another, and the counts over either respond. */
+static inline bool transfer(const Site *at, int to) {
+    Draft *draft = at->draft;
+    if (!at->crowd || !to) return false;
+    int size = draft->is.size[at->crowd];
+    int nodes = roll_chance(at->dice, 0.7f) ? 1 : roll_coin(at->dice) ? size : 1 + roll_below(at->dice, size);
+    Set left = slots_of(at->crowd), joined = slots_of(to);
+    Response response = draw_response(at);
+    EACH (slot, gates_in(draft)) {
+        if (!((draft->gate[slot].reads | just(slot)) & (left | joined))) continue;
+        Gate *gate = edit_gate(draft, slot);
+        EACH_TERM (T, gate)
+            respond(at, T, response, nodes * (count_of(T->inputs & joined) - count_of(T->inputs & left)));
+    }
+    resize(draft, to, draft->is.size[to] + nodes), resize(draft, at->crowd, size - nodes);
+    return true;
+}
+
+static bool move_nodes(const Site *at) {
+    return transfer(at, pick(at->dice, at->draft->is.crowds & ~just(0) & ~just(at->crowd)));
+}
+
+static bool retire_nodes(const Site *at) {
+    Draft *draft = at->draft;
+    int listeners = spare_crowd(draft), model = pick(at->dice, draft->is.crowds & ~just(0));
+    *edit_gate(draft, delivery_of(listeners)) = draft->gate[delivery_of(model)];
+    draft->is.live |= just(delivery_of(listeners));
+    return transfer(at, listeners);
+}
+
+/* The protocol stays the same, but its halves can now be edited apart. */
+static bool split_crowd(const Site *at) {
+    Draft *draft = at->draft;
+    int twin = spare_crowd(draft), size = draft->is.size[at->crowd];
+    if (!twin || size < 2) return false;
+    EACH (slot, gates_in(draft)) {
+        if (!((draft->gate[slot].reads | just(slot)) & slots_of(at->crowd))) continue;
+        Gate *gate = edit_gate(draft, slot);
+        EACH_TERM (T, gate)
+            T->inputs |= (T->inputs >> at->crowd * STRIDE & slots_of(0)) << twin * STRIDE;
+    }
+    EACH (slot, gates_at(draft, at->crowd))
+        *edit_gate(draft, twin * STRIDE + slot % STRIDE) = draft->gate[slot];
+    int nodes = roll_coin(at->dice) ? 1 : 1 + roll_below(at->dice, size - 1);
+    resize(draft, twin, nodes), resize(draft, at->crowd, size - nodes);
+    return true;
+}
+
+/* Edits of one gate. */
+
+static bool toggle_input(const Site *at) {
+    Term *T = edit_term(at);
+    Set inputs = T->inputs ^ one_of(at, free_inputs(at));
+    return set_inputs(at, T, inputs, draw_response(at)), true;
+}
+
+static bool swap_input(const Site *at) {
+    Term *T = edit_term(at);
+    Set choices = roll_chance(at->dice, 0.7f) ? free_inputs(at) : signals_in(at->draft);
+    Set gained = one_of(at, choices & ~T->inputs), lost = one_of(at, T->inputs);
+    return set_inputs(at, T, T->inputs ^ gained ^ lost, draw_response(at)), gained;
+}
+
+static bool change_count(const Site *at) {
+    return edit_term(at)->count += draw_sign(at->dice), true;
+}
+
+static bool change_like_counts(const Site *at) {
+    Term model = at->draft->gate[at->slot].term[at->term];
+    int change = draw_sign(at->dice);
+    EACH (slot, gates_in(at->draft))
+        EACH_TERM (T, &at->draft->gate[slot])
+            if (T->inputs == model.inputs && T->count == model.count)
+                edit_gate(at->draft, slot), T->count += change;
+    return true;
+}
+
+static bool toggle_relay(const Site *at) {
+    return edit_term(at)->relay ^= 1, !has(DELIVERIES, at->slot);
+}
+
+static inline bool append_or_replace(const Site *at, Term term) {
+    if (roll_coin(at->dice)) return append(edit_gate(at->draft, at->slot), term);
+    return *edit_term(at) = term, true;
+}
+
+static bool new_term(const Site *at) {
+    return append_or_replace(at, draw_term(at));
+}
+
+static bool drop_term(const Site *at) {
+    Gate *gate = edit_gate(at->draft, at->slot);
+    gate->term[at->term] = gate->term[--gate->terms];
+    return gate->terms;
+}
+
+static bool borrow_term(const Site *at) {
+    Gate gate = draw_gate(at, roll_chance(at->dice, 0.4f) ? gates_at(at->draft, at->crowd) : gates_in(at->draft));
+    Term term = gate.term[roll_below(at->dice, gate.terms)];
+    term.relay |= roll_coin(at->dice);
+    if (roll_chance(at->dice, 0.3f)) term.count += draw_sign(at->dice);
+    return append_or_replace(at, term);
+}
+
+static bool borrow_gate(const Site *at) {
+    Gate gate = draw_gate(at, gates_in(at->draft) & (has(DELIVERIES, at->slot) ? DELIVERIES : ~DELIVERIES));
+    return *edit_gate(at->draft, at->slot) = gate, true;
+}
+
+static bool shortcut(const Site *at) {
+    return append_or_replace(at, term_over(at->draft, at->dice, one_of(at, signals_in(at->draft))));
+}
+
+/* In the order of tactics.py. The first CROWD_EDITS apply to a crowd, and the others to a gate. */
+enum { CROWD_EDITS = 11 };
+static bool (*const EDITS[EDIT_KINDS])(const Site *) = {
+    drop_message, add_message,  swap_message, withdraw_signal, spread_signal, merge_signals, new_signal,
+    copy_crowd,   move_nodes,   retire_nodes, split_crowd,     toggle_input,  swap_input,    change_count,
+    change_like_counts, toggle_relay, new_term, drop_term,     borrow_term,   borrow_gate,   shortcut};
+
+/* Applies one edit somewhere among the slots of `region`. False if the result cannot be right. */
+static inline bool apply_edit(Draft *draft, Dice *dice, int kind, Set region) {
+    Set slots = region & gates_in(draft) & (kind < CROWD_EDITS ? DELIVERIES : ~draft->is.derived);
+    if (!slots) return false;
+    Site at = {draft, dice, .slot = pick(dice, slots)};
+    at.crowd = crowd_of(at.slot);
+    if (kind < CROWD_EDITS)
+        at.heard = pick(dice, draft->is.hears[at.crowd]);
+    else
+        at.term = roll_below(dice, draft->gate[at.slot].terms);
+    return EDITS[kind](&at) && draft->unsettled && settle(draft);
+}

@@ -1,0 +1,80 @@
+/* What Python sees of the walk over crowds. cffi reads this file, so it has no directives.
+
+   A crowd is a set of nodes with the same gates. It owns STRIDE slots: its signals, and last its delivery.
+   Crowd 0 is the origin, and slot 0 is its broadcast. */
+
+enum { CROWDS = 16, STRIDE = 4, SLOTS = 64, TERMS = 3, MOST_NODES = 32, MOST_MODELS = 16 };
+enum { EDIT_KINDS = 21, ODDS_TABLE = 256, UNRANKED = 1000000 };
+
+/* It holds when `count` messages have come. Each signal of `inputs` stands for one from each of its crowd. */
+typedef struct {
+    uint64_t inputs;
+    int count;
+    bool relay;
+} Term;
+
+/* It fires when any term holds. The walk works out the last two fields. */
+typedef struct {
+    Term term[TERMS];
+    int terms;
+    float price;
+    uint64_t reads;
+} Gate;
+
+typedef struct {
+    Gate gate[SLOTS];
+    uint8_t size[CROWDS]; /* 0 for a crowd that is not in use */
+    int messages, senders;
+    uint64_t traffic; /* a hash of how many nodes hear how many messages */
+} Circuit;
+
+typedef struct {
+    int liars, crashers;
+    bool uniform;
+} Model;
+
+typedef struct {
+    int n, liars, faults;
+    int degree, least_senders; /* the fewest writers of a node, and senders in all, that the theorems allow */
+    bool rings;                /* whether `next` may be used */
+    int model_count;
+    Model models[MOST_MODELS];
+} Group;
+
+/* tactics.py describes each of these. */
+typedef struct {
+    float heat, again, wrong, flaw, basic_flaw, late_flaw, slack, pull, promotion;
+    float anchor_gap, patience, probes, audits, audit_states, suspects;
+    float signal_term, delivery_term, input, relay, low_count, relay_count, forward;
+    float crowd, signal, sender, outsize, broadcast_reader, echo_reader, excess, excess_squared;
+    float climb_edits, more_crowds, more_signals, more_terms, more_inputs;
+} Tactics;
+
+/* Python writes the first group of fields, and the walk the others. */
+typedef struct {
+    Tactics tactics;
+    uint8_t edits[ODDS_TABLE];
+    int most_steps; /* 0 for no limit */
+    int drift_to;   /* messages that the walk is pulled to; 0 to descend */
+
+    const Circuit *best; /* the cheapest since the start that is not known to be wrong */
+    int rank;            /* its messages and its toll for senders; UNRANKED if there is none */
+    int steps;           /* of the best, once it is proved */
+    int64_t clock, gained; /* the work done in all, and when the rank last fell */
+    int64_t tried, accepted, replays, states, attacks;
+} Panel;
+
+typedef enum { REFUTED, PENDING, SURVIVED } Proof;
+typedef struct Walk Walk;
+
+typedef struct {
+    Walk *(*create)(const Group *group, Panel *panel, uint64_t seed);
+    void (*destroy)(Walk *walk);
+    bool (*start)(Walk *walk, const Circuit *circuit);
+    bool (*climb)(Walk *walk, int nodes, int work);
+    void (*run)(Walk *walk, int work);
+    Proof (*prove)(Walk *walk, int work, int states);
+} Kernel;
+
+/* The fastest that this machine can run with vectors of up to so many bytes. All give the same results. */
+const Kernel *kernel_for(int vector_bytes);

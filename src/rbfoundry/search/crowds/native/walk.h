@@ -1,0 +1,246 @@
+/* Anneals one circuit. An edit must pass the pool of attacks, or pay for those that beat it.
+
+   Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones.
+   A circuit that survives is the anchor, to which the walk goes back if it stays wrong. The trail holds the
+   anchors that were cheaper than all before them, since an anchor can turn out to be wrong too. */
+
+enum { TRAIL = 16, STATES_AN_EDIT = 8, PROBE_WORK = 3 };
+
+struct Walk {
+    Pool pool;
+    Refuter refuter;
+    Draft draft;
+    Circuit anchor, trail[TRAIL]; /* the first of the trail is the start, which has no rank */
+    int ranks[TRAIL], depth;
+    Order order;
+    Dice dice;
+    Panel *panel;
+    int messages;
+    float shape, penalty;
+    int64_t anchored, wronged; /* when it last was at an anchor, and when it last was not known to be wrong */
+    bool has_moved, is_proving;
+    Placements unproved;
+};
+
+static inline bool is_grounded(const Walk *walk) {
+    return walk->anchor.senders;
+}
+
+/* What the pool's attacks add to the price, or infinity if that is over `allowance`. */
+static float penalty_for(Walk *walk, const Order *order, float allowance) {
+    Panel *panel = walk->panel;
+    const Tactics *tactics = &panel->tactics;
+    Pool *pool = &walk->pool;
+    float flaws = 0, most_flaws = allowance > tactics->wrong ? (allowance - tactics->wrong) / tactics->flaw : 0;
+    for (int first = 0; first < max(pool->filled, 1); first += LANES) {
+        int enough = most_flaws - flaws < LANES ? most_flaws - flaws : LANES;
+        Outcome outcome = replay(&walk->draft, order, &pool->blocks[first / LANES], panel->most_steps, enough);
+        panel->replays++, panel->clock++;
+        if (!outcome.beaten) continue;
+        flaws += count_of(outcome.beaten) + tactics->basic_flaw * (outcome.basic != 0) +
+                 tactics->late_flaw * (outcome.late != 0);
+        int place = first + __builtin_ctzll(outcome.beaten);
+        if (count_of(outcome.beaten) <= 2) pool->needed[place] = panel->clock;
+        if (flaws <= most_flaws) continue;
+        if (first && !walk->penalty && roll_chance(&walk->dice, tactics->promotion))
+            promote(pool, &walk->dice, place, panel->clock);
+        return INFINITY;
+    }
+    return flaws ? tactics->wrong + tactics->flaw * flaws : 0;
+}
+
+/* A saving counts only up to the slack, or a circuit with nothing left of it would be worth its flaws. */
+static inline float price_messages(const Walk *walk, int messages) {
+    const Panel *panel = walk->panel;
+    if (panel->drift_to || !is_grounded(walk)) return panel->tactics.pull * abs(messages - panel->drift_to);
+    return max(messages, walk->anchor.messages - (int)panel->tactics.slack);
+}
+
+static void assess(Walk *walk) {
+    sort_signals(&walk->draft, &walk->order);
+    walk->shape = price_shape(&walk->draft, &walk->messages);
+    walk->penalty = penalty_for(walk, &walk->order, INFINITY);
+}
+
+/* One edit, or several that are often in one crowd. */
+static inline bool draw_edits(Walk *walk) {
+    Draft *draft = &walk->draft;
+    Dice *dice = &walk->dice;
+    for (Set region = ~(Set)0;;) {
+        Set crowds = draft->is.crowds;
+        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region)) return false;
+        Set born = draft->is.crowds & ~crowds;
+        if (!roll_chance(dice, born ? 0.8f : draft->tactics->again)) return is_changed(draft);
+        region = born              ? slots_of(__builtin_ctzll(born))
+                 : roll_coin(dice) ? slots_of(crowd_of(pick(dice, draft->touched)))
+                                   : ~(Set)0;
+    }
+}
+
+static inline bool accepts_edits(Walk *walk) {
+    Draft *draft = &walk->draft;
+    int messages;
+    float shape = price_shape(draft, &messages);
+    float allowance = price_messages(walk, walk->messages) - price_messages(walk, messages) + walk->shape - shape +
+                      walk->penalty - draft->tactics->heat * logf(roll_unit(&walk->dice));
+    if (allowance < 0) return false;
+    EACH (child, draft->is.crowds & ~draft->was.crowds)
+        EACH (parent, draft->was.crowds)
+            if (draft->is.size[parent] < draft->was.size[parent]) inherit(&walk->pool, draft, parent, child);
+    Order order = walk->order;
+    if (draft->is.live != draft->was.live) sort_signals(draft, &order);
+    float penalty = penalty_for(walk, &order, allowance);
+    if (penalty > allowance) return false;
+    sort_signals(draft, &walk->order);
+    walk->messages = messages, walk->shape = shape, walk->penalty = penalty;
+    return true;
+}
+
+static void try_edit(Walk *walk) {
+    walk->panel->tried++, walk->panel->clock++;
+    begin_edit(&walk->draft);
+    if (draw_edits(walk) && accepts_edits(walk))
+        walk->has_moved = true, walk->panel->accepted++;
+    else
+        undo_edit(&walk->draft);
+}
+
+static void learn(Walk *walk, const Block *block, int lane) {
+    remember(&walk->pool, &walk->dice, block, lane, walk->panel->clock);
+    walk->penalty = penalty_for(walk, &walk->order, INFINITY), walk->panel->attacks++;
+}
+
+static bool is_refuted(Walk *walk, const Placement *placement, int states) {
+    Refuter *refuter = &walk->refuter;
+    Panel *panel = walk->panel;
+    refuter->states = states;
+    bool refuted = refute(refuter, placement, panel->most_steps, &panel->steps);
+    states -= refuter->states;
+    panel->states += states, panel->clock += 1 + states / STATES_AN_EDIT;
+    if (refuted) learn(walk, &refuter->leaves, refuter->found);
+    return refuted;
+}
+
+static bool survives_audit(Walk *walk) {
+    const Draft *draft = &walk->draft;
+    const Tactics *tactics = draft->tactics;
+    Dice *dice = &walk->dice;
+    for (int probe = 0; probe < tactics->probes; probe++) {
+        mutate(&walk->pool, draft, dice), walk->panel->clock += PROBE_WORK;
+        Set beaten = replay(draft, &walk->order, &walk->pool.mutants, walk->panel->most_steps, 0).beaten;
+        if (beaten) return learn(walk, &walk->pool.mutants, pick(dice, beaten)), false;
+    }
+    index_circuit(&walk->refuter);
+    for (int audit = 0; audit < 2 * tactics->audits; audit++) {
+        bool at_origin = audit % 2;
+        Placement at = at_origin && roll_chance(dice, tactics->suspects)
+                           ? recall_placement(&walk->pool, draft, dice)
+                           : no_faults(&draft->group.models[roll_below(dice, draft->group.model_count)]);
+        complete_placement(&at, draft, dice, at_origin);
+        if (is_refuted(walk, &at, tactics->audit_states)) return false;
+    }
+    return true;
+}
+
+static inline int rank_of(const Walk *walk) {
+    return walk->panel->drift_to ? UNRANKED + 1 : walk->messages + (int)toll_for_senders(&walk->draft);
+}
+
+static void set_depth(Walk *walk, int depth) {
+    walk->depth = depth, walk->panel->best = &walk->trail[depth], walk->panel->rank = walk->ranks[depth];
+}
+
+static void drop_anchor(Walk *walk) {
+    Panel *panel = walk->panel;
+    int rank = rank_of(walk), depth = walk->depth;
+    save(&walk->draft, &walk->anchor), walk->anchored = panel->clock, walk->has_moved = false;
+    if (rank > panel->rank) return;
+    if (rank < panel->rank) depth++, panel->gained = panel->clock;
+    if (depth == TRAIL)
+        for (depth = 1; depth < TRAIL / 2; depth++)
+            walk->trail[depth] = walk->trail[2 * depth + 1], walk->ranks[depth] = walk->ranks[2 * depth + 1];
+    walk->trail[depth] = walk->anchor, walk->ranks[depth] = rank;
+    set_depth(walk, depth);
+}
+
+static void go_to(Walk *walk, const Circuit *circuit) {
+    load(&walk->draft, circuit), assess(walk);
+    walk->anchored = walk->wronged = walk->panel->clock, walk->has_moved = false;
+}
+
+/* To the end of the trail, once that has lost what has turned out to be wrong. */
+static void retreat(Walk *walk) {
+    for (;; set_depth(walk, walk->depth - 1)) {
+        go_to(walk, walk->panel->best);
+        if (!walk->depth || (!walk->penalty && survives_audit(walk))) break;
+    }
+    save(&walk->draft, &walk->anchor), walk->has_moved = !walk->depth;
+}
+
+/* From the draft, which may be wrong. */
+static void begin(Walk *walk) {
+    save(&walk->draft, walk->trail), set_depth(walk, 0);
+    walk->anchor.senders = 0, walk->panel->gained = walk->panel->clock;
+    walk->has_moved = true, walk->is_proving = false;
+}
+
+static bool start(Walk *walk, const Circuit *circuit) {
+    if (!load(&walk->draft, circuit)) return false;
+    return begin(walk), true;
+}
+
+static void run(Walk *walk, int work) {
+    Panel *panel = walk->panel;
+    const Tactics *tactics = &panel->tactics;
+    EACH (slot, gates_in(&walk->draft))
+        walk->draft.gate[slot].price = price_gate(&walk->draft, slot);
+    assess(walk), walk->is_proving = false;
+    for (int64_t end = panel->clock + work; panel->clock < end; try_edit(walk))
+        if (!walk->penalty) {
+            bool is_due = walk->has_moved && (panel->clock - walk->anchored > tactics->anchor_gap ||
+                                              !is_grounded(walk) || rank_of(walk) < panel->rank);
+            if (is_due && survives_audit(walk)) drop_anchor(walk);
+            walk->wronged = panel->clock;
+        } else if (is_grounded(walk) && panel->clock - walk->wronged > tactics->patience) {
+            go_to(walk, &walk->anchor);
+            if (walk->penalty) retreat(walk);
+        }
+}
+
+/* Searches for attacks on the best circuit, with up to `states` under each placement. A later call goes on
+   where a PENDING one stopped. After REFUTED the best is an earlier circuit. */
+static Proof prove(Walk *walk, int work, int states) {
+    Placements *unproved = &walk->unproved;
+    Panel *panel = walk->panel;
+    if (!walk->is_proving) {
+        go_to(walk, panel->best), index_circuit(&walk->refuter);
+        list_placements(unproved, &walk->draft, &walk->dice);
+        walk->is_proving = true, panel->steps = 0, panel->clock += unproved->count / STATES_AN_EDIT;
+    }
+    bool refuted = walk->penalty;
+    for (int64_t end = panel->clock + work; !refuted && unproved->count && panel->clock < end;) {
+        Placement *next = &unproved->list[roll_below(&walk->dice, unproved->count)];
+        refuted = is_refuted(walk, next, states);
+        *next = unproved->list[--unproved->count];
+    }
+    walk->is_proving = !refuted && unproved->count;
+    if (refuted) set_depth(walk, max(walk->depth - 1, 0)), retreat(walk);
+    return refuted ? REFUTED : unproved->count ? PENDING : SURVIVED;
+}
+
+static Walk *create(const Group *group, Panel *panel, uint64_t seed) {
+    Walk *walk = aligned_alloc(_Alignof(Walk), sizeof(Walk));
+    if (!walk) return NULL;
+    memset(walk, 0, (char *)&walk->unproved - (char *)walk); /* most of that list is never touched */
+    walk->panel = panel, walk->dice = (Dice){seed}, walk->ranks[0] = UNRANKED;
+    walk->draft.group = *group, walk->draft.tactics = &panel->tactics;
+    walk->refuter.draft = &walk->draft, walk->refuter.order = &walk->order, walk->refuter.dice = &walk->dice;
+    for (int index = 0; index < NOISE + LANES; index++)
+        walk->pool.noise[index] = roll(&walk->dice);
+    set_depth(walk, 0);
+    return walk;
+}
+
+static void destroy(Walk *walk) {
+    free(walk);
+}
