@@ -4,10 +4,11 @@
 
 enum { MOST_DRAWN_CROWDS = 4, MOST_DRAWN_SIGNALS = 5 };
 
-static inline Gate random_gate(const Draft *draft, Dice *dice, int previous, Set signals) {
+static inline Gate random_gate(const Draft *draft, Dice *dice, int previous, int own, Set signals) {
     Gate gate = {0};
     do {
         Set inputs = just(gate.terms || roll_chance(dice, 0.15f) ? pick(dice, signals) : previous);
+ if (gate.terms && own && roll_chance(dice, draft->tactics->feedback)) inputs = just(own);
         while (roll_chance(dice, draft->tactics->more_inputs))
             inputs |= just(pick(dice, signals));
         append(&gate, term_over(draft, dice, inputs));
@@ -32,8 +33,8 @@ static bool random_circuit(Draft *draft, Dice *dice, int nodes) {
         if (slot) chain[++length] = slot, signals |= just(slot);
     }
     for (int link = 1; link <= length; link++)
-        *edit_gate(draft, chain[link]) = random_gate(draft, dice, chain[link - 1], signals);
-    Gate delivery = random_gate(draft, dice, chain[length], signals);
+        *edit_gate(draft, chain[link]) = random_gate(draft, dice, chain[link - 1], chain[link], signals);
+    Gate delivery = random_gate(draft, dice, chain[length], 0, signals);
     EACH (crowd, draft->is.crowds)
         *edit_gate(draft, delivery_of(crowd)) = crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, 1}}, 1};
     return settle(draft);
@@ -52,7 +53,8 @@ static bool climb(Walk *walk, int nodes, int work) {
         walk->shape = price_shape(&walk->draft, &walk->messages);
         for (int idle = 0; idle < tactics->climb_edits; idle++, try_edit(walk)) {
             if (walk->penalty < lowest) lowest = walk->penalty, idle = 0;
-            if (!walk->penalty && survives_audit(walk)) return begin(walk), drop_anchor(walk), true;
+            if (!walk->penalty) begin(walk), try_anchor(walk);
+            if (is_grounded(walk)) return true;
         }
     }
     return false;

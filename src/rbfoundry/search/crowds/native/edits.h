@@ -76,12 +76,13 @@ static inline bool append(Gate *gate, Term term) {
     return true;
 }
 
-/* Most counts are one more than the liars, all but the faulty, or a quorum. */
+/* Most counts are one more than the liars, all but the faulty, a quorum, or between the first two. */
 static inline Term term_over(const Draft *draft, Dice *dice, Set inputs) {
     const Group *group = &draft->group;
     int all = mass(draft, inputs), any = 1 + roll_below(dice, all);
-    int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, any};
-    int count = counts[roll_below(dice, 4)];
+    int safe = group->liars + 1 + roll_below(dice, max(all - group->faults - group->liars, 1));
+    int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, safe, any};
+    int count = counts[roll_below(dice, 9) / 2];
     count -= roll_chance(dice, 0.15f);
     return (Term){inputs, count > 0 && count <= all ? count : any, roll_coin(dice)};
 }

@@ -29,9 +29,9 @@ typedef struct {
     Row field[FIELDS];
 } Block;
 
-/* The lanes that beat a circuit, and those of them that break validity or integrity, or the limit on steps. */
+/* The lanes that beat a circuit, and those of them that break validity or integrity, consistency, or the limit on steps. */
 typedef struct {
-    Set beaten, basic, late;
+    Set beaten, basic, split, late;
 } Outcome;
 
 typedef struct {
@@ -207,7 +207,8 @@ __attribute__((flatten)) static Outcome replay(const Draft *draft, const Order *
         }
         zero |= crashed[part];
         outcome.basic |= true_lanes((one & ~-run->liars[0]) | (starved & -run->correct[0])) << part * WIDTH;
-        outcome.beaten |= outcome.basic | true_lanes(one & zero) << part * WIDTH;
+        outcome.split |= true_lanes(one & zero) << part * WIDTH;
+ outcome.beaten = outcome.basic | outcome.split;
         doubtful |= true_lanes(zero & starved) << part * WIDTH;
     }
     if (count_of(outcome.beaten) <= enough && doubtful & ~outcome.beaten)

@@ -1,16 +1,17 @@
 /* Anneals one circuit. An edit must pass the pool of attacks, or pay for those that beat it.
 
    Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones.
-   A circuit that survives is the anchor, to which the walk goes back if it stays wrong. The trail holds the
-   anchors that were cheaper than all before them, since an anchor can turn out to be wrong too. */
+   A circuit that survives is the anchor, to which the walk goes back if it stays wrong. Some anchors also get
+   a proof, which is a longer search. The trail holds those that were cheaper than all before them, since even
+   they can turn out to be wrong. */
 
-enum { TRAIL = 16, STATES_AN_EDIT = 8, PROBE_WORK = 3 };
+enum { TRAIL = 8, STATES_AN_EDIT = 8, PROBE_WORK = 3 };
 
 struct Walk {
     Pool pool;
     Refuter refuter;
     Draft draft;
-    Circuit anchor, trail[TRAIL]; /* the first of the trail is the start, which has no rank */
+    Circuit anchor, proved, trail[TRAIL]; /* the first of the trail is the start, which has no rank */
     int ranks[TRAIL], depth;
     Order order;
     Dice dice;
@@ -18,6 +19,7 @@ struct Walk {
     int messages;
     float shape, penalty;
     int64_t anchored, wronged; /* when it last was at an anchor, and when it last was not known to be wrong */
+    int64_t rested;            /* when the next proof is due */
     bool has_moved, is_proving;
     Placements unproved;
 };
@@ -38,7 +40,7 @@ static float penalty_for(Walk *walk, const Order *order, float allowance) {
         panel->replays++, panel->clock++;
         if (!outcome.beaten) continue;
         flaws += count_of(outcome.beaten) + tactics->basic_flaw * (outcome.basic != 0) +
-                 tactics->late_flaw * (outcome.late != 0);
+                 tactics->split_flaw * (outcome.split != 0) + tactics->late_flaw * (outcome.late != 0);
         int place = first + __builtin_ctzll(outcome.beaten);
         if (count_of(outcome.beaten) <= 2) pool->needed[place] = panel->clock;
         if (flaws <= most_flaws) continue;
@@ -150,31 +152,63 @@ static void set_depth(Walk *walk, int depth) {
     walk->depth = depth, walk->panel->best = &walk->trail[depth], walk->panel->rank = walk->ranks[depth];
 }
 
-static void drop_anchor(Walk *walk) {
-    Panel *panel = walk->panel;
-    int rank = rank_of(walk), depth = walk->depth;
-    save(&walk->draft, &walk->anchor), walk->anchored = panel->clock, walk->has_moved = false;
-    if (rank > panel->rank) return;
-    if (rank < panel->rank) depth++, panel->gained = panel->clock;
+/* The two halves of a search for attacks on the draft, with up to `states` under each placement. */
+static void begin_proof(Walk *walk) {
+    index_circuit(&walk->refuter), list_placements(&walk->unproved, &walk->draft, &walk->dice);
+    walk->panel->steps = 0, walk->panel->clock += walk->unproved.count / STATES_AN_EDIT;
+}
+
+static Proof continue_proof(Walk *walk, int work, int states) {
+    Placements *unproved = &walk->unproved;
+    for (int64_t end = walk->panel->clock + work; unproved->count && walk->panel->clock < end;) {
+        Placement *next = &unproved->list[roll_below(&walk->dice, unproved->count)];
+        if (is_refuted(walk, next, states)) return REFUTED;
+        *next = unproved->list[--unproved->count];
+    }
+    return unproved->count ? PENDING : SURVIVED;
+}
+
+static void extend_trail(Walk *walk, int rank) {
+    int depth = walk->depth;
+    if (rank < walk->panel->rank) depth++, walk->panel->gained = walk->panel->clock;
     if (depth == TRAIL)
         for (depth = 1; depth < TRAIL / 2; depth++)
             walk->trail[depth] = walk->trail[2 * depth + 1], walk->ranks[depth] = walk->ranks[2 * depth + 1];
-    walk->trail[depth] = walk->anchor, walk->ranks[depth] = rank;
+    walk->trail[depth] = walk->proved, walk->ranks[depth] = rank;
     set_depth(walk, depth);
+}
+
+static void try_anchor(Walk *walk) {
+    Panel *panel = walk->panel;
+    const Tactics *tactics = &panel->tactics;
+    if (!survives_audit(walk)) return;
+    int rank = rank_of(walk);
+    if (rank < panel->rank || panel->clock >= walk->rested || !is_grounded(walk)) {
+        int64_t began = panel->clock;
+        begin_proof(walk);
+        if (continue_proof(walk, tactics->proof_work, tactics->proof_states) == REFUTED) return;
+        walk->rested = panel->clock + (int)(tactics->proof_rest * (panel->clock - began));
+        save(&walk->draft, &walk->proved);
+        if (rank <= panel->rank) extend_trail(walk, rank);
+    }
+    save(&walk->draft, &walk->anchor), walk->anchored = panel->clock, walk->has_moved = false;
 }
 
 static void go_to(Walk *walk, const Circuit *circuit) {
     load(&walk->draft, circuit), assess(walk);
-    walk->anchored = walk->wronged = walk->panel->clock, walk->has_moved = false;
+    walk->anchored = walk->wronged = walk->panel->clock, walk->has_moved = !is_grounded(walk);
 }
 
-/* To the end of the trail, once that has lost what has turned out to be wrong. */
+/* To the newest circuit that has not turned out to be wrong, or else to the start. */
 static void retreat(Walk *walk) {
-    for (;; set_depth(walk, walk->depth - 1)) {
-        go_to(walk, walk->panel->best);
-        if (!walk->depth || (!walk->penalty && survives_audit(walk))) break;
+    go_to(walk, &walk->anchor);
+    if (!walk->penalty) return;
+    for (go_to(walk, &walk->proved); walk->penalty;) {
+        walk->proved = *walk->panel->best, go_to(walk, &walk->proved);
+        if (!walk->depth) break;
+        if (walk->penalty) set_depth(walk, walk->depth - 1);
     }
-    save(&walk->draft, &walk->anchor), walk->has_moved = !walk->depth;
+    walk->anchor = walk->proved;
 }
 
 /* From the draft, which may be wrong. */
@@ -199,33 +233,21 @@ static void run(Walk *walk, int work) {
         if (!walk->penalty) {
             bool is_due = walk->has_moved && (panel->clock - walk->anchored > tactics->anchor_gap ||
                                               !is_grounded(walk) || rank_of(walk) < panel->rank);
-            if (is_due && survives_audit(walk)) drop_anchor(walk);
+            if (is_due) try_anchor(walk);
             walk->wronged = panel->clock;
         } else if (is_grounded(walk) && panel->clock - walk->wronged > tactics->patience) {
-            go_to(walk, &walk->anchor);
-            if (walk->penalty) retreat(walk);
+            retreat(walk);
         }
 }
 
-/* Searches for attacks on the best circuit, with up to `states` under each placement. A later call goes on
-   where a PENDING one stopped. After REFUTED the best is an earlier circuit. */
+/* A proof of the best circuit. A later call goes on where a PENDING one stopped. After REFUTED the best is an
+   earlier circuit. */
 static Proof prove(Walk *walk, int work, int states) {
-    Placements *unproved = &walk->unproved;
-    Panel *panel = walk->panel;
-    if (!walk->is_proving) {
-        go_to(walk, panel->best), index_circuit(&walk->refuter);
-        list_placements(unproved, &walk->draft, &walk->dice);
-        walk->is_proving = true, panel->steps = 0, panel->clock += unproved->count / STATES_AN_EDIT;
-    }
-    bool refuted = walk->penalty;
-    for (int64_t end = panel->clock + work; !refuted && unproved->count && panel->clock < end;) {
-        Placement *next = &unproved->list[roll_below(&walk->dice, unproved->count)];
-        refuted = is_refuted(walk, next, states);
-        *next = unproved->list[--unproved->count];
-    }
-    walk->is_proving = !refuted && unproved->count;
-    if (refuted) set_depth(walk, max(walk->depth - 1, 0)), retreat(walk);
-    return refuted ? REFUTED : unproved->count ? PENDING : SURVIVED;
+    if (!walk->is_proving) go_to(walk, walk->panel->best), begin_proof(walk);
+    Proof proof = walk->penalty ? REFUTED : continue_proof(walk, work, states);
+    walk->is_proving = proof == PENDING;
+    if (proof == REFUTED) set_depth(walk, max(walk->depth - 1, 0));
+    return proof;
 }
 
 static Walk *create(const Group *group, Panel *panel, uint64_t seed) {
