@@ -1,4 +1,4 @@
-"""What a search is asked for and what it hands back. Plain data: importing this loads no numpy."""
+"""What a search is asked for and what it hands back. Plain data: importing this loads no search."""
 
 from msgspec import Struct, field
 

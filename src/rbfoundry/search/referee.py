@@ -6,14 +6,11 @@ to the ledger. So an improvement that nobody awaits is held back for a moment, i
 
 import math
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from random import Random
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol
-from rbfoundry.core.trace import Trace
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import cost, floodable
@@ -30,7 +27,6 @@ FAILURE_SECONDS = 60.0
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
 _CHECK_STATES = 1_000_000
-_SHORT_CHECK_STATES = 20_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,12 +56,16 @@ class Referee:
         self.front.points.pop(source, None)
         self._oversized.pop(source, None)
 
+    def wants(self, messages: int, steps: int) -> bool:
+        """Whether `offer` would keep a candidate of this cost."""
+        if not self.front.wants(messages, steps) or (messages, steps) in self._oversized.values():
+            return False
+        return not any(held.messages <= messages and held.steps <= steps for held in self._held)
+
     def offer(self, candidate: Candidate) -> None:
         """It takes the place of those that it beats, and is due when the first of them was."""
         messages, steps = candidate.messages, candidate.steps
-        if not self.front.wants(messages, steps) or (messages, steps) in self._oversized.values():
-            return
-        if any(held.messages <= messages and held.steps <= steps for held in self._held):
+        if not self.wants(messages, steps):
             return
         beaten = [held for held in self._held if messages <= held.messages and steps <= held.steps]
         due = min(
@@ -87,17 +87,6 @@ class Referee:
                 if wanted and not self._judge(held):
                     held.refuted()
 
-    def refutation(self, protocol: Protocol) -> tuple[Trace, Model] | None:
-        """What a short check finds against a protocol for a group of any size."""
-        if len(protocol.rules) > MAX_RULES or any(len(rule.tests) > MAX_TESTS for rule in protocol.rules):
-            return None
-        with suppress(InputError):
-            form = canonical(protocol)
-            last = self._verdicts(form, _SHORT_CHECK_STATES)[-1]
-            if last.trace is not None:
-                return form.trace_from_canonical(last.trace), last.model
-        return None
-
     def _judge(self, candidate: Candidate) -> bool:
         """False if it is wrong, or cannot be served."""
         models = self._goal.models
@@ -108,7 +97,7 @@ class Referee:
             form = canonical(parse(source, models[0]))
             if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
                 return False
-            outcome = self._verdicts(form, _CHECK_STATES)[-1].outcome
+            outcome = self._verdicts(form)[-1].outcome
         except InputError:  # It is past a limit of the language.
             return False
         if outcome is Outcome.FAILED or not self.front.wants(messages, steps):
@@ -128,13 +117,13 @@ class Referee:
             return 0
         return min(_POLISH_SHARE * self.clock, _MOST_POLISH_SECONDS)
 
-    def _verdicts(self, form: Canonical, states: int) -> list[Verdict]:
+    def _verdicts(self, form: Canonical) -> list[Verdict]:
         """Under each model, up to the first that is not a pass."""
         verdicts = []
-        for model in self._goal.for_group(form.protocol.n).models:
+        for model in self._goal.models:
             key = form.key(model)
             verdicts.append(
-                self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
+                self._check(form.protocol, model, max_states=_CHECK_STATES, seconds=_CHECK_SECONDS, key=key)
             )
             if (
                 verdicts[-1].outcome is Outcome.FAILED

@@ -52,6 +52,11 @@ class Explorer:
     def work(self) -> int:
         return int(self._walk.panel.clock + self._climber.panel.clock + self._work_below)
 
+    @property
+    def climbed_steps(self) -> int:
+        """Of the circuit at which the last climb arrived."""
+        return int(self._climber.panel.steps)
+
     def step(self) -> int:
         """Returns its work."""
         before = self.work
@@ -184,7 +189,8 @@ class Explorer:
                 return False
             if answer := best.circuit.resized(n, self._random):
                 client.take(answer, messages, walk.panel.steps, partial(self.archive.remove, best))
-        self.archive.add(best, best.messages - surplus)
+        if best.senders <= n + self._faults:
+            self.archive.add(best, best.messages - surplus)
         return True
 
 

@@ -163,7 +163,7 @@ static inline float price_gate(const Draft *draft, int slot) {
            tactics->forward * (lowest == 1);
 }
 
-/* Drops the terms that can never hold or that another implies, and makes no relay floodable. */
+/* Drops the terms that can never hold, that another implies or that repeat the broadcast, and makes no relay floodable. */
 static inline void normalize(Draft *draft, int slot, Set present) {
     Gate *gate = &draft->gate[slot];
     int crowd = crowd_of(slot), size = draft->is.size[crowd];
@@ -171,7 +171,8 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     for (int index = gate->terms; index--;) {
         Term *T = &gate->term[index];
         T->inputs &= present;
-        if (T->count < 1 || T->count > mass(draft, T->inputs))
+        bool is_broadcast = slot < delivery_of(0) && T->count == 1 && T->inputs & BROADCAST;
+        if (T->count < 1 || T->count > mass(draft, T->inputs) || is_broadcast)
             *T = gate->term[--gate->terms];
         else if (T->relay)
             T->relay = draft->group.liars && !has(DELIVERIES, slot) && !liars_suffice(draft, crowd, T);
@@ -191,7 +192,8 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     draft->is.live = (draft->is.live & ~just(slot)) | (Set)(gate->terms > 0) << slot;
 }
 
-/* False if the crowd has too few writers (docs/bounds.md, Theorem 1). With just enough messages, any that
+/* False if the crowd has too few writers (docs/bounds.md, Theorem 1), or if faulty ones can plainly forge or
+   withhold its delivery. With just enough messages, any that
    outnumber the liars must make it deliver, so its delivery is written for it. */
 static inline bool wire(Draft *draft, int crowd) {
     const Group *group = &draft->group;
@@ -210,6 +212,13 @@ static inline bool wire(Draft *draft, int crowd) {
         is->live |= just(delivery), is->derived |= (Set)!for_signals << delivery;
     }
     is->hears[crowd] = for_signals | for_delivery;
+    if (crowd && group->n > 2) {
+        const Gate *gate = &draft->gate[delivery];
+        EACH_TERM (T, gate)
+            if (T->count <= group->liars && liars_suffice(draft, crowd, T)) return false;
+        int silent = min(group->faults, mass_from_others(draft, crowd, for_delivery & ~slots_of(0)));
+        if (gate->terms == 1 && gate->term[0].count > mass(draft, for_delivery) - silent) return false;
+    }
     return for_delivery &&
            (!crowd || mass_from_others(draft, crowd, first_of_each_crowd(heard)) >= group->degree);
 }

@@ -5,6 +5,7 @@ typedef struct {
     Draft *draft;
     Dice *dice;
     int slot, crowd, term, heard;
+    Set favoured; /* signals that are drawn before any others */
 } Site;
 
 /* What a count does when its inputs come to stand for more messages, or for fewer. */
@@ -53,7 +54,7 @@ static inline Set unheard(const Site *at) {
     return signals_in(at->draft) & ~at->draft->is.hears[at->crowd];
 }
 static inline Set one_of(const Site *at, Set set) {
-    return just(pick(at->dice, set)) & set;
+    return just(pick(at->dice, set & at->favoured ? set & at->favoured : set)) & set;
 }
 static inline Set some_readers(const Site *at) {
     Set chosen = roll_coin(at->dice) ? ~(Set)0 : roll(at->dice);
@@ -163,6 +164,29 @@ static bool new_signal(const Site *at) {
     *edit_gate(draft, slot) = gate;
     Set readers = roll_chance(at->dice, 0.3f) ? just(at->crowd) : some_readers(at);
     return rewire(at, readers, at->heard, roll_chance(at->dice, 0.6f) ? just(at->heard) : 0, just(slot));
+}
+
+/* The crowd comes to hear about as few messages as it may, and does everything on any that outnumber the liars.
+   They are those that another crowd hears, or any, or new signals that say that their sender has delivered. */
+static bool hear_least(const Site *at) {
+    Draft *draft = at->draft;
+    Dice *dice = at->dice;
+    Set heard = 0, left = signals_in(draft) & ~slots_of(at->crowd);
+    Set preferred = draft->is.hears[pick(dice, draft->is.crowds)];
+    bool is_told = roll_chance(dice, 0.3f);
+    while (left && mass(draft, heard) < draft->group.degree) {
+        int signal = pick(dice, left & preferred ? left & preferred : left), sender = crowd_of(signal);
+        if (is_told && sender && spare_slot(draft, sender))
+            *edit_gate(draft, signal = spare_slot(draft, sender)) = draft->gate[delivery_of(sender)];
+        heard |= just(signal), left &= ~slots_of(sender);
+    }
+    EACH (slot, gates_at(draft, at->crowd)) {
+        Gate gate = {{{heard, draft->group.liars + 1, true}}, 1};
+        EACH_TERM (T, &draft->gate[slot])
+            if (!(T->inputs & ~heard & ~BROADCAST)) append(&gate, *T);
+        *edit_gate(draft, slot) = gate;
+    }
+    return true;
 }
 
 /* Edits of the crowds. */
@@ -291,20 +315,20 @@ static bool shortcut(const Site *at) {
 }
 
 /* In the order of tactics.py. The first CROWD_EDITS apply to a crowd, and the others to a gate. */
-enum { CROWD_EDITS = 11 };
+enum { CROWD_EDITS = 12 };
 static bool (*const EDITS[EDIT_KINDS])(const Site *) = {
-    drop_message, add_message,  swap_message, withdraw_signal, spread_signal, merge_signals, new_signal,
+    drop_message, add_message,  swap_message, withdraw_signal, spread_signal, merge_signals, new_signal, hear_least,
     copy_crowd,   move_nodes,   retire_nodes, split_crowd,     toggle_input,  swap_input,    change_count,
     change_like_counts, toggle_relay, new_term, drop_term,     borrow_term,   borrow_gate,   shortcut};
 
 /* Applies one edit somewhere among the slots of `region`. False if the result cannot be right. */
-static inline bool apply_edit(Draft *draft, Dice *dice, int kind, Set region) {
+static inline bool apply_edit(Draft *draft, Dice *dice, int kind, Set region, Set favoured) {
     Set slots = region & gates_in(draft) & (kind < CROWD_EDITS ? DELIVERIES : ~draft->is.derived);
     if (!slots) return false;
-    Site at = {draft, dice, .slot = pick(dice, slots)};
+    Site at = {draft, dice, .slot = pick(dice, slots), .favoured = favoured};
     at.crowd = crowd_of(at.slot);
     if (kind < CROWD_EDITS)
-        at.heard = pick(dice, draft->is.hears[at.crowd]);
+        at.heard = __builtin_ctzll(one_of(&at, draft->is.hears[at.crowd]));
     else
         at.term = roll_below(dice, draft->gate[at.slot].terms);
     return EDITS[kind](&at) && draft->unsettled && settle(draft);

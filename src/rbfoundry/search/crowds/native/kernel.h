@@ -4,7 +4,7 @@
    Crowd 0 is the origin, and slot 0 is its broadcast. */
 
 enum { CROWDS = 16, STRIDE = 4, SLOTS = 64, TERMS = 3, MOST_NODES = 32, MOST_MODELS = 4 };
-enum { EDIT_KINDS = 21, ODDS_TABLE = 256, UNRANKED = 1000000 };
+enum { EDIT_KINDS = 22, ODDS_TABLE = 256, UNRANKED = 1000000 };
 
 /* It holds when `count` messages have come. Each signal of `inputs` stands for one from each of its crowd. */
 typedef struct {
@@ -43,7 +43,7 @@ typedef struct {
 
 /* tactics.py describes each of these. */
 typedef struct {
-    float heat, again, wrong, flaw, basic_flaw, split_flaw, late_flaw, slack, pull, promotion;
+    float heat, again, again_if_split, wrong, flaw, basic_flaw, split_flaw, late_flaw, slack, pull, promotion;
     float anchor_gap, patience, probes, audits, audit_states, suspects, proof_work, proof_states, proof_rest;
     float signal_term, delivery_term, input, relay, low_count, relay_count, forward;
     float crowd, signal, sender, outsize, broadcast_reader, echo_reader, excess, excess_squared;

@@ -64,18 +64,19 @@ static void assess(Walk *walk) {
     walk->penalty = penalty_for(walk, &walk->order, INFINITY);
 }
 
-/* One edit, or several that are often in one crowd. */
+/* One edit, or several. A further one is in a crowd that the last one changed or made, or is about its signals. */
 static inline bool draw_edits(Walk *walk) {
     Draft *draft = &walk->draft;
     Dice *dice = &walk->dice;
-    for (Set region = ~(Set)0;;) {
+    Set anywhere = draft->is.hears[0] == BROADCAST ? ~slots_of(0) : ~(Set)0;
+    for (Set region = anywhere, favoured = 0;;) {
         Set crowds = draft->is.crowds;
-        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region)) return false;
+        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region, favoured)) return false;
         Set born = draft->is.crowds & ~crowds;
-        if (!roll_chance(dice, born ? 0.8f : draft->tactics->again)) return is_changed(draft);
-        region = born              ? slots_of(__builtin_ctzll(born))
-                 : roll_coin(dice) ? slots_of(crowd_of(pick(dice, draft->touched)))
-                                   : ~(Set)0;
+        if (!roll_chance(dice, born ? draft->tactics->again_if_split : draft->tactics->again)) return is_changed(draft);
+        Set last = slots_of(born ? __builtin_ctzll(born) : crowd_of(pick(dice, draft->touched)));
+        bool is_inside = roll_coin(dice);
+        region = is_inside ? last : anywhere, favoured = is_inside ? 0 : last;
     }
 }
 

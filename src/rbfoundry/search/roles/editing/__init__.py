@@ -1,1 +1,0 @@
-"""The edits that turn a candidate into a neighbour, and the policy that chooses among them."""
