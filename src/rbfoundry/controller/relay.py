@@ -11,12 +11,14 @@ A relay serves only members, and dials only a neighbour to which it is connected
 """
 
 import asyncio
+import errno
+import os
 import secrets
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from itertools import pairwise
-from typing import cast
+from typing import Any, cast
 
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.keys import KEY_BYTES, SIGNATURE_BYTES, Keys, verify
@@ -49,7 +51,7 @@ async def reach(place: str, port: int, keys: Keys, path: Sequence[bytes]) -> soc
     try:
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        await loop.sock_connect(connection, address)
+        await _connect(connection, address)
         for relay, hop in pairwise(path):
             request, challenge = keys.public + hop + path[-1], await ask(_KNOCK, _CHALLENGE_BYTES)
             await ask(request + keys.sign(_PURPOSE, relay + challenge + request), len(_THROUGH))
@@ -57,6 +59,20 @@ async def reach(place: str, port: int, keys: Keys, path: Sequence[bytes]) -> soc
         connection.close()
         raise
     return connection
+
+
+async def _connect(connection: socket.socket, address: tuple[Any, ...]) -> None:
+    """uvloop's `sock_connect` would look even a numeric address up, and start a pool of threads for that."""
+    loop, is_settled = asyncio.get_running_loop(), asyncio.Event()
+    if (error := connection.connect_ex(address)) == errno.EINPROGRESS:
+        loop.add_writer(connection.fileno(), is_settled.set)
+        try:
+            await is_settled.wait()
+        finally:
+            loop.remove_writer(connection.fileno())
+        error = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+    if error:
+        raise OSError(error, os.strerror(error))
 
 
 class Relay:
@@ -142,7 +158,9 @@ class Arrival(_Side):
         request, signature = self._request[: 3 * KEY_BYTES], self._request[3 * KEY_BYTES :]
         caller, hop, end = (request[at : at + KEY_BYTES] for at in range(0, len(request), KEY_BYTES))
         address = self._relay.onward(caller, hop, end)
-        if address is None or not verify(caller, _PURPOSE, self._relay.key + self._challenge + request, signature):
+        if address is None or not verify(
+            caller, _PURPOSE, self._relay.key + self._challenge + request, signature
+        ):
             return self.transport.abort()
         Entrant.of(self.transport).sign_in()
         self._siblings = self._relay.open[caller, end]
