@@ -111,7 +111,8 @@ def all_arrive(record, correct):
 def counts_are_true(record, correct):
     """Where an origin has one chain, `missed` counts no less than a program lacks, and no more.
 
-    A program that has lost its folder or its position may be told of lines that it has had.
+    A program that has lost its folder or its position may be told of lines that it has had. So may one
+    whose member has dropped a closed epoch's hashes, if an old copy or too many liars name a batch there.
     """
     lines = owed(record, correct)
     forked = {
@@ -131,10 +132,17 @@ def counts_are_true(record, correct):
                     "missed count", f"{member} lacks {least} lines of {name}, and is told of {counts}"
                 )
             untouched = not any(each.losses() for each in record.programs.values())
-            exact = resumed and (untouched or not any(map(record.is_closed, batches)))
+            misled = all(_is_misled(record, program, each) for each in account.missed if each.origin == name)
+            exact = resumed and ((untouched and not misled) or not any(map(record.is_closed, batches)))
             if exact and (sum(counts) > len(absent) or not absent):
                 text = f"{member} lacks at most {len(absent)} lines of {name}, and is told of {counts}"
                 raise Violation("missed count", text)
+
+
+def _is_misled(record, program, event):
+    """Whether its member had by then run a certificate that closes epochs, and has too many liars."""
+    entered = (record.certificates[epoch[0]] for epoch, at in program.entered.items() if at <= event.at)
+    return any(terms.closed_before and record.is_overrun(terms) for terms in entered)
 
 
 def _is_missed(record, member, line):

@@ -307,6 +307,26 @@ def missed_without_a_gap(s):
     c_skips(s, 0, 0)
 
 
+def c_is_told_of_a_closed_line_that_it_has(s):
+    s.give("abc", s.sign("a"))
+    s.certify("abcd")
+    s.certify("abcd", closed_before=2)
+    s.record.liars, s.correct = {"d"}, "ac"
+    s.states = dict.fromkeys("ac", "up")
+    s.miss("c", "a", 1)
+
+
+@ends_in("missed count")
+def missed_in_a_closed_epoch_without_a_gap(s):
+    c_is_told_of_a_closed_line_that_it_has(s)
+
+
+@ends_in(None)
+def too_many_liars_name_a_batch_whose_hash_is_dropped(s):
+    c_is_told_of_a_closed_line_that_it_has(s)
+    s.record.liars.add("b")
+
+
 @ends_in("needless miss")
 def missed_before_anything_is_old(s):
     s.give("abc", s.sign("a"))
