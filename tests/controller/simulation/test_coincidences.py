@@ -191,3 +191,30 @@ def test_a_liar_gets_only_the_sure_rate_in_an_epoch_that_has_ended():
         liar.name("abc", chain[-1])
         world.run(0.02)
     assert 5000 < len(world.got("a")) < 20_000
+
+
+@pytest.mark.parametrize("then", ["nothing", "a crash", "a change"])
+def test_a_first_start_accepts_lines_before_any_peer_is_up(then):
+    world = World()
+    world.certify("liar-4", "abcd")
+    world.start("a")
+    lines = world.send("a", 3, gap=1)
+    assert all(each.accepted_at >= 2 for each in world.record.programs["a"].sent)
+    if then == "a crash":
+        world.crash("a")
+    elif then == "a change":
+        world.certify()
+    world.rest()
+    assert [world.got(label, kind="delivery") for label in "abcd"] == [lines] * 4
+
+
+@pytest.mark.parametrize("first_start", [False, True])
+def test_an_empty_folder_waits_for_a_quorum_unless_it_is_a_first_start_that_nobody_denies(first_start):
+    world = World.running("liar-4")
+    world.crash("cd")
+    world.lose_folder("a")
+    world.lose_folder("b", world["b"].backup() if first_start else None)
+    world.start("b")
+    world["a"].start(first_start=first_start)
+    world.send("a", gap=5)
+    assert world.record.programs["a"].sent[0].line is None
