@@ -1,8 +1,12 @@
 """Proves a protocol or a group's plans for a controller's use, which `bundle` and `node` both need."""
 
 from collections.abc import Sequence
+from hashlib import sha256
 from pathlib import Path
 
+import msgspec
+
+from rbfoundry.cli.files import read_plans
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof, check_runs_on, runnable
 from rbfoundry.controller.changes import check_quorums
 from rbfoundry.core.errors import InputError
@@ -12,6 +16,8 @@ from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse, read_source
 from rbfoundry.proof.prove import DEFAULT_SECONDS, prove, prove_plan
+
+_proven: dict[bytes, Proof] = {}
 
 
 class Unproven(InputError):
@@ -35,6 +41,18 @@ def prove_text(
     return Bundle(source, models[0].n, tuple(proofs))
 
 
+def plans_in(file: Path, network: Path | None) -> list[OriginPlan]:
+    """Empty for a protocol file. Raises InputError unless there is a network just if there are plans."""
+    plans = [OriginPlan(plan.ranks, plan.source) for plan in read_plans(file) if plan.ranks]
+    if bool(plans) != bool(network):
+        raise InputError(
+            f"{file} holds plans: expected --network with the file that they were made for"
+            if plans
+            else f"{file} is one protocol: with --network, expected the output of `search --network --json`"
+        )
+    return plans
+
+
 def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = DEFAULT_SECONDS) -> Bundle:
     """Needs one plan for each node of the network. Whatever is quick to refuse comes before the proofs."""
     check_quorums(problem.adversary, problem.network)
@@ -49,11 +67,18 @@ def prove_plans(plans: Sequence[OriginPlan], problem: Problem, seconds: float = 
         raise InputError(
             f"{wrong[0]} has {what}: expected one for each node, since every member runs them all"
         )
-    plans, proofs = sorted(plans, key=lambda plan: plan.ranks), []
-    for plan in plans:
-        verdict = prove_plan(plan.source, problem.ranked(plan.ranks), seconds=seconds).verdict
-        proofs.append(_proof(verdict, f"the plan from {plan.ranks[0]} is not verified"))
+    plans = sorted(plans, key=lambda plan: plan.ranks)
+    proofs = [_plan_proof(plan.source, problem.ranked(plan.ranks), seconds) for plan in plans]
     return Bundle("", problem.n, tuple(proofs), tuple(plans))
+
+
+def _plan_proof(source: str, ranked: Problem, seconds: float) -> Proof:
+    """A verdict depends on the text and the placements alone, so alike origins and groups share one."""
+    subject = sha256(msgspec.msgpack.encode((source, ranked.n, ranked.adversary.placements))).digest()
+    if subject not in _proven:
+        verdict = prove_plan(source, ranked, seconds=seconds).verdict
+        _proven[subject] = _proof(verdict, f"the plan from {ranked.ranks[0]} is not verified")
+    return msgspec.structs.replace(_proven[subject], fault=ranked.adversary.fault, adversary=ranked.adversary)
 
 
 def _proof(verdict: Verdict, complaint: str) -> Proof:
