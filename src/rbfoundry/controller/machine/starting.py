@@ -98,9 +98,12 @@ class Starting:
             is_new = (lane.own or not readers.is_settled(lane.id)) and ref.place > readers.seen(lane.id)
             adopts = lane.own and not lane.caught_up
             wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
-            if is_new or wanted:
+            ages = lane.own and header.size > context.share and ref.place > lane.shown
+            if is_new or wanted or ages:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
+            if ages:
+                lane.shown = ref.place
             if wanted and (lane, peer) not in self._shown:
                 self._shown[lane, peer] = ref
                 wants = self._wants.setdefault(lane, {})
@@ -134,6 +137,15 @@ class Starting:
                     context.wake(self._patience(lane))
                     return False
         return True
+
+    def is_founding(self, lane: Lane) -> bool:
+        """Whether it may sign before the first epoch: at a first start, its key has signed nothing."""
+        context = self._context
+        if not self._readers.first_start or context.chain.latest.number > 1 or lane in self._wants:
+            return False
+        if context.now < self._patient_until:
+            lane.wake(self._patient_until)
+        return context.now >= self._patient_until
 
     def _patience(self, lane: Lane) -> float:
         return max(self._heard_at, lane.progressed_at) + self._context.timing.stall
