@@ -26,6 +26,7 @@ FAILURE_SECONDS = 60.0
 """One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
+_LONG_HOLD_SECONDS = 0.75  # in place of HOLD_SECONDS after a check that ran out of time
 _CHECK_STATES = 1_000_000
 
 
@@ -49,7 +50,7 @@ class Referee:
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
-        self._failure_due = 0.0
+        self._failure_due, self._hold = 0.0, HOLD_SECONDS
 
     def reject(self, source: str) -> None:
         self._rejected.add(source)
@@ -69,7 +70,7 @@ class Referee:
             return
         beaten = [held for held in self._held if messages <= held.messages and steps <= held.steps]
         due = min(
-            (held.due for held in beaten), default=self.clock + HOLD_SECONDS * self._random.uniform(0.5, 1)
+            (held.due for held in beaten), default=self.clock + self._hold * self._random.uniform(0.5, 1)
         )
         self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
 
@@ -100,6 +101,7 @@ class Referee:
             outcome = self._verdicts(form)[-1].outcome
         except InputError:  # It is past a limit of the language.
             return False
+        self._hold = _LONG_HOLD_SECONDS if outcome is Outcome.INCONCLUSIVE else HOLD_SECONDS
         if outcome is Outcome.FAILED or not self.front.wants(messages, steps):
             return False
         found = Found(source, messages, steps, tuple(form.key(model) for model in models))

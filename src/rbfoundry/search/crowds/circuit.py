@@ -6,7 +6,7 @@ its delivery. Crowd 0 is the origin, and slot 0 is its broadcast. A signal goes 
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from random import Random
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ class Term(NamedTuple):
     """It holds on `least` messages. Each of the signals in the mask `inputs` has a whole crowd of senders."""
 
     inputs: int
+    doubled: int  # those of the inputs whose messages count twice
     least: int
     relay: bool = False
 
@@ -89,13 +90,15 @@ class Circuit:
             crowd: max(round(size * ratio + spread * random.uniform(-1, 1)), 1) if crowd else 1
             for crowd, size in self.sizes.items()
         }
-        grown, counts = Circuit(sizes, self.gates), {}
-        for inputs, least, _ in (term for gate in self.gates.values() for term in gate):
-            place = (least - 1) / max(self.mass(inputs) - 1, 1)
-            counts[inputs, least] = 1 + round(place * (grown.mass(inputs) - 1) + random.uniform(-0.3, 0.3))
+        grown = Circuit(sizes, self.gates)
+
+        @cache
+        def count(inputs: int, doubled: int, least: int) -> int:
+            before, after = (one.mass(inputs) + one.mass(doubled) - 1 for one in (self, grown))
+            return 1 + round((least - 1) * after / max(before, 1) + random.uniform(-0.3, 0.3))
+
         gates = {
-            slot: tuple(term._replace(least=counts[term.inputs, term.least]) for term in gate)
-            for slot, gate in self.gates.items()
+            slot: tuple(term._replace(least=count(*term[:3])) for term in gate) for slot, gate in self.gates.items()
         }
         return Circuit(sizes, gates)
 
@@ -114,7 +117,7 @@ class Circuit:
             return f"{slot // STRIDE}{'abcD'[slot % STRIDE]}"
 
         def show(term: Term) -> str:
-            return f"{'relay ' * term.relay}{term.least} of {'+'.join(map(name, ranks(term.inputs)))}"
+            return f"{'relay ' * term.relay}{term.least} of {'+'.join(map(name, ranks(term.inputs) + ranks(term.doubled)))}"
 
         return "\n".join(
             f"{self.sizes[slot // STRIDE]:2} x {name(slot)}: {' or '.join(map(show, gate))}"

@@ -51,15 +51,21 @@ def _without_idle_echo(rules: list[Rule], kind: int) -> list[Rule]:
 
 
 def _triggers(term: Term, types: dict[int, int], members: dict[int, int]) -> Iterator[tuple[Test, ...]]:
-    """A test counts one type, so a term over several becomes a rule for each way to share its count."""
-    senders: dict[int, int] = defaultdict(int)
+    """A test counts one type at one weight, so a term over several becomes a rule for each least way to meet it."""
+    senders: dict[tuple[int, int], int] = defaultdict(int)
     for signal in ranks(term.inputs):
-        senders[types[signal]] |= members[signal // STRIDE]
-    kinds = sorted(senders)
-    for counts in product(*(range(senders[kind].bit_count() + 1) for kind in kinds[1:])):
-        if 0 <= (rest := term.least - sum(counts)) <= senders[kinds[0]].bit_count():
-            shares = zip(kinds, (rest, *counts), strict=True)
-            yield tuple(Test(kind, count, senders[kind]) for kind, count in shares if count)
+        senders[1 + (term.doubled >> signal & 1), types[signal]] |= members[signal // STRIDE]
+
+    def ways(groups: list[tuple[int, int]], needed: int) -> Iterator[tuple[Test, ...]]:
+        if needed <= 0:
+            yield ()
+        elif groups:
+            (weight, kind), nodes = groups[0], senders[groups[0]]
+            yield from ways(groups[1:], needed)
+            for count in range(1, min(nodes.bit_count(), -(-needed // weight)) + 1):
+                yield from ((Test(kind, count, nodes), *rest) for rest in ways(groups[1:], needed - weight * count))
+
+    return ways(sorted(senders, reverse=True), term.least)
 
 
 def _types(circuit: Circuit) -> dict[int, int]:
@@ -101,8 +107,9 @@ def to_circuit(protocol: Protocol) -> Circuit | None:
             slots[per_node.delivery(node)] = delivery_of(crowd)
 
     def gathered(term: per_node.Term) -> Term:
-        inputs = mask(slots[slot] for slot in ranks(per_node.reads((term,))) if slot in slots)
-        return Term(inputs, sum(quorum.least for quorum in term.quorums), term.relay)
+        masks = [mask(slots[slot] for slot in ranks(one.signals) if slot in slots) for one in term.quorums]
+        doubled = masks[0] & masks[-1] if masks[1:] else 0
+        return Term(masks[0] | masks[-1], doubled, sum(quorum.least for quorum in term.quorums), term.relay)
 
     gates = {slots[slot]: tuple(map(gathered, gate)) for slot, gate in net.gates.items() if slot in slots}
     if not all(gates.get(delivery_of(crowd)) for crowd in range(len(crowds))):

@@ -7,10 +7,9 @@ search for fewer, which is much quicker.
 
 import math
 from collections import deque
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from random import Random
-from typing import Protocol
 
 from rbfoundry.core.model import Model
 from rbfoundry.search.crowds.archive import Archive
@@ -23,24 +22,15 @@ from rbfoundry.search.shares import Shares
 SLICE = 5_000
 """The most work in one native call, which is about a millisecond."""
 _LADDER_LIARS = 3  # from here on, the search for one liar fewer runs too
-_DOUBTS = 4  # refuted ends of one descent, after which it is given up
 _LEAST_HOPE = 0.3
 
-Task = Generator[None, None, bool]
-"""It yields between native calls, and returns whether it succeeded."""
-
-
-class Client(Protocol):
-    """Whoever takes an explorer's results."""
-
-    def wants(self, messages: int, steps: int) -> bool: ...
-
-    def take(self, circuit: Circuit, messages: int, steps: int, refuted: Callable[[], None]) -> None: ...
+OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
+"""It is given where a descent ended, its messages in the request's group, and what to call if it is wrong."""
 
 
 class Explorer:
-    def __init__(self, goal: Goal, table: Table, random: Random, client: Client | None = None) -> None:
-        self._goal, self._table, self._random, self._client = goal, table, random, client
+    def __init__(self, goal: Goal, table: Table, random: Random, on_find: OnFind | None = None) -> None:
+        self._goal, self._table, self._random, self._on_find = goal, table, random, on_find
         self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
         self._smallest = goal.smallest_group(goal.max_steps)
         self._walk, self._climber = (Walk(goal.models, goal.max_steps, random.getrandbits(64)) for _ in range(2))
@@ -52,11 +42,6 @@ class Explorer:
     def work(self) -> int:
         return int(self._walk.panel.clock + self._climber.panel.clock + self._work_below)
 
-    @property
-    def climbed_steps(self) -> int:
-        """Of the circuit at which the last climb arrived."""
-        return int(self._climber.panel.steps)
-
     def step(self) -> int:
         """Returns its work."""
         before = self.work
@@ -64,14 +49,15 @@ class Explorer:
         return self.work - before
 
     def draw_tactics(self) -> Tactics:
-        return draw(self._table, self._degree, self._random)
+        """A young search keeps to short proofs, so that the checker's time stays in proportion to its own."""
+        tactics = draw(self._table, self._degree, self._random)
+        states = tactics["proof_states"] * ((self.work + 4 * SLICE) / 1e6) ** tactics["proof_growth"]
+        return tactics | {"proof_states": min(states, tactics["most_proof_states"])}
 
-    def climb(self, nodes: int, tactics: Tactics) -> Circuit | None:
+    def climb(self, nodes: int, tactics: Tactics) -> Snapshot | None:
         """One slice of a climb from nothing, and the circuit at which it arrived, if it did."""
-        climber = self._climber
-        climber.steer(during("climb", tactics))
-        arrived = climber.climb(nodes, SLICE) and climber.prove(SLICE, tactics["answer_states"]) is not False
-        return climber.best.circuit if arrived else None
+        self._climber.steer(during("climb", tactics))
+        return self._climber.best if self._climber.climb(nodes, SLICE) else None
 
     @cached_property
     def _below(self) -> "Explorer | None":
@@ -132,9 +118,6 @@ class Explorer:
             return
         height = walk.panel.best.messages + 1 + int(self._random.random() * tactics["kick"])
         walk.steer(tactics | {"heat": tactics["heat"] * tactics["drift_heat"]}, height)
-        if walk.prove(tactics["recheck_work"], tactics["proof_states"]) is False:
-            self.archive.remove(entry.snapshot)
-            return
         walk.run(tactics["drift"])
         yield
         yield from self._descend(tactics, bar)
@@ -148,7 +131,7 @@ class Explorer:
         resized = (start.circuit if isinstance(start, Snapshot) else start).resized(nodes, self._random)
         return resized is not None and self._walk.start(resized)
 
-    def _set_out(self, start: Circuit, tactics: Tactics) -> Iterator[None]:
+    def _set_out(self, start: Circuit | Snapshot, tactics: Tactics) -> Iterator[None]:
         """Mends a start, which may be wrong, and descends from it."""
         walk = self._walk
         walk.steer(during("mend", tactics))
@@ -166,37 +149,14 @@ class Explorer:
         walk, panel = self._walk, self._walk.panel
         surplus = (sum(panel.best.size) - self._goal.n) * self._degree
         walk.steer(tactics)
-        for _ in range(_DOUBTS):
-            while True:
-                hope = max(math.exp(min(1 - (panel.rank - surplus) / max(bar, 1), 0) / tactics["hope"]), _LEAST_HOPE)
-                if (left := panel.gained + hope * tactics["stall"] - panel.clock) < 1:
-                    break
-                walk.run(min(left, SLICE))
-                yield
-            if not walk.has_best:
-                return
-            if (yield from self._keep_best(tactics, surplus)):
-                return
-
-    def _keep_best(self, tactics: Tactics, surplus: int) -> Task:
-        """False if it is refuted. One that the client wants must survive a longer proof."""
-        walk, client, n = self._walk, self._client, self._goal.n
-        if not (yield from survives(walk, tactics["proof_work"], tactics["proof_states"])):
-            return False
-        best = walk.best
-        if client and best.senders <= n and client.wants(messages := best.messages - surplus, walk.panel.steps):
-            if not (yield from survives(walk, tactics["answer_work"], tactics["answer_states"])):
-                return False
-            if answer := best.circuit.resized(n, self._random):
-                client.take(answer, messages, walk.panel.steps, partial(self.archive.remove, best))
-        if best.senders <= n + self._faults:
+        while True:
+            above = max((panel.rank - surplus) / max(bar, 1) - 1, 0)
+            hope = max(math.exp(-above / tactics["hope"]), _LEAST_HOPE)
+            if (left := panel.gained + hope * tactics["stall"] - panel.clock) < 1:
+                break
+            walk.run(min(left, SLICE))
+            yield
+        if walk.has_best and (best := walk.best).senders <= self._goal.n + self._faults:
             self.archive.add(best, best.messages - surplus)
-        return True
-
-
-def survives(walk: Walk, work: float, states: float) -> Task:
-    """Whether so much work finds no attack on the walk's best circuit."""
-    end = walk.panel.clock + work
-    while (verdict := walk.prove(min(work, SLICE), states)) is None and walk.panel.clock < end:
-        yield
-    return verdict is not False
+            if self._on_find and best.senders <= self._goal.n:
+                self._on_find(best, best.messages - surplus, partial(self.archive.remove, best))

@@ -83,6 +83,9 @@ static inline int mass(const Draft *draft, Set signals) {
         sum += count_of(signals & draft->is.size_bit[bit]) << bit;
     return sum;
 }
+static inline int weight(const Draft *draft, Set inputs, Set doubled) {
+    return mass(draft, inputs) + (doubled ? mass(draft, doubled) : 0);
+}
 static inline int mass_from_others(const Draft *draft, int crowd, Set signals) {
     return mass(draft, signals) - count_of(signals & slots_of(crowd));
 }
@@ -134,28 +137,32 @@ static inline bool is_changed(const Draft *draft) {
         const Gate *gate = &draft->gate[slot], *old = &draft->old_gate[slot];
         if (gate->reads != old->reads || gate->terms != old->terms) return true;
         for (const Term *T = gate->term, *U = old->term; T < gate->term + gate->terms; T++, U++)
-            if (T->inputs != U->inputs || T->count != U->count || T->relay != U->relay) return true;
+            if (T->inputs != U->inputs || T->doubled != U->doubled || T->count != U->count || T->relay != U->relay) return true;
     }
     return memcmp(draft->is.size, draft->was.size, CROWDS);
 }
 
-static inline bool liars_suffice(const Draft *draft, int crowd, const Term *T) {
+static inline int most_forged(const Draft *draft, int crowd, Set signals) {
     int forged = 0;
-    for (Set left = T->inputs, layer; left; left ^= layer)
-        forged += min(draft->group.liars, mass_from_others(draft, crowd, layer = first_of_each_crowd(left)));
-    return forged >= T->count;
+    for (Set layer; signals; signals ^= layer)
+        forged += min(draft->group.liars, mass_from_others(draft, crowd, layer = first_of_each_crowd(signals)));
+    return forged;
+}
+
+static inline bool liars_suffice(const Draft *draft, int crowd, const Term *T) {
+    return most_forged(draft, crowd, T->inputs) + most_forged(draft, crowd, T->doubled) >= T->count;
 }
 
 /* For each node that has the gate. */
 static inline float price_gate(const Draft *draft, int slot) {
     const Tactics *tactics = draft->tactics;
     const Gate *gate = &draft->gate[slot];
-    int inputs = 0, lowest = MOST_MASS, lowest_relay = MOST_MASS;
+    int inputs = 0, doubled = 0, lowest = MOST_MASS, lowest_relay = MOST_MASS;
     EACH_TERM (T, gate) {
-        inputs += count_of(T->inputs), lowest = min(lowest, T->count);
+        inputs += count_of(T->inputs), doubled += count_of(T->doubled), lowest = min(lowest, T->count);
         lowest_relay = min(lowest_relay, T->relay ? T->count : MOST_MASS);
     }
-    float price = tactics->input * inputs;
+    float price = tactics->input * inputs + tactics->doubled * doubled;
     if (has(DELIVERIES, slot)) return price + tactics->delivery_term * gate->terms;
     if (lowest_relay < MOST_MASS)
         price += tactics->relay + tactics->relay_count * abs(lowest_relay - draft->group.liars - 1);
@@ -170,9 +177,11 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     if (size < 2) present = size ? present & ~just(slot) : 0;
     for (int index = gate->terms; index--;) {
         Term *T = &gate->term[index];
-        T->inputs &= present;
+        T->inputs &= present, T->doubled &= T->count > 1 ? T->inputs : 0;
+        if (T->doubled == T->inputs) T->doubled = 0, T->count = (T->count + 1) / 2;
+        int all = weight(draft, T->inputs, T->doubled);
         bool is_broadcast = slot < delivery_of(0) && T->count == 1 && T->inputs & BROADCAST;
-        if (T->count < 1 || T->count > mass(draft, T->inputs) || is_broadcast)
+        if (T->count < 1 || T->count > all || all > MOST_MASS || is_broadcast)
             *T = gate->term[--gate->terms];
         else if (T->relay)
             T->relay = draft->group.liars && !has(DELIVERIES, slot) && !liars_suffice(draft, crowd, T);
@@ -180,7 +189,7 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     for (int index = gate->terms; gate->terms > 1 && index--;) {
         Term *T = &gate->term[index];
         EACH_TERM (U, gate)
-            if (U != T && U->relay >= T->relay && T->count - mass(draft, T->inputs & ~U->inputs) >= U->count) {
+            if (U != T && U->relay >= T->relay && T->count - weight(draft, T->inputs & ~U->inputs, T->doubled & ~U->doubled) >= U->count) {
                 *T = gate->term[--gate->terms];
                 break;
             }
@@ -207,7 +216,7 @@ static inline bool wire(Draft *draft, int crowd) {
     Set heard = (for_signals | for_delivery) & ~(is->size[crowd] == 1 ? own : 0);
     if (crowd && !((heard | for_delivery) & own) && mass(draft, heard) == group->liars + group->faults + 1) {
         Gate *gate = edit_gate(draft, delivery);
-        gate->term[0] = (Term){heard, group->liars + 1}, gate->terms = 1, gate->reads = for_delivery = heard;
+        gate->term[0] = (Term){heard, .count = group->liars + 1}, gate->terms = 1, gate->reads = for_delivery = heard;
         gate->price = price_gate(draft, delivery);
         is->live |= just(delivery), is->derived |= (Set)!for_signals << delivery;
     }
@@ -217,7 +226,7 @@ static inline bool wire(Draft *draft, int crowd) {
         EACH_TERM (T, gate)
             if (T->count <= group->liars && liars_suffice(draft, crowd, T)) return false;
         int silent = min(group->faults, mass_from_others(draft, crowd, for_delivery & ~slots_of(0)));
-        if (gate->terms == 1 && gate->term[0].count > mass(draft, for_delivery) - silent) return false;
+        if (gate->terms == 1 && gate->term[0].count > weight(draft, for_delivery, gate->term[0].doubled) - silent) return false;
     }
     return for_delivery &&
            (!crowd || mass_from_others(draft, crowd, first_of_each_crowd(heard)) >= group->degree);
@@ -317,7 +326,7 @@ static inline void sort_signals(const Draft *draft, Order *order) {
         fired = 0;
         EACH (slot, waiting)
             EACH_TERM (T, &draft->gate[slot])
-                fired |= (Set)(mass(draft, T->inputs & ~waiting) >= T->count) << slot;
+                fired |= (Set)(weight(draft, T->inputs & ~waiting, T->doubled & ~waiting) >= T->count) << slot;
         EACH (slot, fired ? fired : waiting)
             *next++ = slot;
     }

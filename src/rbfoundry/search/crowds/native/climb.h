@@ -36,7 +36,7 @@ static bool random_circuit(Draft *draft, Dice *dice, int nodes) {
         *edit_gate(draft, chain[link]) = random_gate(draft, dice, chain[link - 1], chain[link], signals);
     Gate delivery = random_gate(draft, dice, chain[length], 0, signals);
     EACH (crowd, draft->is.crowds)
-        *edit_gate(draft, delivery_of(crowd)) = crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, 1}}, 1};
+        *edit_gate(draft, delivery_of(crowd)) = crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, .count = 1}}, 1};
     return settle(draft);
 }
 
@@ -53,7 +53,7 @@ static bool climb(Walk *walk, int nodes, int work) {
         walk->shape = price_shape(&walk->draft, &walk->messages);
         for (int idle = 0; idle < tactics->climb_edits; idle++, try_edit(walk)) {
             if (walk->penalty < lowest) lowest = walk->penalty, idle = 0;
-            if (!walk->penalty) begin(walk), try_anchor(walk);
+            if (!walk->penalty && (walk->has_moved || !idle)) begin(walk), audit(walk);
             if (is_grounded(walk)) return true;
         }
     }

@@ -27,7 +27,7 @@ static inline void respond(const Site *at, Term *T, Response response, int chang
 }
 
 static inline void set_inputs(const Site *at, Term *T, Set inputs, Response response) {
-    respond(at, T, response, mass(at->draft, inputs) - mass(at->draft, T->inputs));
+    respond(at, T, response, mass(at->draft, inputs) - weight(at->draft, T->inputs, T->doubled & ~inputs));
     T->inputs = inputs;
 }
 
@@ -85,7 +85,7 @@ static inline Term term_over(const Draft *draft, Dice *dice, Set inputs) {
     int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, safe, any};
     int count = counts[roll_below(dice, 9) / 2];
     count -= roll_chance(dice, 0.15f);
-    return (Term){inputs, count > 0 && count <= all ? count : any, roll_coin(dice)};
+    return (Term){inputs, 0, count > 0 && count <= all ? count : any, roll_coin(dice)};
 }
 
 static inline Term draw_term(const Site *at) {
@@ -96,15 +96,18 @@ static inline Term draw_term(const Site *at) {
     return term_over(at->draft, at->dice, choices[roll_below(at->dice, 6)]);
 }
 
+static inline Set exchanged(Set signals, int one, int other) {
+    Set differing = (signals >> one * STRIDE ^ signals >> other * STRIDE) & slots_of(0);
+    return one && other ? signals ^ differing << one * STRIDE ^ differing << other * STRIDE : signals;
+}
+
 /* The gate in `slot`, as this crowd would have it if it changed places with that gate's crowd. */
 static inline Gate mirror(const Site *at, int slot) {
     Gate gate = at->draft->gate[slot];
-    int here = at->crowd * STRIDE, there = crowd_of(slot) * STRIDE;
-    if (here && there)
-        EACH_TERM (T, &gate) {
-            Set differing = (T->inputs >> here ^ T->inputs >> there) & slots_of(0);
-            T->inputs ^= differing << here ^ differing << there;
-        }
+    EACH_TERM (T, &gate) {
+        T->inputs = exchanged(T->inputs, at->crowd, crowd_of(slot));
+        T->doubled = exchanged(T->doubled, at->crowd, crowd_of(slot));
+    }
     return gate;
 }
 
@@ -132,6 +135,22 @@ static bool swap_message(const Site *at) {
     return rewire(at, just(at->crowd), at->heard, just(at->heard), one_of(at, unheard(at)));
 }
 
+/* The crowd does without one signal, and counts another twice. */
+static bool lean_on_message(const Site *at) {
+    Set other = one_of(at, free_inputs(at) & ~just(at->heard));
+    Response response = draw_response(at);
+    EACH (slot, gates_at(at->draft, at->crowd)) {
+        Gate *gate = edit_gate(at->draft, slot);
+        EACH_TERM (T, gate) {
+            if (!has(T->inputs, at->heard)) continue;
+            Set inputs = (T->inputs ^ just(at->heard)) | other, doubled = inputs & (T->doubled | (T->inputs & other));
+            respond(at, T, response, weight(at->draft, inputs, doubled) - weight(at->draft, T->inputs, T->doubled));
+            T->inputs = inputs, T->doubled = doubled;
+        }
+    }
+    return true;
+}
+
 static bool withdraw_signal(const Site *at) {
     return rewire(at, some_readers(at), at->heard, just(at->heard), 0);
 }
@@ -147,7 +166,7 @@ static bool merge_signals(const Site *at) {
     int heir = pick(at->dice, siblings && roll_chance(at->dice, 0.7f) ? siblings : others);
     if (has(siblings, heir) && roll_coin(at->dice))
         EACH_TERM (T, &draft->gate[at->heard])
-            append(edit_gate(draft, heir), (Term){T->inputs, T->count, T->relay || roll_coin(at->dice)});
+            append(edit_gate(draft, heir), (Term){T->inputs, T->doubled, T->count, T->relay || roll_coin(at->dice)});
     return rewire(at, readers_of(draft, at->heard), at->heard, just(at->heard), just(heir));
 }
 
@@ -181,7 +200,7 @@ static bool hear_least(const Site *at) {
         heard |= just(signal), left &= ~slots_of(sender);
     }
     EACH (slot, gates_at(draft, at->crowd)) {
-        Gate gate = {{{heard, draft->group.liars + 1, true}}, 1};
+        Gate gate = {{{heard, 0, draft->group.liars + 1, true}}, 1};
         EACH_TERM (T, &draft->gate[slot])
             if (!(T->inputs & ~heard & ~BROADCAST)) append(&gate, *T);
         *edit_gate(draft, slot) = gate;
@@ -264,6 +283,13 @@ static bool swap_input(const Site *at) {
     return set_inputs(at, T, T->inputs ^ gained ^ lost, draw_response(at)), gained;
 }
 
+static bool toggle_double(const Site *at) {
+    Term *T = edit_term(at);
+    Set input = one_of(at, T->inputs);
+    respond(at, T, draw_response(at), (T->doubled & input ? -1 : 1) * mass(at->draft, input));
+    return T->doubled ^= input, true;
+}
+
 static bool change_count(const Site *at) {
     return edit_term(at)->count += draw_sign(at->dice), true;
 }
@@ -315,10 +341,10 @@ static bool shortcut(const Site *at) {
 }
 
 /* In the order of tactics.py. The first CROWD_EDITS apply to a crowd, and the others to a gate. */
-enum { CROWD_EDITS = 12 };
+enum { CROWD_EDITS = 13 };
 static bool (*const EDITS[EDIT_KINDS])(const Site *) = {
-    drop_message, add_message,  swap_message, withdraw_signal, spread_signal, merge_signals, new_signal, hear_least,
-    copy_crowd,   move_nodes,   retire_nodes, split_crowd,     toggle_input,  swap_input,    change_count,
+    drop_message, add_message,  swap_message, lean_on_message, withdraw_signal, spread_signal, merge_signals, new_signal, hear_least,
+    copy_crowd,   move_nodes,   retire_nodes, split_crowd,     toggle_input,  swap_input, toggle_double, change_count,
     change_like_counts, toggle_relay, new_term, drop_term,     borrow_term,   borrow_gate,   shortcut};
 
 /* Applies one edit somewhere among the slots of `region`. False if the result cannot be right. */

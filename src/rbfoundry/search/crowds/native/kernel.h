@@ -4,11 +4,11 @@
    Crowd 0 is the origin, and slot 0 is its broadcast. */
 
 enum { CROWDS = 16, STRIDE = 4, SLOTS = 64, TERMS = 3, MOST_NODES = 32, MOST_MODELS = 4 };
-enum { EDIT_KINDS = 22, ODDS_TABLE = 256, UNRANKED = 1000000 };
+enum { EDIT_KINDS = 24, ODDS_TABLE = 256, UNRANKED = 1000000 };
 
 /* It holds when `count` messages have come. Each signal of `inputs` stands for one from each of its crowd. */
 typedef struct {
-    uint64_t inputs;
+    uint64_t inputs, doubled; /* the second are those of the first whose messages count twice */
     int count;
     bool relay;
 } Term;
@@ -24,7 +24,7 @@ typedef struct {
 typedef struct {
     Gate gate[SLOTS];
     uint8_t size[CROWDS]; /* 0 for a crowd that is not in use */
-    int messages, senders;
+    int messages, senders, steps;
     uint64_t traffic; /* a hash of how many nodes hear how many messages */
 } Circuit;
 
@@ -44,8 +44,8 @@ typedef struct {
 /* tactics.py describes each of these. */
 typedef struct {
     float heat, again, again_if_split, wrong, flaw, basic_flaw, split_flaw, late_flaw, slack, pull, promotion;
-    float anchor_gap, patience, probes, audits, audit_states, suspects, proof_work, proof_states, proof_rest;
-    float signal_term, delivery_term, input, relay, low_count, relay_count, forward;
+    float anchor_gap, patience, probes, audits, audit_states, suspects, proof_states, proof_rest;
+    float signal_term, delivery_term, input, doubled, relay, low_count, relay_count, forward;
     float crowd, signal, sender, outsize, broadcast_reader, echo_reader, excess, excess_squared;
     float climb_edits, more_crowds, more_signals, more_terms, more_inputs, feedback;
 } Tactics;
@@ -57,14 +57,12 @@ typedef struct {
     int most_steps; /* 0 for no limit */
     int drift_to;   /* messages that the walk is pulled to; 0 to descend */
 
-    const Circuit *best; /* the cheapest since the start that is not known to be wrong */
-    int rank;            /* its messages and its toll for senders; UNRANKED if there is none */
-    int steps;           /* of the best, once it is proved */
+    Circuit best; /* the cheapest that has been proved since the start, or else the start */
+    int rank;     /* its messages and its toll for senders, or else UNRANKED */
     int64_t clock, gained; /* the work done in all, and when the rank last fell */
     int64_t tried, accepted, replays, states, attacks;
 } Panel;
 
-typedef enum { REFUTED, PENDING, SURVIVED } Proof;
 typedef struct Walk Walk;
 
 typedef struct {
@@ -73,7 +71,7 @@ typedef struct {
     bool (*start)(Walk *walk, const Circuit *circuit);
     bool (*climb)(Walk *walk, int nodes, int work);
     void (*run)(Walk *walk, int work);
-    Proof (*prove)(Walk *walk, int work, int states);
+    bool (*prove)(Walk *walk);
 } Kernel;
 
 /* The fastest that this machine can run with vectors of up to so many bytes. All give the same results. */

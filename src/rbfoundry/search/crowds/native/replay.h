@@ -46,9 +46,11 @@ typedef struct {
 
 #define FIELD(index) (block->field[index].part[part])
 
-static inline Lanes sum_over(Set signals, const Lanes *senders) {
+static inline Lanes sum_over(Set signals, Set doubled, const Lanes *senders) {
     Lanes sum = {0};
     EACH (slot, signals)
+        sum += senders[slot];
+    EACH (slot, doubled)
         sum += senders[slot];
     return sum;
 }
@@ -56,7 +58,7 @@ static inline Lanes sum_over(Set signals, const Lanes *senders) {
 static inline Firing fire(const Gate *gate, const Lanes *senders) {
     Firing firing = {0};
     EACH_TERM (T, gate) {
-        Lanes holds = splat(T->count - 1) - sum_over(T->inputs, senders);
+        Lanes holds = splat(T->count - 1) - sum_over(T->inputs, T->doubled, senders);
         firing.any |= holds, firing.relay |= holds & splat(-T->relay);
     }
     return firing;
@@ -68,6 +70,8 @@ static inline void fire_zero(const Gate *gate, const Run *run, Firing *must, Fir
     EACH_TERM (T, gate) {
         Lanes sure = splat(T->count - 1), offered = sure, relay = splat(-T->relay);
         EACH (slot, T->inputs)
+            sure -= run->sure[slot], offered -= run->offered[slot];
+        EACH (slot, T->doubled)
             sure -= run->sure[slot], offered -= run->offered[slot];
         must->any |= sure, must->relay |= sure & relay, can->any |= offered, can->relay |= offered & relay;
     }
@@ -116,12 +120,12 @@ static inline __attribute__((always_inline)) void spread(const Draft *draft, con
 static inline Lanes entails(const Draft *draft, const Run *run, int cause, int effect) {
     Lanes always = splat(-1), unlocked = has(DELIVERIES, effect) ? always : ~run->contested[effect];
     EACH_TERM (U, &draft->gate[cause]) {
-        Lanes follows = sum_over(U->inputs, run->offered) - splat(U->count); /* if U cannot hold */
+        Lanes follows = sum_over(U->inputs, U->doubled, run->offered) - splat(U->count); /* if U cannot hold */
         EACH_TERM (T, &draft->gate[effect]) {
             if (!(T->inputs & U->inputs)) continue;
-            Lanes lacking = splat(T->count - 1 - U->count - has(U->inputs, cause)) +
-                            sum_over(U->inputs & ~T->inputs, run->offered) -
-                            sum_over(T->inputs & ~U->inputs, run->sure);
+            Lanes lacking = splat(T->count - 1 - U->count - has(U->inputs, cause) - has(U->doubled, cause)) +
+                            sum_over(U->inputs & ~T->inputs, U->doubled & ~T->doubled, run->offered) -
+                            sum_over(T->inputs & ~U->inputs, T->doubled & ~U->doubled, run->sure);
             follows |= lacking & (unlocked | splat(-T->relay));
         }
         always &= follows;

@@ -1,26 +1,26 @@
 /* Anneals one circuit. An edit must pass the pool of attacks, or pay for those that beat it.
 
-   Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones.
-   A circuit that survives is the anchor, to which the walk goes back if it stays wrong. Some anchors also get
-   a proof, which is a longer search. The trail holds those that were cheaper than all before them, since even
-   they can turn out to be wrong. */
+   Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones. A
+   circuit that survives is the anchor, to which the walk goes back if it stays wrong. Some anchors, and all that
+   are the cheapest yet, get a proof: a whole search under every placement.
 
-enum { TRAIL = 8, STATES_AN_EDIT = 8, PROBE_WORK = 3 };
+   A circuit whose proof is too long is abandoned like a wrong one. The checker's time follows that length. */
+
+enum { STATES_AN_EDIT = 6, PROBE_WORK = 3 };
 
 struct Walk {
     Pool pool;
     Refuter refuter;
     Draft draft;
-    Circuit anchor, proved, trail[TRAIL]; /* the first of the trail is the start, which has no rank */
-    int ranks[TRAIL], depth;
+    Circuit anchor, proved;
     Order order;
     Dice dice;
     Panel *panel;
-    int messages;
+    int messages, steps;
     float shape, penalty;
     int64_t anchored, wronged; /* when it last was at an anchor, and when it last was not known to be wrong */
     int64_t rested;            /* when the next proof is due */
-    bool has_moved, is_proving;
+    bool has_moved;
     Placements unproved;
 };
 
@@ -117,7 +117,7 @@ static bool is_refuted(Walk *walk, const Placement *placement, int states) {
     Refuter *refuter = &walk->refuter;
     Panel *panel = walk->panel;
     refuter->states = states;
-    bool refuted = refute(refuter, placement, panel->most_steps, &panel->steps);
+    bool refuted = refute(refuter, placement, panel->most_steps, &walk->steps);
     states -= refuter->states;
     panel->states += states, panel->clock += 1 + states / STATES_AN_EDIT;
     if (refuted) learn(walk, &refuter->leaves, refuter->found);
@@ -134,8 +134,8 @@ static bool survives_audit(Walk *walk) {
         if (beaten) return learn(walk, &walk->pool.mutants, pick(dice, beaten)), false;
     }
     index_circuit(&walk->refuter);
-    for (int audit = 0; audit < 2 * tactics->audits; audit++) {
-        bool at_origin = audit % 2;
+    for (int turn = 0; turn < 2 * tactics->audits; turn++) {
+        bool at_origin = turn % 2;
         Placement at = at_origin && roll_chance(dice, tactics->suspects)
                            ? recall_placement(&walk->pool, draft, dice)
                            : no_faults(&draft->group.models[roll_below(dice, draft->group.model_count)]);
@@ -149,79 +149,70 @@ static inline int rank_of(const Walk *walk) {
     return walk->panel->drift_to ? UNRANKED + 1 : walk->messages + (int)toll_for_senders(&walk->draft);
 }
 
-static void set_depth(Walk *walk, int depth) {
-    walk->depth = depth, walk->panel->best = &walk->trail[depth], walk->panel->rank = walk->ranks[depth];
-}
+typedef enum { REFUTED, TOO_LONG, PROVED } Proof;
 
-/* The two halves of a search for attacks on the draft, with up to `states` under each placement. */
-static void begin_proof(Walk *walk) {
-    index_circuit(&walk->refuter), list_placements(&walk->unproved, &walk->draft, &walk->dice);
-    walk->panel->steps = 0, walk->panel->clock += walk->unproved.count / STATES_AN_EDIT;
-}
-
-static Proof continue_proof(Walk *walk, int work, int states) {
+static Proof attempt_proof(Walk *walk) {
     Placements *unproved = &walk->unproved;
-    for (int64_t end = walk->panel->clock + work; unproved->count && walk->panel->clock < end;) {
+    int states = walk->panel->tactics.proof_states;
+    list_placements(unproved, &walk->draft, min(states / 2, MOST_PLACEMENTS));
+    walk->steps = 0, walk->panel->clock += unproved->count / STATES_AN_EDIT;
+    if (unproved->count == unproved->most) return TOO_LONG;
+    for (index_circuit(&walk->refuter); unproved->count;) {
         Placement *next = &unproved->list[roll_below(&walk->dice, unproved->count)];
         if (is_refuted(walk, next, states)) return REFUTED;
+        if ((states = walk->refuter.states) < 0) return TOO_LONG;
         *next = unproved->list[--unproved->count];
     }
-    return unproved->count ? PENDING : SURVIVED;
-}
-
-static void extend_trail(Walk *walk, int rank) {
-    int depth = walk->depth;
-    if (rank < walk->panel->rank) depth++, walk->panel->gained = walk->panel->clock;
-    if (depth == TRAIL)
-        for (depth = 1; depth < TRAIL / 2; depth++)
-            walk->trail[depth] = walk->trail[2 * depth + 1], walk->ranks[depth] = walk->ranks[2 * depth + 1];
-    walk->trail[depth] = walk->proved, walk->ranks[depth] = rank;
-    set_depth(walk, depth);
-}
-
-static void try_anchor(Walk *walk) {
-    Panel *panel = walk->panel;
-    const Tactics *tactics = &panel->tactics;
-    if (!survives_audit(walk)) return;
-    int rank = rank_of(walk);
-    if (rank < panel->rank || panel->clock >= walk->rested || !is_grounded(walk)) {
-        int64_t began = panel->clock;
-        begin_proof(walk);
-        if (continue_proof(walk, tactics->proof_work, tactics->proof_states) == REFUTED) return;
-        walk->rested = panel->clock + (int)(tactics->proof_rest * (panel->clock - began));
-        save(&walk->draft, &walk->proved);
-        if (rank <= panel->rank) extend_trail(walk, rank);
-    }
-    save(&walk->draft, &walk->anchor), walk->anchored = panel->clock, walk->has_moved = false;
+    return PROVED;
 }
 
 static void go_to(Walk *walk, const Circuit *circuit) {
     load(&walk->draft, circuit), assess(walk);
-    walk->anchored = walk->wronged = walk->panel->clock, walk->has_moved = !is_grounded(walk);
+    walk->anchored = walk->wronged = walk->panel->clock, walk->has_moved = false;
 }
 
-/* To the newest circuit that has not turned out to be wrong, or else to the start. */
+static void drop_anchor(Walk *walk) {
+    save(&walk->draft, &walk->anchor), walk->anchored = walk->panel->clock, walk->has_moved = false;
+}
+
+/* Whether the circuit at which the walk stands is right. If so it is the anchor, and perhaps the best. */
+static bool prove(Walk *walk) {
+    Panel *panel = walk->panel;
+    int64_t began = panel->clock;
+    Proof proof = walk->penalty ? REFUTED : attempt_proof(walk);
+    if (proof == TOO_LONG) walk->has_moved = false, walk->rested = panel->clock;
+    if (proof == TOO_LONG && is_grounded(walk)) go_to(walk, &walk->proved), drop_anchor(walk);
+    if (proof != PROVED) return false;
+    walk->rested = panel->clock + (int)(panel->tactics.proof_rest * (panel->clock - began));
+    drop_anchor(walk), walk->proved = walk->anchor, walk->proved.steps = walk->steps;
+    int rank = rank_of(walk);
+    if (rank < panel->rank) panel->gained = panel->clock;
+    if (rank <= panel->rank) panel->best = walk->proved, panel->rank = rank;
+    return true;
+}
+
+static void audit(Walk *walk) {
+    if (!survives_audit(walk)) return;
+    if (rank_of(walk) < walk->panel->rank || walk->panel->clock >= walk->rested || !is_grounded(walk))
+        prove(walk);
+    else
+        drop_anchor(walk);
+}
+
 static void retreat(Walk *walk) {
     go_to(walk, &walk->anchor);
-    if (!walk->penalty) return;
-    for (go_to(walk, &walk->proved); walk->penalty;) {
-        walk->proved = *walk->panel->best, go_to(walk, &walk->proved);
-        if (!walk->depth) break;
-        if (walk->penalty) set_depth(walk, walk->depth - 1);
-    }
-    walk->anchor = walk->proved;
+    if (walk->penalty) go_to(walk, &walk->proved), drop_anchor(walk);
 }
 
 /* From the draft, which may be wrong. */
 static void begin(Walk *walk) {
-    save(&walk->draft, walk->trail), set_depth(walk, 0);
-    walk->anchor.senders = 0, walk->panel->gained = walk->panel->clock;
-    walk->has_moved = true, walk->is_proving = false;
+    save(&walk->draft, &walk->panel->best), walk->panel->rank = UNRANKED;
+    walk->anchor.senders = 0, walk->has_moved = true;
 }
 
 static bool start(Walk *walk, const Circuit *circuit) {
     if (!load(&walk->draft, circuit)) return false;
-    return begin(walk), true;
+    return begin(walk), assess(walk), true;
 }
 
 static void run(Walk *walk, int work) {
@@ -229,38 +220,27 @@ static void run(Walk *walk, int work) {
     const Tactics *tactics = &panel->tactics;
     EACH (slot, gates_in(&walk->draft))
         walk->draft.gate[slot].price = price_gate(&walk->draft, slot);
-    assess(walk), walk->is_proving = false;
+    assess(walk);
     for (int64_t end = panel->clock + work; panel->clock < end; try_edit(walk))
         if (!walk->penalty) {
             bool is_due = walk->has_moved && (panel->clock - walk->anchored > tactics->anchor_gap ||
                                               !is_grounded(walk) || rank_of(walk) < panel->rank);
-            if (is_due) try_anchor(walk);
+            if (is_due) audit(walk);
             walk->wronged = panel->clock;
         } else if (is_grounded(walk) && panel->clock - walk->wronged > tactics->patience) {
             retreat(walk);
         }
 }
 
-/* A proof of the best circuit. A later call goes on where a PENDING one stopped. After REFUTED the best is an
-   earlier circuit. */
-static Proof prove(Walk *walk, int work, int states) {
-    if (!walk->is_proving) go_to(walk, walk->panel->best), begin_proof(walk);
-    Proof proof = walk->penalty ? REFUTED : continue_proof(walk, work, states);
-    walk->is_proving = proof == PENDING;
-    if (proof == REFUTED) set_depth(walk, max(walk->depth - 1, 0));
-    return proof;
-}
-
 static Walk *create(const Group *group, Panel *panel, uint64_t seed) {
     Walk *walk = aligned_alloc(_Alignof(Walk), sizeof(Walk));
     if (!walk) return NULL;
     memset(walk, 0, (char *)&walk->unproved - (char *)walk); /* most of that list is never touched */
-    walk->panel = panel, walk->dice = (Dice){seed}, walk->ranks[0] = UNRANKED;
+    walk->panel = panel, walk->dice = (Dice){seed}, panel->rank = UNRANKED;
     walk->draft.group = *group, walk->draft.tactics = &panel->tactics;
     walk->refuter.draft = &walk->draft, walk->refuter.order = &walk->order, walk->refuter.dice = &walk->dice;
     for (int index = 0; index < NOISE + LANES; index++)
         walk->pool.noise[index] = roll(&walk->dice);
-    set_depth(walk, 0);
     return walk;
 }
 
