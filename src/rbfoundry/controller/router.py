@@ -59,8 +59,7 @@ class Router:
             if channel.closed.is_set():
                 break
             now = time.monotonic()
-            # A relay that lets only a trickle through is not silent, but the peer then seems to lag.
-            if self._is_linked(key) or self._machine.health().members.get(channel.peer) in ("up", "liar"):
+            if not self._is_held_up(key, channel.peer):
                 up_at, self._given_up[key] = now, 0
             elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key]):
                 self._given_up[key] += 1
@@ -69,6 +68,18 @@ class Router:
                 await self._economize(key, now)
         if channel.was_dialled and key not in self._channels:
             self._note_failure(key, self.routes.get(key, ()))
+
+    def _is_held_up(self, key: bytes, name: str) -> bool:
+        """A relay that lets only a trickle through is not silent, but the peer then seems to lag.
+
+        That says nothing of the route unless some correct neighbour is level.
+        """
+        if self._is_linked(key) or (certificate := self._certificate(key)) is None:
+            return False
+        states = self._machine.health().members
+        up = mask(at for at, member in enumerate(certificate.names) if states.get(member) == "up")
+        neighbours = certificate.network.neighbours(certificate.index[self._keys.public])
+        return states.get(name) not in ("up", "liar") and certificate.adversary.is_honest_set(up & neighbours)
 
     async def _economize(self, key: bytes, now: float) -> None:
         """Move to a cheaper route if there is one, or off a link that the group no longer has."""
@@ -79,7 +90,9 @@ class Router:
             return
 
         def price(route: Relays) -> float:
-            return price_of(certificate.network, map(certificate.keys.index, (self._keys.public, *route, key)))
+            return price_of(
+                certificate.network, map(certificate.keys.index, (self._keys.public, *route, key))
+            )
 
         if not best or not {*present} <= {*certificate.keys} or price(best) < price(present):
             await self._dial(key, best)
@@ -108,7 +121,11 @@ class Router:
             index[self._keys.public],
             index[key],
             mask(index[peer] for peer in self._channels.keys() & index.keys() & self._machine.peers.keys()),
-            [tuple(index[relay] for relay in route) for route in self._failed[key] if {*route} <= index.keys()],
+            [
+                tuple(index[relay] for relay in route)
+                for route in self._failed[key]
+                if {*route} <= index.keys()
+            ],
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 

@@ -1,10 +1,12 @@
 """Members that have no link, and reach each other through their neighbours."""
 
 import asyncio
+import dataclasses
 import random
 from itertools import combinations
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller import relay
 from rbfoundry.controller.addresses import split_address
@@ -115,3 +117,17 @@ async def test_a_running_group_changes_to_plans_and_back(tmp_path):
                 await flow()
         await rig.settle()
         assert all(rig.payloads(name) == sent for name in "abcd")
+
+
+async def test_a_route_is_kept_while_the_neighbours_lag_too(tmp_path, monkeypatch):
+    async with NetworkRig(tmp_path) as rig:
+        await until(lambda: rig.relays("a", "c") == "b" and len(rig.relayed_by("b")) == 1)
+        await rig.settle()
+        node, looks = rig.nodes["a"], []
+        channel, lagging = node.links.channels[rig.key("c")], replace(node.health(), members={"a": "up"})
+        monkeypatch.setattr(node.machine, "health", lambda: looks.append(lagging) or lagging)
+        monkeypatch.setattr(
+            node.links.router, "_limits", dataclasses.replace(rig.limits, silence_seconds=1e-9)
+        )
+        await until(lambda: len(looks) > 3)
+        assert channel.is_open
