@@ -1,8 +1,10 @@
 """Faults that seldom meet in a seeded run, each brought together by a script."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry.controller.machine import wire
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import (
     ECHO,
@@ -218,3 +220,56 @@ def test_an_empty_folder_waits_for_a_quorum_unless_it_is_a_first_start_that_nobo
     world["a"].start(first_start=first_start)
     world.send("a", gap=5)
     assert world.record.programs["a"].sent[0].line is None
+
+
+def test_a_gap_does_not_lead_forward_to_a_batch_that_nobody_has_decided():
+    world = short("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    world.change()
+    serve = liar._serve  # one body at a time, or it would be found out too soon
+    liar._serve = lambda peer, fetch: serve(
+        peer, replace(fetch, above=fetch.ref.place) if fetch.bodies else fetch
+    )
+    undecided = liar.sign(size=SHARE)
+    misplaced = liar.sign(undecided, size=SHARE, false={"certificate": 1})
+    liar.name("abc", liar.chain(2, misplaced, (1, 0), size=SHARE)[-1])
+    world.run(10)
+    world.rest()
+    assert payloads(world, undecided)[0] not in world.got("a")
+
+
+def test_a_removed_keys_closed_lines_are_all_counted_though_an_old_copy_names_a_lower_head_first():
+    world = short("three-crashes-4")
+    world.send("d", 3)
+    copy = world["b"].backup()
+    world.send("d", 20)
+    world.change("three-crashes-4", "abce")
+    world.rest()
+    world.change(close=True)
+    world.send("a")
+    world.rest()
+    world.cut("bc", "ae")
+    world.lose_folder("b", copy)
+    world.lose_folder("c")
+    world.hold("b", "c", trap=is_a(wire.Batch))
+    world.give_files("bc")
+    world.start("bc")
+    world.run(1)
+    world.crash("b")
+    world.run(30)
+    assert world.missed("c") == [("d", 3)]
+    world.rest()
+    assert len(world.got("c", "d", "replayed")) + sum(count for _, count in world.missed("c")) == 23
+
+
+def test_an_empty_folder_adopts_its_own_chain_though_other_lanes_take_most_of_the_bandwidth():
+    world = World.running("pair")
+    world.send("a", 3, 1 << 20, gap=1)
+    world.send("b", 5)
+    world.change()
+    world.lose_folder("b")
+    world.throttle("a", "b", Throttle(200_000))
+    world.start("b")
+    world.send("b", gap=60)
+    assert world.record.programs["b"].sent[-1].line
+    assert len(world.record.heads(("b", False))) == 1

@@ -60,6 +60,7 @@ ONCE_FAILED = {
     "an origin pruned its unconfirmed batches": 2007902,
     "a replay did not end while no program read it": 2017679,
     "a new member took a slow holder for a missing one": 2035695,
+    "a stretch of a gap stayed a head": 2175480,
 }
 
 

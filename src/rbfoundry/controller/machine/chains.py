@@ -198,7 +198,8 @@ class Chains:
         """`anchor` is the nearest ancestor that may be a head."""
         record.held = True
         self.save(lane, ref, record)
-        self.add_head(lane, ref, record.header, anchor)
+        if ref != lane.ancestor:
+            self.add_head(lane, ref, record.header, anchor)
         lane.newly_held.append(ref)
         lane.stir()
 
@@ -225,6 +226,7 @@ class Chains:
         if ref != lane.state.highest and self.is_head(lane, ref):
             self._store.put(rows.ref_key(rows.HEAD, lane.id, ref), None)
             lane.state.other_heads -= 1
+            lane.changed()
 
     def save(self, lane: Lane, ref: Ref, record: Record) -> None:
         self._store.put(rows.ref_key(rows.RECORD, lane.id, ref), pack(record))

@@ -57,7 +57,7 @@ class Deliveries:
                 task.close()
             lane.tasks_done += len(lane.tasks)
             lane.tasks.clear()
-            lane.gap, lane.walks = None, False
+            lane.gap, lane.ancestor, lane.walks = None, None, False
 
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
@@ -76,17 +76,14 @@ class Deliveries:
     ) -> Generator[bool, None, None]:
         lane.walks = True
         path = yield from self._find(lane, head, header)
-        filled = None
+        if header and path.gap and not path.waypoints and lane.is_old(head):
+            self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
         if path.gap and path.before and when_stable:
-            filled = yield from self._fill(lane, path.before)
+            yield from self._fill(lane, head, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
         lane.walks = False
-        if header and path.gap and not path.waypoints and lane.is_old(head):
-            self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
-        if filled and filled != head and (path.waypoints or self._chains.is_head(lane, head)):
-            self._chains.drop_head(lane, filled)  # the headers have shown it to be an ancestor
         if when_stable:
             self._age(lane, head)
             when_stable()
@@ -121,7 +118,7 @@ class Deliveries:
             self._skip(lane, done, path.lines)
             if not path.waypoints and lane.is_old(done):  # or a liar could name one old place after another
                 certificate, round, slot = lane.state.old_before
-                lane.state.skipped = certificate, round, slot - 1
+                lane.state.skipped = min((certificate, round, slot - 1), lane.state.delivered)
         for waypoint in reversed(path.waypoints):
             stride = []
             ref: Ref | None = waypoint
@@ -134,24 +131,26 @@ class Deliveries:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, last: Ref) -> Generator[bool, None, Ref | None]:
-        """Deliver what the peers still have of a gap, and return the last of it. Voting goes on meanwhile."""
+    def _fill(self, lane: Lane, head: Ref, last: Ref) -> Iterator[bool]:
+        """Deliver what the peers still have of a gap. Voting goes on meanwhile."""
         context, highest = self._context, lane.state.highest_header
-        lane.gap, lane.gap_since, lane.walks, filled = last, context.now, False, None
+        lane.gap, lane.gap_since, lane.walks, filled = last, context.now, False, False
         lane.outpaced_at = (highest.size if highest else 0) + max(
             2 * context.share, context.limits.history_bytes // 4
         )
         for ref, length in reversed((yield from self._fetching.trace(lane, last))):
+            if ref != head:  # as a head it could be named after the peers have dropped its hash
+                lane.ancestor = ref
+                self._chains.drop_head(lane, ref)
             whole = yield from self._fetching.stretch(lane, ref, length)
             if filled and not whole:  # the holders prune faster than they serve
                 break
             if self._chains.record(lane, ref):
-                filled, lane.walks = ref, True
+                filled = lane.walks = True
                 yield from self._follow(lane, (yield from self._find(lane, ref, None)))
                 self._age(lane, ref)
                 lane.walks = False
-        lane.gap, lane.walks = None, True
-        return filled
+        lane.gap, lane.ancestor, lane.walks = None, None, True
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines)

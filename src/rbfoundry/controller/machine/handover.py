@@ -444,7 +444,7 @@ class Handovers:
     def _forget(self, before: int) -> Iterator[None]:
         chains = self._chains
         for lane in list(self._context.lanes.values()):
-            for ref, _ in self._list(lane):
+            for ref in [*dict(self._list(lane)), *self.named.get(lane, ())]:
                 if self._is_closed(ref) and chains.has_delivered(lane, ref):
                     chains.marks.pin(lane, ref)
             yield from chains.marks.forget(lane, before)

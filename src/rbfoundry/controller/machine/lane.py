@@ -66,6 +66,7 @@ class Lane:
         self.tasks_done = 0
         self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
         self.gap_since = 0.0
+        self.ancestor: Ref | None = None  # the batch that it is fetching, if that leads to a head
         self.outpaced_at = 0  # the running total of bytes past which it stops, since they wait behind it
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress

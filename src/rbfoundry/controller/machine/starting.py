@@ -202,6 +202,8 @@ class Starting:
                 [ref for ref in named if self._handovers.may_follow(ref, named[ref])],
             )
         _, slots, refs = self._goals[lane]
+        if lane.own and any(want.job for want in self._wants.get(lane, {}).values()):
+            return False  # its answers may be waiting behind those of other lanes
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
         if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
