@@ -24,7 +24,7 @@ from tests.catalog.bench import committee
 def broken(protocol, model, seed=0):
     placed, parts = plan(protocol, model, seed)
     delivered = play_all(protocol, placed, parts, Random(seed))
-    return {violation for violation, _ in broken_drills(placed, delivered, model.uniform)}
+    return {violation for violation, _ in broken_drills(placed, delivered)}
 
 
 def test_each_drill_ends_as_it_does_on_the_step_function():
@@ -33,7 +33,7 @@ def test_each_drill_ends_as_it_does_on_the_step_function():
         protocol, model = load(case)
         placed, parts = plan(protocol, model, seed)
         delivered = play_all(protocol, placed, parts, rng)
-        judged = {violation for violation, _ in broken_drills(placed, delivered, model.uniform)}
+        judged = {violation for violation, _ in broken_drills(placed, delivered)}
         for drill in rng.sample(range(placed.drills), 12):
             expected = play_one(protocol, parts, drill)
             for node, (zero, one) in enumerate(delivered):

@@ -17,8 +17,6 @@ from rbfoundry.core.problem import Problem
 
 LATEST_RUNS = 8
 """Of those that a plan was in, which its key's report lists."""
-ENABLED = False
-"""Until workers can run plans."""
 
 
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
@@ -37,7 +35,7 @@ def order(tables: Tables, record: RequestRecord) -> str | None:
     """Queue the run of a request's plans, unless they have had it. Returns the id of its job."""
     origins, question = standing(tables, record), record.question
     key = run_key(origins)
-    if not (ENABLED and record.origins and origins and (attempt := runs.next_attempt(tables, key))):
+    if not (record.origins and origins and (attempt := runs.next_attempt(tables, key))):
         return None
     if tables.jobs.get(job_id := runs.live_job_id(key)) is None:
         problem = Problem(question.n, question.faults, question.network or "", record.origins.nodes)

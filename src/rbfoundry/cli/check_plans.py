@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import click
 
@@ -18,30 +18,20 @@ from rbfoundry.cli.checking import (
     print_story,
 )
 from rbfoundry.cli.connect import connected
-from rbfoundry.cli.files import Plan, naming, read_plans
+from rbfoundry.cli.files import Fitting, Plan, fit_plan, read_plans
 from rbfoundry.cli.terminal import bullets, print_json, printable, status_line
 from rbfoundry.client import Client
-from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
-from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import faults_to_json
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.words import counted
 from rbfoundry.language.cost import floodable
-from rbfoundry.language.fit import Misfit, misfit
+from rbfoundry.language.fit import Misfit
 from rbfoundry.language.lint import slips
-from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import Charges, require_links, undelayed
+from rbfoundry.language.tariff import Charges, undelayed
 from rbfoundry.proof.prove import PlanVerdict, check_plan, confirm_plan
 
 NO_LONGER_FITS = 2
-
-
-class _Fitting(NamedTuple):
-    """`problem` has the plan's ranks."""
-
-    problem: Problem
-    protocol: Protocol
 
 
 def check_plans(
@@ -55,7 +45,7 @@ def check_plans(
 ) -> set[int]:
     """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
     plans = [
-        (path, plan, _read(path, plan, problem, has_ranks)) for path in files for plan in read_plans(path)
+        (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in read_plans(path)
     ]
     for warning in problem.warnings:
         click.echo(f"warning: {warning}", err=as_json)
@@ -64,9 +54,9 @@ def check_plans(
 
 
 def _check_each(
-    plans: Sequence[tuple[Path, Plan, _Fitting | Misfit]],
+    plans: Sequence[tuple[Path, Plan, Fitting | Misfit]],
     problem: Problem,
-    decide: Callable[[str, _Fitting], PlanVerdict],
+    decide: Callable[[str, Fitting], PlanVerdict],
     as_json: bool,
 ) -> set[int]:
     codes, is_reviewed = set(), False
@@ -103,23 +93,7 @@ def _check_each(
     return codes
 
 
-def _read(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> _Fitting | Misfit:
-    """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
-    if plan.ranks is None:
-        with naming(path):
-            protocol = parse(plan.source, problem.adversary)
-            require_links(protocol, problem.network)
-            return _Fitting(problem, protocol)
-    if has_ranks:
-        raise InputError(f"the plans in {printable(str(path))} have their own ranks, so leave out --ranks")
-    with naming(f"{path}: the plan from {plan.ranks[0][:64]}"):
-        if found := misfit(plan.source, plan.ranks, problem):
-            return found
-        ranked = problem.ranked(plan.ranks)
-        return _Fitting(ranked, parse(plan.source, ranked.adversary))
-
-
-def _decide(client: Client | None, options: dict[str, Any], text: str, fit: _Fitting) -> PlanVerdict:
+def _decide(client: Client | None, options: dict[str, Any], text: str, fit: Fitting) -> PlanVerdict:
     (problem, protocol), seconds = fit, options["seconds"] or LOCAL_SECONDS
     with status_line() as show:
         if client:

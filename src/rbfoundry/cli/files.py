@@ -11,9 +11,12 @@ from rbfoundry.cli.terminal import printable
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.trace import Trace
+from rbfoundry.language.fit import Misfit, misfit
 from rbfoundry.language.parse import parse, read_source
+from rbfoundry.language.tariff import require_links
 
 MAX_SAVED = 16 << 20  # characters in a command's saved output
 
@@ -41,6 +44,13 @@ class PlanFailure(NamedTuple):
 class Plan(NamedTuple):
     source: str
     ranks: tuple[str, ...] | None = None
+
+
+class Fitting(NamedTuple):
+    """`problem` has the plan's ranks."""
+
+    problem: Problem
+    protocol: Protocol
 
 
 class _SavedPlan(msgspec.Struct):
@@ -95,6 +105,31 @@ def read_plans(path: Path | str) -> list[Plan]:
         if plan.origin not in (None, plan.ranks[0]):
             raise InputError(f"{name}: plan {number}: its origin is not the first of its ranks")
     return [Plan(plan.source, plan.ranks) for plan in plans]
+
+
+def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitting | Misfit:
+    """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
+    if plan.ranks is None:
+        with naming(path):
+            protocol = parse(plan.source, problem.adversary)
+            require_links(protocol, problem.network)
+            return Fitting(problem, protocol)
+    if has_ranks:
+        raise InputError(f"the plans in {printable(str(path))} have their own ranks, so leave out --ranks")
+    with naming(f"{path}: the plan from {plan.ranks[0][:64]}"):
+        if found := misfit(plan.source, plan.ranks, problem):
+            return found
+        ranked = problem.ranked(plan.ranks)
+        return Fitting(ranked, parse(plan.source, ranked.adversary))
+
+
+def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:
+    """Each text, with the problem in its ranks. A plan that does not fit is bad input."""
+    for plan in read_plans(path):
+        if isinstance(fit := fit_plan(path, plan, problem, has_ranks), Misfit):
+            with naming(f"{path}: from {(plan.ranks or problem.ranks)[0][:64]}"):
+                raise InputError(fit.detail)
+        yield plan.source, fit.problem
 
 
 def read_failure(path: Path, model: Model | None = None) -> Failure:

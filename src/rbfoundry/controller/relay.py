@@ -142,7 +142,9 @@ class Arrival(_Side):
         request, signature = self._request[: 3 * KEY_BYTES], self._request[3 * KEY_BYTES :]
         caller, hop, end = (request[at : at + KEY_BYTES] for at in range(0, len(request), KEY_BYTES))
         address = self._relay.onward(caller, hop, end)
-        if address is None or not verify(caller, _PURPOSE, self._relay.key + self._challenge + request, signature):
+        if address is None or not verify(
+            caller, _PURPOSE, self._relay.key + self._challenge + request, signature
+        ):
             return self.transport.abort()
         Entrant.of(self.transport).sign_in()
         self._siblings = self._relay.open[caller, end]

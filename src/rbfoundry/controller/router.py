@@ -79,7 +79,9 @@ class Router:
             return
 
         def price(route: Relays) -> float:
-            return price_of(certificate.network, map(certificate.keys.index, (self._keys.public, *route, key)))
+            return price_of(
+                certificate.network, map(certificate.keys.index, (self._keys.public, *route, key))
+            )
 
         if not best or not {*present} <= {*certificate.keys} or price(best) < price(present):
             await self._dial(key, best)
@@ -108,7 +110,11 @@ class Router:
             index[self._keys.public],
             index[key],
             mask(index[peer] for peer in self._channels.keys() & index.keys() & self._machine.peers.keys()),
-            [tuple(index[relay] for relay in route) for route in self._failed[key] if {*route} <= index.keys()],
+            [
+                tuple(index[relay] for relay in route)
+                for route in self._failed[key]
+                if {*route} <= index.keys()
+            ],
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 

@@ -19,9 +19,9 @@ from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     AnyJob,
+    AnyLiveJob,
     AuditJob,
     CheckJob,
-    LiveJob,
     PolishJob,
     ReproveJob,
     is_background,
@@ -97,7 +97,9 @@ class Backlog:
                 self.owners.setdefault(job.id, owner)
 
     def runs(self) -> Iterator[str]:
-        return (job.id for job in (*self.jobs.values(), *self.derived.values()) if isinstance(job, LiveJob))
+        return (
+            job.id for job in (*self.jobs.values(), *self.derived.values()) if isinstance(job, AnyLiveJob)
+        )
 
     def get(self, job_id: str) -> AnyJob | None:
         return self.derived.get(job_id) or self.jobs.get(job_id)
@@ -109,7 +111,7 @@ class Backlog:
         if isinstance(job, AuditJob):
             return job.audit in self._audits and job.end > self._audits[job.audit].audit.audited
         current = self.get(job.id)
-        if isinstance(job, LiveJob) and isinstance(current, LiveJob):
+        if isinstance(job, AnyLiveJob) and isinstance(current, AnyLiveJob):
             return job.attempt == current.attempt  # Several texts may share its key.
         return current == job
 
@@ -163,23 +165,23 @@ class Backlog:
         held = [job for job in running.values() if job.id not in self.owners]
         waiting = [job for job in self.jobs.values() if job.id not in running and job.id not in self.owners]
         waiting = list(filter(may_start, waiting))
-        spare = [job for job in held if isinstance(job, LiveJob) or job.id in self.derived]
-        runs = [job for job in waiting if isinstance(job, LiveJob)]
+        spare = [job for job in held if isinstance(job, AnyLiveJob) or job.id in self.derived]
+        runs = [job for job in waiting if isinstance(job, AnyLiveJob)]
         due = [job for job in runs if now >= self._since[job.id] + (timing.CALM if calm else timing.OVERDUE)]
 
         def run(job: AnyJob, first: bool = False) -> Turn:
             return Turn(job, first, urgent=now >= self._since[job.id] + timing.OVERDUE)
 
         heads: list[AnyJob] = []
-        if due and not any(isinstance(job, LiveJob) and job.id in self.jobs for job in held):
+        if due and not any(isinstance(job, AnyLiveJob) and job.id in self.jobs for job in held):
             spare.append(due[0])
             heads.append(due.pop(0))
 
         # Checks, proofs to redo and audits that somebody asked for.
-        asked = [job for job in waiting if not isinstance(job, LiveJob)]
+        asked = [job for job in waiting if not isinstance(job, AnyLiveJob)]
         room = max(1, workers // 4) if searching else workers
         room -= sum(
-            not (isinstance(job, LiveJob) or job.id in self.derived or is_background(job)) for job in held
+            not (isinstance(job, AnyLiveJob) or job.id in self.derived or is_background(job)) for job in held
         )
         engineers = {job.id: job.engineer for job in (*asked, *held) if isinstance(job, CheckJob)}
         turns = _turns(asked, [job.id for job in held if isinstance(job, CheckJob | ReproveJob)], engineers)
@@ -189,7 +191,7 @@ class Backlog:
         unstarted = (cutter.cut(running) for cutter in audits if cutter.audit.id not in auditing)
         firsts = sum(turns[job.id] == 0 for job in asked)
         for head in sorted([*heads, *asked[:firsts], *filter(None, unstarted)], key=self._last_served):
-            if isinstance(head, LiveJob):
+            if isinstance(head, AnyLiveJob):
                 yield run(head, first=True)
             else:
                 yield Turn(head, first=True, has_room=room > 0)

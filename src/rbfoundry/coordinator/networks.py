@@ -9,7 +9,15 @@ from itertools import islice
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import NetworkJob, Origins, RequestRecord, SearchRecord, encode, text_digest
+from rbfoundry.catalog.records import (
+    NetworkJob,
+    Origins,
+    PlansLiveJob,
+    RequestRecord,
+    SearchRecord,
+    encode,
+    text_digest,
+)
 from rbfoundry.coordinator.family import ADVICE_A_SECOND
 from rbfoundry.coordinator.plan_search import Phase, PlanSearch, PlanWaiter, Spelling
 from rbfoundry.coordinator.shares import Claim
@@ -24,6 +32,9 @@ class Networks:
     def __init__(self) -> None:
         self.active: dict[ProblemId, PlanSearch] = {}
         self.requests: dict[str, list[PlanSearch]] = {}
+        self.confirming: dict[str, tuple[str, str]] = {}
+        """For each request whose plans are fixed, the id of their live run, and its engineer."""
+        self._runs: dict[str, PlansLiveJob] = {}
         self._generation = self._turn = 0
 
     def update(self, changes: Changes, inherited: bool) -> None:
@@ -33,9 +44,17 @@ class Networks:
             self._generation = changes.generation
             for search in self.active.values():
                 search.doubt()
+        if changes.fresh:
+            self.confirming, self._runs = {}, {}
+        for job_id, job in changes.jobs.items():
+            self._runs.pop(job_id, None)
+            self._runs |= {job_id: job} if isinstance(job, PlansLiveJob) else {}
         for record in changes.requests.values():
-            if record.closed:
+            self.confirming.pop(record.id, None)
+            if record.state != "searching":
                 self._leave(record.id)
+                if record.origins and record.origins.run and not record.closed:
+                    self.confirming[record.id] = record.origins.run, record.engineer
             elif record.origins and record.id not in self.requests:
                 self._join(record, record.origins, inherited)
         for problem_id, state in changes.plans.items():
@@ -86,8 +105,9 @@ class Networks:
             if not search.waiters:
                 del self.active[search.id]
 
-    def jobs(self) -> Iterator[tuple[NetworkJob, str]]:
-        return (job for search in self.active.values() for job in search.jobs())
+    def jobs(self) -> Iterator[tuple[NetworkJob | PlansLiveJob, str]]:
+        yield from ((self._runs[run], owner) for run, owner in self.confirming.values() if run in self._runs)
+        yield from (job for search in self.active.values() for job in search.jobs())
 
     def claims(self) -> list[Claim]:
         return [
@@ -104,12 +124,16 @@ class Networks:
         return all(search.waiters[request_id].finds_until is not None for search in self.requests[request_id])
 
     def ready(self) -> Iterator[str]:
-        return (request_id for request_id in self.requests if self.phases(request_id) == {Phase.READY})
+        yield from (name for name, (run, _) in self.confirming.items() if run not in self._runs)
+        yield from (request_id for request_id in self.requests if self.phases(request_id) == {Phase.READY})
 
     def take_unsaved(self, closing: list[str]) -> dict[ProblemId, SearchRecord]:
         """The records of those requests' problems, and those of the others that have waited longest."""
         unsaved = sorted((one for one in self.active.values() if one.unsaved), key=lambda one: one.saved_turn)
-        chosen = [*(search for name in closing for search in self.requests[name]), *unsaved[:MOST_WANTED]]
+        chosen = [
+            *(search for name in closing for search in self.requests.get(name, ())),
+            *unsaved[:MOST_WANTED],
+        ]
         self._turn += 1
         for search in chosen:
             search.unsaved, search.saved_turn = False, self._turn

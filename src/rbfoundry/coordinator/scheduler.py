@@ -358,7 +358,11 @@ class Scheduler:
                 held = self.searches.networks.active.get(job.problem_id)
                 for name in held.waiters if held else ():
                     by_problem[f"request/{name}"] = f"{_named(job_id)} is held up: {why}"
-        for name in () if staffed else self.searches.networks.requests:
+        for name, (run, _) in (confirming := self.searches.networks.confirming).items():
+            by_problem |= (
+                {f"request/{name}": f"{_named(run)} is held up: {delays[run]}"} if run in delays else {}
+            )
+        for name in () if staffed else (*self.searches.networks.requests, *confirming):
             by_problem[f"request/{name}"] = _NO_WORKER
         return by_problem | delays
 

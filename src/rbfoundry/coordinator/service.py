@@ -295,7 +295,7 @@ class Service:
             replace(request, delay=overview.delays.get(name)),
             overview.searching.get(name, 0),
         )
-        if request.id in overview.confirming:
+        if request.state == "confirming" or request.id in overview.confirming:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)

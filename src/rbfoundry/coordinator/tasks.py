@@ -28,6 +28,7 @@ _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
     r.LiveJob: "running live",
+    r.PlansLiveJob: "running live",
     r.CheckJob: "checking",
     r.AuditJob: "auditing",
 }
@@ -109,6 +110,12 @@ class Tasks:
                 return self._of_problem(self._run_for[job.id])
             case r.LiveJob():
                 entry = self._background(job.id, f"{_in_words((job.model,))}, key {job.key[:12]}")
+            case r.PlansLiveJob() if job.id in self._backlog.owners:
+                entry = _Entry(
+                    job.request, "request", _plan_in_words(job.problem), self._backlog.owners[job.id]
+                )
+            case r.PlansLiveJob():
+                entry = self._background(job.id, _plan_in_words(job.problem))
             case r.ReproveJob():
                 entry = self._background(
                     job.id, _plan_in_words(job.plan) if job.plan else _in_words(job.models)

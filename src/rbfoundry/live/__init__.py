@@ -1,6 +1,6 @@
 """The controller runtime, and live runs that put it under faults."""
 
-from rbfoundry.controller.bundle import Bundle, load_bundle
+from rbfoundry.controller.bundle import Bundle, OriginPlan, load_bundle
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.config import MAX_PAYLOAD, Limits
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
@@ -8,7 +8,7 @@ from rbfoundry.controller.events import Delivery, Event, Expired, Health, Missed
 from rbfoundry.controller.group import Group, Keys, Member, make_group
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, prune_runs
-from rbfoundry.live.run import run_live, run_live_async
+from rbfoundry.live.run import run_live, run_live_async, run_plans, run_plans_async
 
 __all__ = [
     "MAX_PAYLOAD",
@@ -28,6 +28,7 @@ __all__ = [
     "Member",
     "Missed",
     "NodeClient",
+    "OriginPlan",
     "Removed",
     "Replayed",
     "load_bundle",
@@ -35,4 +36,6 @@ __all__ = [
     "prune_runs",
     "run_live",
     "run_live_async",
+    "run_plans",
+    "run_plans_async",
 ]

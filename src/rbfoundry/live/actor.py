@@ -8,8 +8,10 @@ import shutil
 import signal
 import socket
 import traceback
+from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from operator import lt
 from pathlib import Path
@@ -32,7 +34,7 @@ from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
-from rbfoundry.live.drills.wire import pack
+from rbfoundry.live.drills.wire import MARK, pack
 from rbfoundry.live.faults import DisturbedMachine
 from rbfoundry.live.liar import Liar
 from rbfoundry.live.orders import WINDOW, Delivered, Reply, Setup, Status, encode, fingerprint
@@ -74,7 +76,7 @@ class Actor(Controller):
             folder / DATA,
             first_start=setup.disk is None,
             listening=listening,
-            limits=_LIMITS,
+            limits=_limits(setup),
             on_alarm=lambda text: _complain(f"alarm: {text}\n"),
         )
 
@@ -103,6 +105,31 @@ class Actor(Controller):
         positions = [line.position for line in orders.read_log(data) if isinstance(line, Delivered)]
         self._reader = machine.open_reader(max(positions, default=0) if disk == "current" else None)
         self._lines.append(orders.Started(disk or "current"))
+        machine.tariff = [link.price if link else 0 for link in self._setup.links]
+        for key, link in zip(self._setup.group.certificate.keys, self._setup.links, strict=True):
+            if link is None:
+                self.links._dialers[key].cancel()
+        if None in self._setup.links:
+            machine.start_alone()
+
+    def _add_delays(self) -> None:
+        """Each frame waits here for its link's delay, except the drills', on which timing has no effect."""
+        send, channels, setup = self.links.send, self.links.channels, self._setup
+        links = dict(zip(setup.group.certificate.keys, setup.links, strict=True))
+        under_way: defaultdict[bytes, deque[tuple[Channel | None, bytes]]] = defaultdict(deque)
+
+        def arrive(key: bytes) -> None:
+            channel, frame = under_way[key].popleft()
+            if channels.get(key) is channel:  # or else it was lost with its connection
+                send(key, frame)
+
+        def depart(key: bytes, frame: bytes) -> None:
+            if frame[:1] == MARK or not (link := links[key]):
+                return send(key, frame)
+            under_way[key].append((channels.get(key), frame))
+            self._loop.call_later(link.delay / 1000 / setup.speed, arrive, key)
+
+        self.links.send = depart  # type: ignore[method-assign]
 
     def _on_answer(self, _: Broadcast, answer: str | Exception) -> None:
         if isinstance(answer, Exception) and self._running:
@@ -153,12 +180,17 @@ class Actor(Controller):
                     self.links.drop(name)
             case orders.Reconfigure():
                 await self.reconfigure(self._setup.bundle, order.group, self._setup.keys)
+            case orders.Do("AddDelays"):
+                self._add_delays()
             case orders.Drills():
                 machine.begin_drills(order)
             case orders.Phase():
                 machine.enter_phase(order.number)
             case orders.Do("EndDrills"):
-                self._lines.append(orders.Drilled(*map(pack, machine.player.deliver())))
+                delivered = machine.players.deliver().items()
+                self._lines.append(
+                    orders.Drilled({at: (pack(zero), pack(one)) for at, (zero, one) in delivered})
+                )
             case orders.Listen():
                 machine.liar = Liar(machine, order.keys, self._setup.seed)
             case orders.Pose():
@@ -247,7 +279,14 @@ class Actor(Controller):
             reconnections=machine.reconnections,
             midway=bool(self._unanswered) or machine.midway,
             votes=sum(traffic.votes_received for traffic in machine.traffic.values()),
+            prices=machine.prices,
         )
+
+
+def _limits(setup: Setup) -> Limits:
+    """A connection may be silent for as long as slow links keep the rest of the group busy."""
+    has_delays = any(link and link.delay for link in setup.links)
+    return replace(_LIMITS, silence_seconds=86_400) if has_delays else _LIMITS
 
 
 def _line_of(event: Event) -> Delivered:

@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import starmap
 
 from msgspec import Struct
 
@@ -21,6 +20,7 @@ _EXAMPLES = 3  # kept for each property
 class Finding(Struct, frozen=True):
     violation: str
     detail: str
+    origin: str | None = None  # whose broadcast shows it
 
 
 @dataclass(frozen=True)
@@ -44,11 +44,10 @@ class Record:
         return [node for node in range(len(self.names)) if node not in self.liars | self.crashers]
 
     @property
-    def drill_results(self) -> list[tuple[int, int]]:
+    def drill_results(self) -> list[Drilled]:
         """Empty unless every node lived to the end of the drills: a lost one would be a fault too many."""
         lines = [line for log in self.logs for line in log if isinstance(line, Drilled)]
-        whole = len(lines) == len(self.names)
-        return [(int.from_bytes(line.zero), int.from_bytes(line.one)) for line in lines if whole]
+        return lines if len(lines) == len(self.names) else []
 
 
 def audit(record: Record) -> list[Finding]:
@@ -62,8 +61,12 @@ def audit(record: Record) -> list[Finding]:
 
 
 def _audit_drills(record: Record) -> Iterator[Finding]:
-    if record.drills and (delivered := record.drill_results):
-        yield from starmap(Finding, broken_drills(record.drills, delivered, record.uniform))
+    if record.drills and (lines := record.drill_results):
+        for origin in lines[0].delivered:
+            packed = (line.delivered[origin] for line in lines)
+            delivered = [(int.from_bytes(zero), int.from_bytes(one)) for zero, one in packed]
+            for violation, detail in broken_drills(record.drills, delivered, origin):
+                yield Finding(violation, detail, record.names[origin])
 
 
 def _audit_instances(record: Record) -> Iterator[Finding]:
@@ -96,7 +99,8 @@ def _audit_instances(record: Record) -> Iterator[Finding]:
             seen = [f"nodes {nodes} delivered {payload[:8]}" for (_, payload), nodes in groups.items()]
             if idle := [node for node in record.correct if node not in values]:
                 seen.append(f"nodes {idle} delivered nothing")
-            yield Finding(violation, f"in instance {lane}/{slot} of node {origin}, {', and '.join(seen)}")
+            detail = f"in instance {lane}/{slot} of node {origin}, {', and '.join(seen)}"
+            yield Finding(violation, detail, name)
 
 
 def _audit_deliveries(record: Record) -> Iterator[Finding]:

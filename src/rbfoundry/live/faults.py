@@ -19,8 +19,7 @@ from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import EpochId, Message, Ref, Vote
 from rbfoundry.core.protocol import mask, ranks
-from rbfoundry.live.drills.plans import draw_part
-from rbfoundry.live.drills.player import Player
+from rbfoundry.live.drills.players import Players
 from rbfoundry.live.drills.wire import MARK, frames_of, messages_in
 from rbfoundry.live.liar import UNSIGNED, Liar
 from rbfoundry.live.orders import Decided, Drills, Line, Park, Proposed, fingerprint
@@ -93,7 +92,7 @@ class DisturbedMachine(Machine):
     chains_class, vouching_class = CredulousChains, HeldVouching
     voting_class: type[DisturbedVoting] = DisturbedVoting
     voting: DisturbedVoting
-    player: Player
+    players: Players
 
     def __init__(self, *arguments: Any, seed: int, first_start: bool) -> None:
         super().__init__(*arguments, first_start=first_start)
@@ -101,6 +100,7 @@ class DisturbedMachine(Machine):
         self._keys, self._index, self._me = first.keys, first.index, self.context.number
         self.sent, self.received = [0] * first.n, [0] * first.n  # frames, on the present connections
         self.reconnections = 0
+        self.tariff, self.prices = [0] * first.n, [0] * first.n  # of a vote by sender, and of all by origin
         self.reorders = self.withholds_votes = self._drills_due = False
         self.liar: Liar | None = None
         self._held: list[tuple[bytes, Vote]] = []  # until the next tick
@@ -118,6 +118,12 @@ class DisturbedMachine(Machine):
     def midway(self) -> bool:
         return not self.started or self.epoch[0] < self.chain.latest.number
 
+    def start_alone(self) -> None:
+        """On a network its neighbours may be no quorum. At a first start there is nothing to catch up on."""
+        self.context.heard = True
+        self.readers.on_heard()
+        self.context.stir_all()
+
     def connect(self, peer: bytes, known: int = 0) -> None:
         super().connect(peer, known)
         self.reconnections += 1
@@ -131,7 +137,7 @@ class DisturbedMachine(Machine):
         self.received[self._index[peer]] += 1
         if frame[:1] == MARK:
             for message in messages_in(frame):
-                self.player.receive(self._index[peer], message)
+                self.players.receive(self._index[peer], message)
             self._drills_due = True
         else:
             super().receive(peer, frame)
@@ -145,6 +151,7 @@ class DisturbedMachine(Machine):
         elif not self.withholds_votes:
             if message.lane not in self._slow_senders:
                 self._slow_senders[message.lane] = self._pick_slow_senders(message.lane >> 1)
+            self.prices[message.lane >> 1] += self.tariff[self._index[peer]]
             slow = self._slow_senders[message.lane] >> self._index[peer] & 1
             (self._parked if slow else self._held).append((peer, message))
 
@@ -183,7 +190,7 @@ class DisturbedMachine(Machine):
         effects = super().effects()
         if self._drills_due:
             self._drills_due = False
-            for node, messages in self.player.run().items():
+            for node, messages in self.players.run().items():
                 if self.context.peers[key := self._keys[node]].link is not None:
                     effects.frames += [(key, frame) for frame in frames_of(messages)]
         for key, _ in effects.frames:
@@ -191,12 +198,10 @@ class DisturbedMachine(Machine):
         return effects
 
     def begin_drills(self, order: Drills) -> None:
-        """They are broadcasts of node 0, whose ranks are the roster's order."""
-        protocol = self.context.running.plans[0].protocol
+        plans = {origin: self.context.running.plans[origin] for origin in order.origins}
         lying, crashing = (list(map(int.from_bytes, sets)) for sets in (order.lying, order.crashing))
-        part = draw_part(protocol, self._me, self._seed, order.count, lying, crashing)
-        self.player = Player(protocol, self._me, part, order.count)
+        self.players = Players(plans, self._me, self._seed, order.count, lying, crashing)
 
     def enter_phase(self, number: int) -> None:
-        self.player.enter(number)
+        self.players.enter(number)
         self._drills_due = True

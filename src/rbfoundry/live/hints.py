@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.trace import Trace
 from rbfoundry.core.verdict import Outcome
@@ -20,9 +21,9 @@ class Hint(NamedTuple):
     trace: Trace | None = None
 
 
-async def find_hint(text: str, protocol: Protocol, model: Model, seconds: float) -> Hint:
+async def find_hint(text: str, protocol: Protocol, under: Model | Problem, seconds: float) -> Hint:
     """Only the checker gives traces. Where its space is large, the solver says if one is worth the wait."""
-    wanted = True
+    wanted, model = True, under if isinstance(under, Model) else under.adversary
 
     def stop_if_cancelled(_states: int, _frontier: int) -> None:
         if not wanted:
@@ -32,14 +33,19 @@ async def find_hint(text: str, protocol: Protocol, model: Model, seconds: float)
     try:
         verdict = await asyncio.to_thread(look, max_states=FIRST_LOOK_STATES, seconds=seconds / 8)
         if verdict.outcome is Outcome.INCONCLUSIVE:
-            from rbfoundry.recheck import recheck  # It takes 0.1 s to import, and is seldom needed.
-
-            faults = model.liars, model.crashes, model.uniform
-            second = await asyncio.to_thread(recheck, text, model.n, *faults, seconds / 4)
-            if second.outcome != "verified":
+            second = await asyncio.to_thread(_second_opinion, text, under, seconds / 4)
+            if second != "verified":
                 verdict = await asyncio.to_thread(look, seconds=seconds * 5 / 8)
             if verdict.outcome is Outcome.INCONCLUSIVE:
-                return Hint(second.outcome)
+                return Hint(second)
         return Hint(verdict.outcome.value, verdict.trace)
     finally:
         wanted = False
+
+
+def _second_opinion(text: str, under: Model | Problem, seconds: float) -> str:
+    from rbfoundry.recheck import recheck, recheck_plan  # It takes 0.1 s to import, and is seldom needed.
+
+    if isinstance(under, Model):
+        return recheck(text, under.n, under.liars, under.crashes, under.uniform, seconds).outcome
+    return recheck_plan(text, under.network_text, under.faults, under.ranks, seconds).outcome

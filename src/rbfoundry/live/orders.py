@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from rbfoundry.controller.bundle import Bundle, Plan
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.core.network import Link
 from rbfoundry.core.protocol import Protocol
 
 WINDOW = 6  # of a node's own unconfirmed broadcasts: small, so that a run can overflow it
@@ -49,6 +50,8 @@ class Setup(Struct):
     steered: bool
     keeps_disk: bool  # only a node that will read its disk again has a use for one
     disk: Disk | None = None  # what a restart finds
+    links: tuple[Link | None, ...] = ()  # to each node
+    speed: float = 1.0  # divides their delays
 
 
 # Orders for a node.
@@ -80,7 +83,7 @@ class Reconfigure(Struct, tag=True):
 class Do(Struct, tag=True):
     """An order without arguments. A node dies in the middle of a frame, and a liar straddles two epochs."""
 
-    what: Literal["EndDrills", "CopyDisk", "Attack", "Straddle", "Die"]
+    what: Literal["AddDelays", "EndDrills", "CopyDisk", "Attack", "Straddle", "Die"]
 
 
 class Disturb(Struct, tag=True):
@@ -107,6 +110,7 @@ class Drills(Struct, tag=True):
     count: int
     lying: list[bytes]
     crashing: list[bytes]
+    origins: tuple[int, ...]
 
 
 class Phase(Struct, tag=True):
@@ -147,6 +151,7 @@ class Status(Struct):
     reconnections: int  # connections begun or ended
     midway: bool  # in a start or a change of epoch, or with broadcasts that wait for room
     votes: int  # received from other nodes
+    prices: list[int]  # of those votes, by their origin
 
 
 # Requests for a host.
@@ -232,10 +237,9 @@ class Delivered(Struct, gc=False, tag="delivered", tag_field="event"):
 
 
 class Drilled(Struct, tag="drilled", tag_field="event"):
-    """The sets of drills in which it delivered each value."""
+    """By origin, the sets of drills in which it delivered each value."""
 
-    zero: bytes
-    one: bytes
+    delivered: dict[int, tuple[bytes, bytes]]
 
 
 Line = Started | Proposed | Decided | Delivered | Drilled

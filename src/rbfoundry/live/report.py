@@ -9,7 +9,9 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.files import FORMAT
 from rbfoundry.live.audit import Finding
 
@@ -38,7 +40,10 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     broadcasts: int
     deliveries: int  # by correct nodes
     messages: int | None  # counted on the wire, for one broadcast with no fault
-    expected_messages: int
+    expected_messages: int  # on a network, both are the mean of its origins
+    nodes: tuple[str, ...] | UnsetType = UNSET  # a network's, in the order of their numbers
+    prices: dict[str, int] | UnsetType = UNSET  # by origin, counted as `messages` are
+    speed: float | UnsetType = UNSET  # by which the links' delays were divided
     hosts: int
     seconds: float
     folder: str
@@ -55,6 +60,8 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
             *(f"{finding.violation}: {finding.detail}" for finding in self.findings[1:]),
             f"liars {self.liars}, crashers {self.crashers}; injected: {', '.join(self.faults) or 'nothing'}",
         ]
+        if self.nodes:
+            lines.append(f"the nodes are {', '.join(f'{at} {name}' for at, name in enumerate(self.nodes))}")
         if self.placements:
             lines.append(
                 f"{self.drills:,} drills covered {self.placements_covered:,} of the {self.placements:,} "
@@ -64,7 +71,10 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.checked == "inconclusive":
             lines.append("neither checker decided it in time, so only blind attacks were tried")
-        if self.messages is not None:
+        if self.prices:
+            counted = ", ".join(f"{price} from {origin}" for origin, price in self.prices.items())
+            lines.append(f"the price of a broadcast, as counted on the wire: {counted}")
+        elif self.messages is not None:
             lines.append(
                 f"{self.messages} messages on the wire for a broadcast; its cost is {self.expected_messages}"
             )
@@ -72,10 +82,16 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def write_folder(
-    result: LiveResult, source: str, timeline: list[tuple[float, str]], files: Mapping[tuple[int, str], bytes]
+    result: LiveResult,
+    bundle: Bundle,
+    timeline: list[tuple[float, str]],
+    files: Mapping[tuple[int, str], bytes],
 ) -> None:
     folder = Path(result.folder)
-    (folder / "protocol.rbp").write_text(source, encoding="utf-8")
+    if bundle.origins:
+        (folder / "plans.json").write_bytes(msgspec.json.encode({"plans": bundle.origins}))
+    else:
+        (folder / "protocol.rbp").write_text(bundle.source, encoding="utf-8")
     for (node, name), data in files.items():
         if data or name == "log":
             (folder / (f"node-{node}.jsonl" if name == "log" else f"node-{node}.txt")).write_bytes(data)

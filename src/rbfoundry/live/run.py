@@ -3,27 +3,31 @@
 import asyncio
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from statistics import mean
 from typing import Any
 
 import uvloop
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.core.adversary import Placement
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
-from rbfoundry.language.cost import cost
-from rbfoundry.language.parse import parse
-from rbfoundry.live.hints import find_hint
+from rbfoundry.live.hints import Hint, find_hint
 from rbfoundry.live.host import Host, LocalHost
-from rbfoundry.live.orders import Unproven
 from rbfoundry.live.report import LiveResult, write_folder
 from rbfoundry.live.script import DrillsSpoiled, Script
 from rbfoundry.live.stage import NodeFailed, NodeLost, Stage
+from rbfoundry.live.subject import Subject, placement_of
 
 DEADLINE_SECONDS = 120.0
+_MOST_HOPS = 200  # one after another in a run; the time that they take is added to its limit
 _TRIES = 3  # at getting through the drills with every node
 
 
@@ -49,18 +53,75 @@ async def run_live_async(
 
     Raises on bad input, and OSError if the folder cannot be written, unless there is a violation to tell.
     """
-    protocol = parse(text, model)
-    expected = cost(protocol, model).messages
-    if trace is not None and not replay(protocol, model, trace):
-        raise TraceError("the trace shows no violation in this protocol: expected a counterexample to it")
-    if re.search("[\ud800-\udfff]", str(folder)):
-        raise InputError(f"the run's folder is {str(folder)!a}: expected a name in UTF-8")
     if faulty is not None and (
         len(set(faulty) & set(range(model.n))) != len(faulty) or len(faulty) > model.f
     ):
         raise InputError(
             f"the faulty nodes are {list(faulty)}: expected up to {model.f} different ones below {model.n}"
         )
+    subject = Subject.of_protocol(text, model)
+
+    async def look() -> tuple[Subject, Hint]:
+        return subject, await find_hint(text, subject.protocol(0), model, seconds)
+
+    placement = None if faulty is None else placement_of(faulty, model)
+    return await _run(
+        subject, trace, None if blind else look, seed, folder, violation, hosts, seconds, placement
+    )
+
+
+async def run_plans_async(
+    plans: Sequence[OriginPlan],
+    problem: Problem,
+    *,
+    seed: int = 0,
+    folder: Path,
+    trace: Trace | None = None,
+    violation: str | None = None,
+    blind: bool = False,
+    hosts: Sequence[Host] = (),
+    seconds: float = DEADLINE_SECONDS,
+    slowest: float | None = None,
+) -> LiveResult:
+    """The same on a network, with its links and delays. Every origin that has a plan broadcasts.
+
+    A `trace` is of the first plan. With `slowest`, delays shrink alike until none is over so many ms.
+    """
+    subject = Subject.of_plans(plans, problem.ranked(plans[0].ranks) if trace and plans else problem, slowest)
+
+    async def look() -> tuple[Subject, Hint]:
+        distinct = [plan for plan in plans if subject.names.index(plan.ranks[0]) in subject.drilled]
+        said = set()
+        for plan in distinct:
+            ranked, protocol = (
+                problem.ranked(plan.ranks),
+                subject.protocol(subject.names.index(plan.ranks[0])),
+            )
+            hint = await find_hint(plan.source, protocol, ranked, seconds / len(distinct))
+            if hint.trace:
+                return Subject.of_plans([plan], ranked, slowest), hint
+            said.add(hint.checked)
+        return subject, Hint(min(said, key=("failed", "inconclusive", "verified").index))
+
+    return await _run(subject, trace, None if blind else look, seed, folder, violation, hosts, seconds, None)
+
+
+async def _run(
+    subject: Subject,
+    trace: Trace | None,
+    look: Callable[[], Awaitable[tuple[Subject, Hint]]] | None,
+    seed: int,
+    folder: Path,
+    violation: str | None,
+    hosts: Sequence[Host],
+    seconds: float,
+    placement: Placement | None,
+) -> LiveResult:
+    """`look` asks the checkers for a trace, and gives the subject whose node 0 is that trace's origin."""
+    if trace is not None and not replay(subject.protocol(0), subject.faults, trace):
+        raise TraceError("the trace shows no violation in this protocol: expected a counterexample to it")
+    if re.search("[\ud800-\udfff]", str(folder)):
+        raise InputError(f"the run's folder is {str(folder)!a}: expected a name in UTF-8")
     if not -(1 << 63) <= seed < 1 << 63:
         raise InputError(f"the seed is {seed}: expected a number that fits 64 bits")
     try:
@@ -72,22 +133,23 @@ async def run_live_async(
     try:
         if not hosts:
             local.forker()  # before the checkers' threads
-        if trace is None and not blind:
-            checked, trace = await find_hint(text, protocol, model, seconds)
-        shown = replay(protocol, model, trace) if trace is not None else ()
+        if trace is None and look:
+            subject, (checked, trace) = await look()
+        shown = replay(subject.protocol(0), subject.faults, trace) if trace is not None else ()
     except BaseException:
         await local.close()
         raise
+    seconds += round(_MOST_HOPS * subject.longest_seconds)
     deadline = asyncio.get_running_loop().time() + seconds
     false_starts: list[tuple[float, str]] = []
     lost_machine = False
     try:
         for _ in range(_TRIES):
-            stage = Stage(Unproven.of(text, protocol), model, seed, hosts or [local], seconds)
-            script, unfinished, spoiled = Script(stage, protocol, seed, expected), "", False
+            stage = Stage(subject, seed, hosts or [local], seconds)
+            script, unfinished, spoiled = Script(stage, seed), "", False
             try:
                 async with asyncio.timeout_at(deadline):
-                    await (script.under_faults(faulty) if trace is None else script.along(trace))
+                    await (script.under_faults(placement) if trace is None else script.along(trace))
             except TimeoutError:
                 unfinished = f"the nodes were not quiet after {seconds:g} seconds"
             except (NodeLost, NodeFailed) as error:
@@ -123,8 +185,8 @@ async def run_live_async(
         findings=findings,
         checked=checked,
         seed=seed,
-        n=model.n,
-        fault=model.fault,
+        n=subject.faults.n,
+        fault=subject.faults.fault,
         liars=stage.liars,
         crashers=stage.crashers,
         faults=sorted(script.faults | ({"lost machine"} if lost_machine else set())),
@@ -134,13 +196,16 @@ async def run_live_async(
         broadcasts=sum(map(len, script.broadcast.values())),
         deliveries=script.deliveries,
         messages=script.messages,
-        expected_messages=expected,
-        hosts=min(len(hosts), model.n) or 1,
+        expected_messages=round(mean(subject.messages.values())),
+        nodes=subject.names if subject.network else UNSET,
+        prices=script.prices if subject.network else UNSET,
+        speed=subject.speed if subject.network else UNSET,
+        hosts=min(len(hosts), subject.faults.n) or 1,
         seconds=round(time.monotonic() - began, 3),
         folder=str(folder),
     )
     try:
-        write_folder(result, text, false_starts + script.timeline, files)
+        write_folder(result, subject.bundle, false_starts + script.timeline, files)
     except OSError as error:
         if not findings:
             raise
@@ -151,3 +216,7 @@ async def run_live_async(
 def run_live(text: str, model: Model, **options: Any) -> LiveResult:
     """`run_live_async`, for callers without an event loop. Safe in any thread."""
     return uvloop.run(run_live_async(text, model, **options))
+
+
+def run_plans(plans: Sequence[OriginPlan], problem: Problem, **options: Any) -> LiveResult:
+    return uvloop.run(run_plans_async(plans, problem, **options))

@@ -3,9 +3,11 @@
 import random
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
-from rbfoundry.core.protocol import Protocol, mask
+from rbfoundry.core.adversary import Placement
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.core.trace import Receive, Send, Trace
 from rbfoundry.live import orders
 from rbfoundry.live.audit import LACKS, Finding, Record, audit
@@ -13,7 +15,7 @@ from rbfoundry.live.drills.placements import Placements, place
 from rbfoundry.live.drills.player import PHASES
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.orders import STEERED, WINDOW, Disk, fingerprint, read_log
-from rbfoundry.live.stage import NodeLost, Stage, name_of, together
+from rbfoundry.live.stage import NodeLost, Stage, together
 
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
@@ -30,14 +32,15 @@ class DrillsSpoiled(NodeLost):
 class Script:
     """`findings` is filled by the first audit that finds anything, and the run stops there."""
 
-    def __init__(self, stage: Stage, protocol: Protocol, seed: int, expected_messages: int) -> None:
+    def __init__(self, stage: Stage, seed: int) -> None:
         self.findings: list[Finding] = []
         self.timeline: list[tuple[float, str]] = []
         self.faults: set[str] = set()
         self.messages: int | None = None
         self.deliveries = self.drills = self.placements = self.placements_covered = 0
         self.broadcast: defaultdict[int, list[str]] = defaultdict(list)
-        self._stage, self._protocol, self._expected = stage, protocol, expected_messages
+        self.prices: dict[str, int] = {}
+        self._stage, self._subject = stage, stage.subject
         self._rng, self._began = random.Random(seed), time.monotonic()
         self._disks: dict[int, Disk] = {}
         self._vouching = False  # until then, nothing but the protocol can deliver
@@ -47,9 +50,14 @@ class Script:
         self.faults.update(faults)
 
     def _order_to_broadcast(self, node: int, alarms: int, *others: bytes) -> orders.Broadcast:
+        if node not in self._subject.messages:  # It has no plan.
+            return orders.Broadcast([])
         payloads = [*(self._rng.randbytes(self._rng.randint(20, 100)) for _ in range(alarms)), *others]
         self.broadcast[node] += map(fingerprint, payloads)
         return orders.Broadcast(payloads)
+
+    def _talkers(self) -> list[int]:
+        return [node for node in self._stage.correct if node in self._subject.messages]
 
     def _some(self, nodes: Iterable[int], count: int) -> list[int]:
         nodes = list(nodes)
@@ -64,12 +72,12 @@ class Script:
         logs = [read_log(data) for data in await stage.logs()]
         behaving = stage.alive if drills else set()
         record = Record(
-            [name_of(node) for node in stage.nodes],
+            self._subject.names,
             logs,
             self.broadcast,
             frozenset(stage.liars) - behaving,
             frozenset(stage.crashers) - behaving,
-            stage.model.uniform,
+            stage.uniform,
             restarted=frozenset(self._disks.keys() & stage.alive),
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
             drills=drills,
@@ -100,19 +108,20 @@ class Script:
             raise NodeLost(f"nodes {restless} still had work to do after all their timeouts had passed")
         return not self.findings
 
-    async def under_faults(self, faulty: Sequence[int] | None) -> None:
-        stage, rng, model = self._stage, self._rng, self._stage.model
-        if faulty is None:
-            count = min(model.f, model.n - 1)  # with no correct node there is nothing to audit
-            first = rng.randrange(model.n)  # neighbours are the worst case for rings and committees
-            neighbours = [(first + offset) % model.n for offset in range(count)]
-            faulty = rng.sample(neighbours if rng.random() < 0.7 else stage.nodes, count)
-        liars, crashers = sorted(faulty[: model.liars]), sorted(faulty[model.liars :])
-        disks = self._pick_disks(liars, crashers) if model.n - len(faulty) > model.liars else {}
-        await stage.open(liars, crashers, [node for node, disk in disks.items() if disk != "empty"])
+    async def under_faults(self, placement: Placement | None) -> None:
+        """On a network it ends after the storm, since the later acts test the runtime and not the plans."""
+        stage, subject = self._stage, self._stage.subject
+        placement = placement or subject.draw_placement(self._rng)
+        liars, crashers = list(ranks(placement.liars)), list(ranks(placement.crashers))
+        model, correct = subject.faults, len(stage.nodes) - len(liars) - len(crashers)
+        disks = (
+            self._pick_disks(liars, crashers) if isinstance(model, Model) and correct > model.liars else {}
+        )
+        await stage.open(placement, [node for node, disk in disks.items() if disk != "empty"])
         self._note(f"started {model.n} nodes; liars {liars}, crashers {crashers}")
         old = [node for node, disk in disks.items() if disk == "old"]
-        if await self._calm() and await self._storm(old) and await self._change_epoch() and disks:
+        goes_on = await self._calm() and await self._storm(old) and not subject.network
+        if goes_on and await self._change_epoch() and disks:
             await self._repair(disks)
 
     def _pick_disks(self, liars: list[int], crashers: list[int]) -> dict[int, Disk]:
@@ -124,24 +133,29 @@ class Script:
 
     async def _calm(self) -> bool:
         """The drills, and beside them a few broadcasts with no fault but delay, to count the messages."""
-        stage = self._stage
-        placed = place(self._protocol, stage.model, self._rng)
+        stage, subject = self._stage, self._subject
+        placed = place(subject.protocol(0), subject.faults, self._rng)
         self.placements = placed.possible
-        drills = orders.Drills(placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)])
+        drills = orders.Drills(
+            placed.drills, [*map(pack, placed.lying)], [*map(pack, placed.crashing)], subject.drilled
+        )
         given: _Orders = {node: [drills, orders.Park("origin")] for node in stage.nodes}
         for node in stage.liars:
             given[node].append(orders.Listen([stage.keys[liar] for liar in stage.liars]))
         await self._tell(given)
         await stage.settle()
         self._note("all are connected")
-        reconnections, talkers = stage.reconnections, self._some(stage.nodes, _TALKERS)
+        reconnections = stage.reconnections
+        talkers = subject.origins if subject.network else self._some(stage.nodes, _TALKERS)
         for number in range(len(PHASES)):
             given = {node: [orders.Phase(number)] for node in stage.nodes}
+            for node in stage.nodes if number == 0 and subject.network else ():
+                given[node].append(orders.Do("AddDelays"))
             for node in talkers if number == 0 else ():
                 given[node].append(self._order_to_broadcast(node, 1))
             for node in stage.nodes if number == 1 else ():
                 given[node].append(orders.Park("none"))
-            if number < 2 or stage.model.liars:  # only a liar brings in another value
+            if number < 2 or any(placed.lying):  # only a liar brings in another value
                 await self._tell(given)
                 await stage.settle()
         await self._tell({node: [orders.Do("EndDrills")] for node in stage.nodes})
@@ -151,12 +165,26 @@ class Script:
             raise NodeLost("a connection was reset during the drills, which may have lost their messages")
         if await self._audit(drills=placed):
             self._need_everyone()  # its log may have gone with it
-            total = sum(status.votes for status in stage.statuses.values())
-            self.messages = round(total / len(talkers))
-            if total != self._expected * len(talkers):
-                detail = f"{len(talkers)} broadcasts took {total} messages, not {self._expected} each"
-                self.findings = [Finding("cost", detail)]
+            self._count(talkers)
         return not self.findings
+
+    def _count(self, talkers: list[int]) -> None:
+        subject, statuses = self._subject, self._stage.statuses.values()
+        total, expected = (
+            sum(status.votes for status in statuses),
+            sum(subject.messages[at] for at in talkers),
+        )
+        self.messages = round(total / len(talkers))
+        for origin, price in sorted(subject.prices.items()):
+            name = subject.names[origin]
+            counted = self.prices[name] = sum(status.prices[origin] for status in statuses)
+            if counted != price:
+                self.findings.append(
+                    Finding("cost", f"a broadcast of {name} cost {counted}, not {price}", name)
+                )
+        if total != expected:
+            detail = f"{len(talkers)} broadcasts took {total} messages, not {expected}"
+            self.findings.append(Finding("cost", detail))
 
     def _need_everyone(self) -> None:
         if lost := sorted(set(self._stage.nodes) - self._stage.alive):
@@ -174,12 +202,15 @@ class Script:
         for node in stage.liars:
             given[node] = [orders.Do("Attack")]
             self._note(f"node {node} lies", *_LIES)
-        if stage.liars and len(correct) > 1:
-            given[stage.liars[0]].append(orders.Pose(*rng.sample(correct, 2)))
+        for liar in stage.liars[:1]:
+            if len(near := [node for node in correct if stage.neighbours[liar] >> node & 1]) > 1:
+                given[liar].append(orders.Pose(*rng.sample(near, 2)))
         for node in stage.crashers:
             given[node] += (self._order_to_broadcast(node, 1) for _ in range(_CRASHER_ALARMS))
             self._note(f"node {node} loses some of its votes", "lost messages")
-        flooder, other = rng.choice(correct), rng.choice(correct)
+        for node in self._talkers() if self._subject.network else ():
+            given[node].append(self._order_to_broadcast(node, 1))
+        flooder, other = rng.choice(self._talkers()), rng.choice(self._talkers())
         given[other].append(self._order_to_broadcast(other, 0, rng.randbytes(2000)))
         given[flooder].append(self._order_to_broadcast(flooder, 1, b"twice", b"twice", b""))
         given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 3))
@@ -199,8 +230,8 @@ class Script:
     async def _on_a_bad_network(self, given: _Orders) -> None:
         """Give these orders under traffic, while one node is cut off from some peers and one is paused."""
         stage, rng = self._stage, self._rng
-        cut, paused, talker = (rng.choice(stage.correct) for _ in range(3))
-        peers = self._some(set(stage.nodes) - {cut}, 3)
+        cut, paused, talker = map(rng.choice, (stage.correct, stage.correct, self._talkers()))
+        peers = self._some(ranks(stage.neighbours[cut]), 3)
         given.setdefault(talker, []).insert(0, self._order_to_broadcast(talker, 1))
         given.setdefault(cut, []).insert(0, orders.Cut(peers))
         self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
@@ -240,8 +271,14 @@ class Script:
         return await self._audit_at_rest()
 
     async def along(self, trace: Trace) -> None:
-        stage = self._stage
-        await stage.open(trace.liars, trace.crashers, (), steered=True)
+        """Node 0 is its origin. In a proof a liar can write to any node, so it may connect to any."""
+        stage, faults, types = self._stage, self._subject.faults, self._subject.protocol(0).types
+        for step in trace.steps:
+            if isinstance(step, Receive) and step.sender in trace.liars:
+                stage.join(step.sender, step.node)
+        faulty = mask(trace.liars), mask(trace.crashers)
+        listed = faults if isinstance(faults, Model) else faults.placement(*faulty)
+        await stage.open(Placement(*faulty, bool(listed and listed.uniform)), (), steered=True)
         self._note(
             f"started {len(stage.nodes)} nodes; liars {stage.liars}, crashers {stage.crashers}", "steering"
         )
@@ -252,14 +289,14 @@ class Script:
         for number, step in enumerate(trace.steps, 1):
             value = step.value
             if isinstance(step, Receive):
-                kind = self._protocol.types.index(step.type)
+                kind = types.index(step.type)
                 if step.sender in trace.liars:
                     await self._step(step.sender, orders.Step("send", value, kind, 1 << step.node))
                 await stage.settle()
                 await self._step(step.node, orders.Step("receive", value, kind, 1 << step.sender))
                 text = f"receives {step.type}({value}) from {step.sender}"
             elif isinstance(step, Send):
-                kind = self._protocol.types.index(step.type)
+                kind = types.index(step.type)
                 await self._step(step.node, orders.Step("send", value, kind, mask(step.to)))
                 text = f"sends {step.type}({value}) to {list(step.to)}"
             else:

@@ -10,11 +10,13 @@ from typing import Literal, TypeVar
 import msgspec
 
 from rbfoundry.controller.group import Member, make_group, split_address
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Placement
+from rbfoundry.core.network import Link
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live import orders
 from rbfoundry.live.host import Host
-from rbfoundry.live.orders import Disk, Reply, Setup, Status, Unproven, encode
+from rbfoundry.live.orders import Disk, Reply, Setup, Status, encode
+from rbfoundry.live.subject import Subject
 
 # Each passes most of the runtime's timeouts, and the last ones together pass the longest.
 _TICK_SECONDS = (3.0,) * 12 + (100.0,) * 4
@@ -35,10 +37,6 @@ class NodeFailed(Exception):
     """A node stopped on an error, such as a full disk. Even in a faulty node, that is not injected."""
 
 
-def name_of(node: int) -> str:
-    return f"n{node}"
-
-
 async def together(jobs: Iterable[Awaitable[Result]]) -> list[Result]:
     """Like gather, but leaves nothing running behind a failure."""
     tasks = [asyncio.ensure_future(job) for job in jobs]
@@ -52,11 +50,11 @@ async def together(jobs: Iterable[Awaitable[Result]]) -> list[Result]:
 class Stage:
     """A faulty node may vanish at any time. Any other that does ends the run."""
 
-    def __init__(
-        self, bundle: Unproven, model: Model, seed: int, hosts: Sequence[Host], seconds: float
-    ) -> None:
-        self.model = model
-        self.nodes = range(model.n)
+    def __init__(self, subject: Subject, seed: int, hosts: Sequence[Host], seconds: float) -> None:
+        self.subject = subject
+        self.nodes = range(len(subject.names))
+        self._links = [list(subject.links(node)) for node in self.nodes]
+        self.uniform = False
         self.liars: list[int] = []
         self.crashers: list[int] = []
         self.lost_machine = False
@@ -65,27 +63,32 @@ class Stage:
         self.statuses: dict[int, Status] = {}
         self._lying: set[int] = set()
         self._with_disks: Sequence[int] = ()
-        self._bundle, self._seed, self._hosts = bundle, seed, hosts
+        self._seed, self._hosts = seed, hosts
         self._run, self._lease = secrets.token_hex(8), seconds + 2 * _CLEAN_UP_SECONDS
 
     @property
     def correct(self) -> list[int]:
         return [node for node in self.nodes if node not in self.liars + self.crashers]
 
-    async def open(
-        self,
-        liars: Sequence[int],
-        crashers: Sequence[int],
-        with_disks: Sequence[int],
-        *,
-        steered: bool = False,
-    ) -> None:
-        self.liars, self.crashers, self._with_disks = list(liars), list(crashers), with_disks
+    def join(self, one: int, other: int) -> None:
+        """Before `open`, let two nodes connect even if they have no link."""
+        self._links[one][other] = self._links[other][one] = self._links[one][other] or Link(0, 0)
+
+    async def open(self, placement: Placement, with_disks: Sequence[int], *, steered: bool = False) -> None:
+        subject, self.uniform, self._with_disks = self.subject, placement.uniform, with_disks
+        self.liars, self.crashers = list(ranks(placement.liars)), list(ranks(placement.crashers))
+        self.neighbours = [
+            mask(peer for peer, link in enumerate(links) if link and peer != node)
+            for node, links in enumerate(self._links)
+        ]
         reserve = (self._insist(orders.Reserve(self._run, node, self._lease)) for node in self.nodes)
         members = [
-            Member(name_of(node), address.decode()) for node, address in enumerate(await together(reserve))
+            Member(subject.names[node], address.decode())
+            for node, address in enumerate(await together(reserve))
         ]
-        self._certify = partial(make_group, "live", members, [self.model.fault], bundle=self._bundle)
+        self._certify = partial(
+            make_group, "live", members, subject.models, bundle=subject.bundle, network=subject.network
+        )
         self.group, self.keys = self._certify()
         slowest_first = sorted(self.nodes, key=lambda node: node not in with_disks)
         await together(self.start(node, steered=steered) for node in slowest_first)
@@ -97,7 +100,10 @@ class Stage:
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""
         liar, keeps_disk = node in self.liars and disk is None, node in self._with_disks
-        setup = Setup(self._bundle, self.group, self.keys[node], self._seed, liar, steered, keeps_disk, disk)
+        member = self.subject.bundle, self.group, self.keys[node]
+        setup = Setup(
+            *member, self._seed, liar, steered, keeps_disk, disk, tuple(self._links[node]), self.subject.speed
+        )
         _, port = split_address(self.group.members[node].address)
         request = orders.Start(self._run, node, port, encode(setup), self._lease)
         self.alive.add(node)
@@ -136,7 +142,7 @@ class Stage:
             if not expected:
                 return
             await together(
-                self.tell(node, orders.Await(mask(self.alive - {node}), frames))
+                self.tell(node, orders.Await(mask(self.alive) & self.neighbours[node], frames))
                 for node, frames in expected.items()
             )
 
@@ -148,7 +154,7 @@ class Stage:
         unsettled = set()
         for node in self.alive:
             status = statuses[node]
-            if wrong := status.connected ^ alive ^ 1 << node:
+            if wrong := status.connected ^ alive & self.neighbours[node]:
                 unsettled |= {node, *ranks(wrong & alive)}
             for peer in self.alive:
                 if (ahead := statuses[peer].sent[node] - status.received[peer]) != 0:

@@ -21,6 +21,7 @@ from msgspec import structs
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import (
+    AnyLiveJob,
     AuditJob,
     CheckJob,
     Evidence,
@@ -61,6 +62,8 @@ AUDIT_BYTES = 1 << 20
 """A finding holds its whole text, so one command has those of at most this much text, or of one verdict."""
 POLISH_SLACK = 5.0
 """The CPU time by which polish may overrun before it is stopped."""
+SLOWEST_LINK = 5.0
+"""In milliseconds. A live run shortens all delays alike to keep within it, since no proof depends on them."""
 SPARE_NICENESS = 19
 """For what nobody waits for."""
 _log = logging.getLogger(__name__)
@@ -94,10 +97,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                         "rewriting", partial(_polish, job), tuple[Find, ...], nice, job.seconds + POLISH_SLACK
                     )
                     return structs.replace(done, finds=finds)
-            case LiveJob():
+            case LiveJob() | PlansLiveJob():
                 await _run_live(job, nice, session, prover.offload, folder)
-            case PlansLiveJob():
-                raise Unable("this worker cannot run plans")
             case ReproveJob():
                 await _reprove(job, session, prover)
             case AuditJob():
@@ -165,21 +166,27 @@ def _polish(job: PolishJob) -> tuple[Find, ...]:
     return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
 
 
-async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
-    from rbfoundry.live import prune_runs, run_live  # It takes 75 ms to load, and `--first` does without.
+async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:
+    # It takes 75 ms to load, and `--first` does without.
+    from rbfoundry.live import OriginPlan, prune_runs, run_live, run_plans
     from rbfoundry.live.run import DEADLINE_SECONDS
 
     seed, seconds = secrets.randbelow(2**31), DEADLINE_SECONDS * 2 ** session.overruns[job.key]
     folder = folder / "live" / f"{job.key[:16]}-{seed}"
+    if isinstance(job, LiveJob):
+        start, name, text = partial(run_live, job.source, job.model), "protocol.rbp", job.source
+    else:
+        sources = {one: await session.query(c.GetText(one)) for one in {plan.digest for plan in job.plans}}
+        given = [OriginPlan(plan.ranks, sources[plan.digest]) for plan in job.plans]
+        start = partial(run_plans, given, job.problem, slowest=SLOWEST_LINK)
+        name, text = "network.toml", job.problem.network_text
 
     def run() -> dict[str, Any]:
-        return run_live(
-            job.source, job.model, seed=seed, folder=folder, blind=True, seconds=seconds
-        ).to_json()
+        return start(seed=seed, folder=folder, blind=True, seconds=seconds).to_json()
 
     try:
         folder.mkdir(parents=True, exist_ok=True)
-        (folder / "protocol.rbp").write_text(job.source, encoding="utf-8")  # A full disk shows at once.
+        (folder / name).write_text(text, encoding="utf-8")  # A full disk shows at once.
         report = await offload.in_child("live run", run, dict[str, Any], nice)
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
@@ -192,9 +199,18 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
         raise Unable(f"the run did not finish: {report['reason']}")
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
-    saving = asyncio.ensure_future(session.write(c.SaveLive(session.stamp, job.key, job.attempt, result)))
+    saving = asyncio.ensure_future(session.write(_saving(job, session, result)))
     saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
     await asyncio.gather(asyncio.shield(saving), offload.on_thread(prune))
+
+
+def _saving(job: AnyLiveJob, session: Session, run: api.LiveRun) -> c.SaveLive | c.SavePlansLive:
+    if isinstance(job, LiveJob):
+        return c.SaveLive(session.stamp, job.key, job.attempt, run)
+    blamed = {finding["origin"] for finding in run.report["findings"]}
+    keys = sorted({plan.key for plan in job.plans})
+    broken = sorted({plan.key for plan in job.plans if plan.ranks[0] in blamed})
+    return c.SavePlansLive(session.stamp, job.key, job.attempt, run, tuple(keys), tuple(broken))
 
 
 async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) -> None:

@@ -2,27 +2,41 @@
 
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 import uvloop
 
-from rbfoundry.cli.files import read_failure, read_protocol
+from rbfoundry.cli.files import (
+    PlanFailure,
+    naming,
+    read_any_failure,
+    read_failure,
+    read_fitting_plans,
+    read_plans,
+    read_protocol,
+)
 from rbfoundry.cli.options import (
     FILE,
-    fault_option,
     file_option,
     folder_option,
+    group_faults_option,
     json_option,
-    n_option,
+    network_option,
+    only_one,
+    problem_of,
+    ranks_option,
+    size_option,
     time_option,
 )
 from rbfoundry.cli.terminal import print_json, printable
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
-from rbfoundry.live import LiveResult, run_live_async
+from rbfoundry.core.problem import Problem
+from rbfoundry.live import LiveResult, OriginPlan, run_live_async, run_plans_async
 from rbfoundry.live.remote import RemoteHost, read_host_key
 
 if TYPE_CHECKING:
@@ -30,11 +44,15 @@ if TYPE_CHECKING:
 
 EXIT_CODES = {"confirmed": 0, "violated": 10, "unfinished": 20}
 
+_Start = Callable[..., Awaitable[LiveResult]]
+
 
 @click.command()
 @click.argument("file", type=click.Path(path_type=Path))
-@n_option
-@fault_option
+@size_option
+@network_option
+@group_faults_option
+@ranks_option
 @click.option(
     "--trace", "trace_file", metavar="T.json", type=FILE, help="Follow a failed `check --json`'s trace."
 )
@@ -66,8 +84,10 @@ EXIT_CODES = {"confirmed": 0, "violated": 10, "unfinished": 20}
 @json_option
 def command(
     file: Path,
-    n: int,
-    fault: str,
+    n: int | None,
+    network: Path | None,
+    faults: tuple[str, ...],
+    ranks: tuple[str, ...] | None,
     trace_file: Path | None,
     out: Path | None,
     hosts: tuple[str, ...],
@@ -79,13 +99,17 @@ def command(
 ) -> None:
     """Run a protocol on real processes, with faults injected.
 
+    With --network, FILE is what `search --json` printed, or one plan. Every origin with a plan broadcasts.
+
     Exits with 0 if the nodes' logs confirm it, 10 if they show a violation, and 20 if the run did not finish.
     """
-    model = Model.parse(n, fault)
-    text, _ = read_protocol(file, model)
-    checked, trace, violation = read_failure(trace_file, model) if trace_file else (model, None, None)
-    if checked.n != model.n:
-        raise InputError(f"{trace_file}: the trace is for n={checked.n}, but --n is {model.n}")
+    if network is None:
+        only_one(None, None, faults)
+    problem = problem_of(n, network, faults, ranks)
+    if network is None:
+        start = _of_protocol(file, problem.thresholds[0], trace_file)
+    else:
+        start = _of_plans(file, problem, ranks is not None, trace_file)
     if bool(hosts) != bool(host_key):
         raise InputError("--host and --host-key go together")
     if out and out.exists() and any(out.iterdir()):
@@ -96,14 +120,12 @@ def command(
     if host_key:
         remotes = [RemoteHost(address, read_host_key(host_key)) for address in hosts]
     elif cluster and credentials:
-        remotes = _workers(cluster, credentials)[: model.n]
+        remotes = _workers(cluster, credentials)[: problem.n]
     folder = out or Path(tempfile.mkdtemp(prefix="rbfoundry-live-"))
 
     async def run() -> LiveResult:
         try:
-            return await run_live_async(
-                text, model, folder=folder, trace=trace, violation=violation, hosts=remotes, **options
-            )
+            return await start(folder=folder, hosts=remotes, **options)
         finally:
             for remote in remotes:
                 remote.close()
@@ -115,6 +137,29 @@ def command(
         for line in (*result.summary().splitlines(), f"logs and report: {folder}"):
             click.echo(printable(line))
     sys.exit(EXIT_CODES[result.outcome])
+
+
+def _of_protocol(file: Path, model: Model, trace_file: Path | None) -> _Start:
+    text, _ = read_protocol(file, model)
+    checked, trace, violation = read_failure(trace_file, model) if trace_file else (model, None, None)
+    if checked.n != model.n:
+        raise InputError(f"{trace_file}: the trace is for n={checked.n}, but --n is {model.n}")
+    return partial(run_live_async, text, model, trace=trace, violation=violation)
+
+
+def _of_plans(file: Path, problem: Problem, has_ranks: bool, trace_file: Path | None) -> _Start:
+    plans = [OriginPlan(ranked.ranks, text) for text, ranked in read_fitting_plans(file, problem, has_ranks)]
+    if trace_file is None:
+        return partial(run_plans_async, plans, problem)
+    failure = read_any_failure(trace_file)
+    with naming(trace_file):
+        if not isinstance(failure, PlanFailure):
+            raise InputError("the trace is of a protocol with no network: expected one of `check --network`")
+        if not has_ranks and read_plans(file)[0].ranks is None:  # The trace knows them.
+            return _of_plans(file, problem.ranked(failure.ranks), True, trace_file)
+        if not (failed := [plan for plan in plans if plan.ranks == failure.ranks]):
+            raise InputError(f"the trace is for the ranks {','.join(failure.ranks)[:400]}, which no plan has")
+    return partial(run_plans_async, failed, problem, trace=failure.trace, violation=failure.violation)
 
 
 def _workers(cluster: str, folder: Path) -> "list[WorkerHost]":

@@ -1,5 +1,6 @@
 """Which nodes are faulty in each drill: every placement there is, and the likeliest to hurt many times."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import reduce
 from itertools import chain, combinations, islice
@@ -8,7 +9,8 @@ from operator import or_
 from random import Random
 from typing import NamedTuple
 
-from rbfoundry.core.model import Model
+from rbfoundry.core.adversary import Adversary, Faults, Placement
+from rbfoundry.core.families import largest
 from rbfoundry.core.protocol import ORIGIN, Action, Protocol, mask, ranks
 
 MAX_SINGLY = 50_000  # past this many placements, those that differ only in interchangeable nodes are one
@@ -27,14 +29,17 @@ class Placements(NamedTuple):
     crashing: list[int]
     covered: int  # the placements that were drilled, or that a drilled one stands for
     possible: int
+    uniform: int = 0  # the drills in which crashers' deliveries count
 
 
-def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
+def place(protocol: Protocol, model: Faults, rng: Random) -> Placements:
     """One node at least stays correct, or there would be nothing to judge.
 
     Fewer faults show nothing more, since a faulty node may behave, unless it takes fewer to leave two correct
     nodes that can disagree.
     """
+    if isinstance(model, Adversary):
+        return _listed(model)
     n, liars = model.n, model.liars
     counts = sorted({min(model.f, n - 1), min(model.f, max(n - 2, 0))})
     shapes = [(min(liars, faults), max(faults - liars, 0)) for faults in counts]
@@ -49,14 +54,45 @@ def place(protocol: Protocol, model: Model, rng: Random) -> Placements:
     drills, lying, crashing = 0, [0] * n, [0] * n
     for block, times in (covering, -(-_COVERING_DRILLS // len(covering))), (drawn, _DRILLS_PER_DRAW):
         for sets, chosen in (lying, slice(liars)), (crashing, slice(liars, None)):
-            digits = [bytearray(b"0" * len(block)) for _ in range(n)]
-            for drill, faulty in enumerate(block):
-                for node in faulty[chosen]:
-                    digits[node][drill] = ord("1")
-            for node in range(n):
-                sets[node] |= int(digits[node] * times, 2) << drills
+            _append(sets, drills, [faulty[chosen] for faulty in block], times)
         drills += len(block) * times
-    return Placements(drills, lying, crashing, covered, possible)
+    return Placements(drills, lying, crashing, covered, possible, -model.uniform)
+
+
+def worst_placements(placements: Sequence[Placement], n: int) -> list[Placement]:
+    """Those with a largest set of liars or of faulty nodes, and then with as much of the other as can be."""
+    most_faulty, most_liars = defaultdict[int, int](int), defaultdict[int, int](int)
+    for one in placements:
+        most_faulty[one.liars] = max(most_faulty[one.liars], one.faulty.bit_count())
+        most_liars[one.faulty] = max(most_liars[one.faulty], one.liars.bit_count())
+    lying, faulty = set(largest(most_faulty, n)) - {0}, set(largest(most_liars, n))
+    return [
+        one
+        for one in placements
+        if (one.liars in lying and one.faulty.bit_count() == most_faulty[one.liars])
+        or (one.faulty in faulty and one.liars.bit_count() == most_liars[one.faulty])
+    ]
+
+
+def _listed(adversary: Adversary) -> Placements:
+    """No node stands for another on a network, so every plan can be drilled under the same placements."""
+    every, worst = adversary.placements, worst_placements(adversary.placements, adversary.n)
+    drills, lying, crashing, uniform = 0, [0] * adversary.n, [0] * adversary.n, [0]
+    for block, times in (every, 1), (worst, -(-_COVERING_DRILLS // len(worst))):
+        for field, sets in enumerate((lying, crashing, uniform)):
+            _append(sets, drills, [ranks(placement[field]) for placement in block], times)
+        drills += len(block) * times
+    return Placements(drills, lying, crashing, len(every), len(every), uniform[0])
+
+
+def _append(sets: list[int], drills: int, block: Sequence[Sequence[int]], times: int) -> None:
+    """After so many `drills`, add a block of them several times. Each names the sets that it belongs to."""
+    digits = [bytearray(b"0" * len(block)) for _ in sets]
+    for drill, members in enumerate(block):
+        for member in members:
+            digits[member][drill] = ord("1")
+    for member, row in enumerate(digits):
+        sets[member] |= int(row * times, 2) << drills
 
 
 def _every(classes: Sequence[int], liars: int, crashers: int) -> Iterator[Faulty]:

@@ -1,0 +1,108 @@
+"""What a live run puts on its nodes: one protocol for every origin, or plans on a network. Does no I/O."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from random import Random
+
+from rbfoundry.controller.bundle import OriginPlan
+from rbfoundry.core.adversary import Faults, Placement
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.network import Link, Network
+from rbfoundry.core.problem import Problem
+from rbfoundry.core.protocol import Protocol, mask
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import traffic, undelayed
+from rbfoundry.live.drills.placements import worst_placements
+from rbfoundry.live.orders import Unproven
+
+_NO_PLAN = "protocol none\n"
+
+
+@dataclass(frozen=True)
+class Subject:
+    """Nodes are numbered by their places in `names`, and so they are in `faults` and `network`."""
+
+    names: tuple[str, ...]
+    faults: Faults
+    bundle: Unproven
+    messages: dict[int, int]  # of one broadcast, for each node that may broadcast
+    drilled: tuple[int, ...]  # one origin for each distinct plan
+    network: Network | None
+    prices: dict[int, int]
+    speed: float = 1.0  # how many times as fast as the network's the links are
+
+    @classmethod
+    def of_protocol(cls, text: str, model: Model) -> "Subject":
+        protocol, nodes = parse(text, model), range(model.n)
+        messages = dict.fromkeys(nodes, sum(traffic(protocol).values()))
+        names = tuple(f"n{node}" for node in nodes)
+        return cls(names, model, Unproven.of(text, protocol), messages, (0,), None, {})
+
+    @classmethod
+    def of_plans(
+        cls, plans: Sequence[OriginPlan], problem: Problem, slowest: float | None = None
+    ) -> "Subject":
+        """All delays shrink alike, until none is over `slowest` milliseconds. Raises InputError."""
+        names, adversary, network = problem.ranks, problem.adversary, problem.network
+        if not plans or len({plan.ranks[:1] for plan in plans}) < len(plans):
+            raise InputError("expected one plan at least, and one at most from each origin")
+        sources = list(dict.fromkeys([_NO_PLAN, *(plan.source for plan in plans)]))
+        protocols = tuple(parse(source, adversary) for source in sources)
+        chosen, messages, prices = list(Unproven.of(_NO_PLAN, protocols[0]).chosen), {}, {}
+        distinct: dict[object, int] = {}
+        for plan in plans:
+            number, ranked = sources.index(plan.source), network.ranked(plan.ranks)
+            order = tuple(map(names.index, plan.ranks))
+            chosen[order[0]] = number, order
+            messages[order[0]] = sum(traffic(protocols[number]).values())
+            prices[order[0]] = undelayed(protocols[number], ranked).price
+            domains = (term.domain or "node" for model in adversary.models for term in model.terms)
+            distinct.setdefault((number, *(frozenset(ranked.domains[name]) for name in domains)), order[0])
+        bundle = Unproven("", problem.n, (), tuple(plans), protocols=protocols, chosen=tuple(chosen))
+        speed = max(1.0, _longest_delay(network) / slowest) if slowest else 1.0
+        return cls(names, adversary, bundle, messages, tuple(distinct.values()), network, prices, speed)
+
+    @property
+    def origins(self) -> list[int]:
+        return sorted(self.messages)
+
+    @property
+    def models(self) -> list[str]:
+        faults = self.faults
+        return [faults.fault] if isinstance(faults, Model) else [model.fault for model in faults.models]
+
+    @property
+    def longest_seconds(self) -> float:
+        """That a link holds a frame."""
+        return _longest_delay(self.network) / 1000 / self.speed if self.network else 0.0
+
+    def protocol(self, origin: int) -> Protocol:
+        return self.bundle.protocols[self.bundle.chosen[origin][0]]
+
+    def links(self, node: int) -> tuple[Link | None, ...]:
+        return self.network.links[node] if self.network else (Link(0, 0),) * len(self.names)
+
+    def draw_placement(self, rng: Random) -> Placement:
+        """One of the largest that leave an origin correct, without which there would be nothing to audit."""
+        faults = self.faults
+        if isinstance(faults, Model):
+            count = min(faults.f, faults.n - 1)
+            first = rng.randrange(faults.n)  # neighbours are the worst case for rings and committees
+            neighbours = [(first + offset) % faults.n for offset in range(count)]
+            return placement_of(
+                rng.sample(neighbours if rng.random() < 0.7 else range(faults.n), count), faults
+            )
+        origins = mask(self.origins)
+        return rng.choice(
+            worst_placements([one for one in faults.placements if origins & ~one.faulty], faults.n)
+        )
+
+
+def placement_of(faulty: Sequence[int], model: Model) -> Placement:
+    """The liars come first."""
+    return Placement(mask(faulty[: model.liars]), mask(faulty[model.liars :]), model.uniform)
+
+
+def _longest_delay(network: Network) -> int:
+    return max(link.delay for row in network.links for link in row if link)
