@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import PlanJob, PriceJob, ReproveJob, plan_digest
+from rbfoundry.catalog.records import PlanJob, PlansLiveJob, PriceJob, ReproveJob, plan_digest
 from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -53,7 +53,7 @@ def price(text, ranks=LOCAL, network=PAIR):
 class Networked(World):
     def __init__(self, workers=4):
         self.proofs, self.build, self.endless = 0, None, set()
-        super().__init__(workers, quick=(PlanJob, PriceJob, ReproveJob))
+        super().__init__(workers, quick=(PlanJob, PlansLiveJob, PriceJob, ReproveJob))
 
     def search(self, name, network=PAIR, engineer="ada", **fields):
         self.do(submission(name, engineer, api.Question(faults=FAULTS, network=network, **fields)))
@@ -82,6 +82,8 @@ class Networked(World):
         if order not in self.done:
             if isinstance(job, PriceJob):
                 finds = plans.cheapest(job, [self.ask(c.GetStarts(job.problem.family, job.problem.n))])
+            elif isinstance(job, PlansLiveJob):
+                version = self.save_run(job).version
             elif isinstance(job, PlanJob):
                 version = self.do(
                     self.plan_offer(job.source, plans.listing(job.source, job.problem, job.order))
@@ -90,6 +92,11 @@ class Networked(World):
                 self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan), job.id))
             self.done[order] = JobReport(order.handed, True, None, version, finds)
         return self.done[order]
+
+    def save_run(self, job, outcome="confirmed", broken=()):
+        run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1})
+        keys = tuple({plan.key for plan in job.plans})
+        return self.do(c.SavePlansLive(self.stamp, job.key, job.attempt, run, keys, broken))
 
     def prices(self, name):
         request = self.request(name)

@@ -197,6 +197,9 @@ def test_searches_on_networks_outlive_a_worker_a_coordinator_and_the_leader(site
         assert by_size.answer.outcome == "found"
         for problem, request in zip(problems, requests, strict=True):
             assert (request.answer.outcome, len(request.plans)) == ("found", problem.n)
+            run = request.plans[0].proof.live
+            assert run.outcome == "confirmed"
+            assert run.report["prices"] == {plan.origin: plan.price for plan in request.plans}
             for plan in request.plans:
                 verdict, charges = prove_plan(plan.source, problem.ranked(plan.ranks))
                 assert (verdict.outcome, verdict.key) == ("verified", plan.key)
@@ -232,5 +235,6 @@ def test_proofs_serve_a_network_and_its_next_tariff_and_are_redone_after_a_resto
     site.run("ledger", "restore", site.root / "backup", "--data", site.data)
     with site.up() as client:
         until(lambda: client.request(again.id).answer.outcome == "found")
-        assert client.request(again.id).plans == again.plans
+        redone = until(lambda: (plans := client.request(again.id).plans)[0].proof.live and plans)
+        assert [replace(plan, proof=replace(plan.proof, live=None)) for plan in redone] == list(again.plans)
         assert client.show(key).standing == "verified"

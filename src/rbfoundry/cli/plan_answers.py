@@ -41,4 +41,4 @@ def print_plans(request: Request) -> None:
     ]
     table(columns, rows)
     click.echo()
-    paragraph(f"{plans.NOT_RUN} `rbfoundry fetch {request.id} --out FILE` saves their texts and ranks.")
+    paragraph(f"{plans.run_in_words(request)} `rbfoundry fetch {request.id} --out FILE` saves the plans.")

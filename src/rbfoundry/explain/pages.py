@@ -20,9 +20,11 @@ _HELPERS = (
     answers.workers_in_words,
     claims.assumed,
     claims.proven,
+    plans.live_outcome,
     plans.marks_of,
     plans.mean_price,
     plans.plans_in_words,
+    plans.run_in_words,
     plans.worst_delay,
     words.counted,
     words.faults_in_words,
@@ -43,7 +45,6 @@ def environment(package: str) -> Environment:
     )
     templates.globals.update({helper.__name__: helper for helper in _HELPERS})
     templates.globals["ATLAS"] = answers.ATLAS
-    templates.globals["NOT_RUN"] = plans.NOT_RUN
     templates.filters["grouped"] = lambda number: "-" if number is None else f"{number:,}"
     return templates
 

@@ -6,14 +6,12 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from rbfoundry.api import Plan, Question, Request
+from rbfoundry.api import LiveRun, Plan, Question, Request
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import traffic
-
-NOT_RUN = "A cluster proves plans with both checkers, but does not run them on real nodes."
 
 
 class Flow(NamedTuple):
@@ -32,6 +30,24 @@ def worst_delay(request: Request) -> int | None:
     return max((plan.delay for plan in request.plans), default=None)
 
 
+def live_run(request: Request) -> LiveRun | None:
+    """All its plans share one."""
+    return request.plans[0].proof.live if request.plans else None
+
+
+def live_outcome(request: Request) -> str:
+    return run.outcome if (run := live_run(request)) else "not run"
+
+
+def run_in_words(request: Request) -> str:
+    if (run := live_run(request)) is None:
+        return "Both checkers have proved each plan. There is no live run of them yet."
+    covered = run.report.get("placements_covered")
+    return f"Both checkers have proved each plan. Their live run, from every origin, was {run.outcome}" + (
+        f", and covered {counted(covered, 'placement')} of faults." if covered else "."
+    )
+
+
 def plans_json(request: Request) -> dict[str, object]:
     """What `search --network --json` prints."""
     answer = request.answer
@@ -41,8 +57,9 @@ def plans_json(request: Request) -> dict[str, object]:
         "origin": answer.origin if answer else None,
         "mean_price": mean_price(request),
         "delay": worst_delay(request),
+        "live": live_outcome(request),
         "lower_bounds": request.lower_bounds,
-        "plans": [asdict(plan) | {"live": "not run"} for plan in request.plans],
+        "plans": [asdict(plan) | {"live": live_outcome(request)} for plan in request.plans],
         "unserved": request.unserved,
         "warnings": request.warnings,
         "retracted": answer.retracted if answer else (),

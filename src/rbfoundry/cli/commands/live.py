@@ -132,9 +132,10 @@ def command(
 
     result = uvloop.run(run())
     if as_json:
-        print_json(result)
+        print_json(result.to_json() | ({"warnings": problem.warnings} if network else {}))
     else:
-        for line in (*result.summary().splitlines(), f"logs and report: {folder}"):
+        warnings = (f"warning: {warning}" for warning in problem.warnings)
+        for line in (*warnings, *result.summary().splitlines(), f"logs and report: {folder}"):
             click.echo(printable(line))
     sys.exit(EXIT_CODES[result.outcome])
 

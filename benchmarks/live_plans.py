@@ -1,0 +1,43 @@
+"""Blind live runs of drawn plans, beside the checker's verdicts: false alarms, and missed violations.
+
+python -m benchmarks.live_plans [WALKS]
+"""
+
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import islice
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from rbfoundry.check import check
+from rbfoundry.language.printer import render
+from rbfoundry.live import OriginPlan, run_plans
+from testbed.networks.differential import walk
+from testbed.networks.plans import without_idle_links
+
+
+def compare(seed):
+    counts = Counter()
+    for number, (case, _) in enumerate(islice(walk(seed), 4)):
+        problem, protocol = without_idle_links(case) if (seed + number) % 2 else case
+        verdict, plans = (
+            check(protocol, problem.adversary).outcome,
+            [OriginPlan(problem.ranks, render(protocol))],
+        )
+        with TemporaryDirectory() as folder:
+            in_order = problem.ranked(sorted(problem.ranks))
+            result = run_plans(
+                plans, in_order, folder=Path(folder), seed=seed, blind=True, slowest=2, seconds=20
+            )
+        counts[verdict.value, result.outcome] += 1
+        if result.outcome == "unfinished" or (verdict, result.outcome) == ("verified", "violated"):
+            print(f"walk {seed}, case {number}: {result.summary()}")
+    return counts
+
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor(3) as pool:
+        total = sum(pool.map(compare, range(int(sys.argv[1]) if sys.argv[1:] else 100)), Counter())
+    for (verdict, outcome), count in sorted(total.items()):
+        print(f"{verdict} by the checker, {outcome} live: {count}")
