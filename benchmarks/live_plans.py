@@ -13,13 +13,18 @@ from tempfile import TemporaryDirectory
 from rbfoundry.check import check
 from rbfoundry.language.printer import render
 from rbfoundry.live import OriginPlan, run_plans
-from testbed.networks.differential import walk
-from testbed.networks.plans import without_idle_links
+from contextlib import suppress
+from random import Random
+from rbfoundry.core.errors import InputError
+from testbed.networks.plans import edited, start, without_idle_links
 
 
 def compare(seed):
     counts = Counter()
-    for number, (case, _) in enumerate(islice(walk(seed), 4)):
+    case = first = start(rng := Random(seed))
+    for number in range(4):
+        with suppress(InputError):
+            case = edited(rng, first) if number else first
         problem, protocol = without_idle_links(case) if (seed + number) % 2 else case
         verdict, plans = (
             check(protocol, problem.adversary).outcome,

@@ -273,7 +273,7 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world.run(5)
     assert not world.request("r").closed and not world.sizes()
     assert [task.id for task in world.scheduler.overview(world.now).tasks if task.kind == "request"] == ["r"]
-    world.quick = (PriceJob, PlanJob)
+    world.quick = (PriceJob, PlanJob, PlansLiveJob)
     world.run(0)
     assert world.prices("r") == everywhere(price(GOOD))
 
