@@ -6,16 +6,15 @@ python -m benchmarks.live_plans [WALKS]
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from itertools import islice
+from contextlib import suppress
 from pathlib import Path
+from random import Random
 from tempfile import TemporaryDirectory
 
 from rbfoundry.check import check
+from rbfoundry.core.errors import InputError
 from rbfoundry.language.printer import render
 from rbfoundry.live import OriginPlan, run_plans
-from contextlib import suppress
-from random import Random
-from rbfoundry.core.errors import InputError
 from testbed.networks.plans import edited, start, without_idle_links
 
 
