@@ -265,7 +265,7 @@ def test_a_removed_keys_closed_lines_are_all_counted_though_an_old_copy_names_a_
 def test_an_empty_folder_adopts_its_own_chain_though_other_lanes_take_most_of_the_bandwidth():
     world = World.running("pair")
     world.send("a", 3, 1 << 20, gap=1)
-    world.send("b", 5)
+    world.send("b", 3, 300_000, gap=1)
     world.change()
     world.lose_folder("b")
     world.throttle("a", "b", Throttle(200_000))

@@ -9,7 +9,7 @@ import math
 from collections.abc import Generator, Hashable, Iterable, Iterator
 
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import LEAST_WEIGHT
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT, is_placed_well
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
@@ -198,6 +198,8 @@ class Fetching:
             if chains.marks.may_have_forgotten(lane, ref) or not (
                 header or self._ask(search, ref, not stretches)
             ):
+                break
+            if header and not is_placed_well(header):  # it could lead to a later place
                 break
             if header:
                 weight = max(size - header.size, LEAST_WEIGHT)  # of the batch after it
