@@ -57,7 +57,10 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert f"delivered {text} again" in judged(4, [*events, last])
     assert "out of order" in judged(5, [*(event for event in events if event is not earlier), earlier])
     missed = {"event": "missed", "origin": printed["origin"], "count": 1}
-    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, missed)])
+    # A member that has lost its disk may rightly miss the closed epochs.
+    emptied = {start.node for start in history.of(h.NodeStarted) if start.disk == "empty"}
+    intact = next(one.node for one in reversed(deliveries) if one.node not in emptied)
+    assert "missed" in judged(6, [*events, h.NodeOutput(intact, missed)])
     assert f"{text} was confirmed, and never reached {last.node}" in judged(7, without)
     silent = {"event": "health", "members": {}, "epoch": 1, "faults_left": -1, "warnings": []}
     assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])

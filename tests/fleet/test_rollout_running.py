@@ -16,6 +16,7 @@ from threading import Event
 import pytest
 
 from rbfoundry.controller.events import Delivery
+from testbed.networks.bundles import SPOKES
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
 from testbed.rollout import PATH, Device, all_to_all, exchange, fleet, settle, started
@@ -229,3 +230,23 @@ def _changed(rng, members, kind, names, free):
         elif what == "kind":
             kind = rng.choice(list(KINDS))
     return wanted, kind if len(wanted) >= KINDS[kind][0] else "1 crash"
+
+
+def test_a_running_group_gets_plans_that_a_cluster_has_found_and_keeps_them(tmp_path, stack, ports):
+    (tmp_path / "spokes.toml").write_text(SPOKES)
+
+    def roll_out(network):
+        rows = [
+            f"West,{name},1 liar,400,127.0.0.1:{port},{network}"
+            for name, port in named("abcdef", ports).items()
+        ]
+        (tmp_path / "fleet.csv").write_text(
+            "\n".join(["Group,Controller,Kind,Budget,IP address,Network file", *rows])
+        )
+        return fleet(tmp_path / "fleet.csv", tmp_path, "--workers", "2", *["--time", "1"] * (not network))[0]
+
+    devices, change = started(stack, roll_out("")["folder"], tmp_path / "roots"), roll_out("spokes.toml")
+    devices[0].install(tmp_path / change["folder"] / "a").reload()
+    settle(devices, epoch=2)
+    all_to_all(devices, b"by the plans")
+    assert roll_out("spokes.toml")["state"] == "unchanged"

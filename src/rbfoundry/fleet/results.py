@@ -77,6 +77,10 @@ class Result:
         """A note on a cheaper find that the answer leaves out."""
         return answers.unproven_in_words(self.request) if self.request else None
 
+    @property
+    def warnings(self) -> tuple[str, ...]:
+        return self.request.warnings if self.request else ()
+
     @cached_property
     def why_not(self) -> str | None:
         if self.request is None or self.answer is None or self.group.problem:

@@ -342,6 +342,7 @@ def _to_json(result: Result) -> dict[str, object]:
         else None,
         "request": (result.request and result.request.id) or None,
         "protocol": asdict(winner) | {"live": result.live} if winner else None,
+        "warnings": result.warnings,
         "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
     }
 
@@ -372,8 +373,8 @@ def _print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:
             paragraph(f"{result.group.name} is not confirmed, since {said}: {advice}.", "- ")
     left_out: dict[str, list[str]] = {}
     for result in results:
-        if result.unproven:
-            left_out.setdefault(result.unproven, []).append(result.group.name)
+        for note in filter(None, (result.unproven, *result.warnings)):
+            left_out.setdefault(note, []).append(result.group.name)
     for note, names in left_out.items():
         others = f" and {counted(len(names) - 1, 'other group')}" * (len(names) > 1)
         paragraph(f"{names[0]}{others}: {note}", "note: ")
