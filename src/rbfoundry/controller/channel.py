@@ -29,7 +29,9 @@ _LENGTH_BYTES, _TAG_BYTES = 4, 16
 _CERTIFICATES, _CERTIFICATE_BYTES = 64, 60 << 10  # in one handshake; the next carries more
 _MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, _CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
-_SLICE_SECONDS = 0.001  # how long one connection may keep the others waiting
+# One connection may keep the others waiting for a part of the time that it has waited itself, within bounds.
+# With a fixed slice, a member whose turns are slow would read less than its peers send.
+_SLICE_PART, _LEAST_SLICE_SECONDS, _MOST_SLICE_SECONDS = 0.5, 0.001, 0.05
 
 _Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME)]
 
@@ -80,6 +82,7 @@ class Owner:
         """They may come from anyone."""
 
     def admits(self, channel: "Channel") -> bool:
+        """It may close the channel instead, which is no refusal."""
         return channel.peer_key == self.keys.public
 
     def on_open(self, channel: "Channel") -> None:
@@ -117,7 +120,7 @@ class Channel(asyncio.Protocol):
         self._greeting = self._to_be_signed = b""
         self._sealing: AESGCM | None = None
         self._opening: AESGCM | None = None
-        self._buffer = bytearray()
+        self._buffer, self._read_at = bytearray(), self.heard_at
         self._pause: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -168,10 +171,15 @@ class Channel(asyncio.Protocol):
             self._read_frames()
 
     def _read_frames(self) -> None:
-        buffer = self._buffer
         began = time.monotonic()
         if self.is_open:
             self.heard_at = began  # a large frame on a slow line is not silence
+        seconds = max(_SLICE_PART * (began - self._read_at), _LEAST_SLICE_SECONDS)
+        self._read_until(began + min(seconds, _MOST_SLICE_SECONDS))
+        self._read_at = time.monotonic()
+
+    def _read_until(self, deadline: float) -> None:
+        buffer = self._buffer
         while len(buffer) >= _LENGTH_BYTES and not self.closed.is_set():
             end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES])
             if end > self._longest:
@@ -191,7 +199,7 @@ class Channel(asyncio.Protocol):
                 self._refuse("a frame was tampered with")
                 return
             self._take(frame)
-            if self.pause_seconds or (buffer and time.monotonic() - began > _SLICE_SECONDS):
+            if self.pause_seconds or (buffer and time.monotonic() > deadline):
                 self._take_turns()
                 return
 
@@ -274,5 +282,6 @@ class Channel(asyncio.Protocol):
         self._owner.on_frame(self, data)
 
     def _refuse(self, reason: str) -> None:
-        self._owner.on_refused(self, reason)
+        if not self.closed.is_set():
+            self._owner.on_refused(self, reason)
         self.close()

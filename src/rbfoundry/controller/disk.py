@@ -17,7 +17,7 @@ import struct
 import threading
 import time
 import zlib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -100,6 +100,7 @@ class Disk:
         self._fresh: Rows = {}  # not committed
         self._recent: Rows = {}  # committed, and not handed to the database
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
+        self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
@@ -203,13 +204,14 @@ class Disk:
             return self._read(key)
 
     def put(self, key: bytes, value: bytes | None) -> None:
-        self._fresh[key] = value
+        self._fresh[key] = self._unseen[key[:1]][key] = value
 
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
         self._wait_for_database()
         with self._naming_errors():
-            self._write(self._recent | self._fresh)  # SQLite's next commit is after the store's next one
-            self._recent = {}
+            for table in [prefix[:1]] if prefix else list(self._unseen):
+                if unseen := self._unseen.pop(table, None):
+                    self._write(unseen)  # SQLite's next commit is after the store's next one
             rows = self._rows(prefix + start, prefix + _ABOVE, limit)
         return [(key[len(prefix) :], value) for key, value in rows]
 
@@ -229,6 +231,7 @@ class Disk:
             saving = self._writer.submit(self._save, self._recent, self._commits, before)
             self._handed.append((self._recent, saving))
             self._recent = {}
+            self._unseen.clear()
             self._redo.turn()
             self._needed = before if self._redo.has_room(self._unsynced) else saving
 

@@ -178,8 +178,10 @@ class Links(Owner):
     def admits(self, channel: Channel) -> bool:
         """A former member too, which the machine tells of its removal."""
         name, key = channel.peer, channel.peer_key
-        is_expected = self._dialled.get(channel, key) == key
-        return is_expected and self._machine.chain.name_of(key) == name
+        is_member = self._machine.chain.name_of(key) == name
+        if is_member and self._dialled.get(channel, key) != key:
+            channel.close()  # While a key is being replaced, both are dialled at one address.
+        return is_member and not channel.closed.is_set()
 
     def on_open(self, channel: Channel) -> None:
         key, transport = channel.peer_key, channel.transport

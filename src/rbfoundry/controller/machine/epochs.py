@@ -20,6 +20,7 @@ from rbfoundry.controller.machine.wire import Ask, EpochId, Hello, Malformed, Re
 from rbfoundry.core.errors import InputError
 
 _EARNINGS = 1000  # how often the accounts are saved while one round is earned
+_LONGEST_REST = 3  # between two rounds, in multiples of the time after which a batch is stuck
 
 
 class Proof(msgspec.Struct, frozen=True, array_like=True):
@@ -55,6 +56,7 @@ class Epochs:
         self.out_of_rounds = False
         self._rounds = rows.read_note(self._store, "rounds", _Rounds, _Rounds())
         self._earned_at = self._grant_at = context.now
+        self._unsettled_since: float | None = None  # when this round began, until a quorum is level in it
         self._given: dict[int, bytes] = {}  # by certificate: the bundle that came with it
         self._ready: dict[EpochId, dict[bytes, Ready]] = {}  # by key, this member's too
         self._quorums: dict[int, Quorums] = {}
@@ -223,8 +225,16 @@ class Epochs:
                 link.say(Ask(*self.next_round))
 
     def _grant(self) -> None:
-        """No correct member is stuck soon after a round has begun, so rounds need not follow at once."""
-        context = self._context
+        """No correct member is stuck soon after a round has begun, so rounds need not follow at once.
+
+        On slow members a round takes long. They get as long again to work, or liars could keep them changing.
+        """
+        context, stuck = self._context, self._context.timing.stuck
+        if (began := self._unsettled_since) is not None:
+            self._grant_at = began + min(max(2 * (context.now - began), stuck), _LONGEST_REST * stuck)
+            level = sum(link.peer.bit for link in context.links if link.level and link.told_level)
+            if context.running.quorums.is_quorum(level | context.running.bit):
+                self._unsettled_since = None
         if context.now < self._grant_at:
             if any(link.asks for link in context.links):
                 context.wake(self._grant_at)
@@ -278,7 +288,7 @@ class Epochs:
         context, self.proof = self._context, self.coming
         rows.write_note(self._store, "epoch", self.proof)
         number, round = self.proof.epoch
-        self._grant_at = context.now + (context.timing.stuck / 4 if round else 0)
+        self._grant_at, self._unsettled_since = context.now, context.now if round else None
         self._ready = {epoch: signed for epoch, signed in self._ready.items() if self._is_coming(epoch)}
         self._given = {each: digest for each, digest in self._given.items() if each >= number}
         self._quorums.clear()

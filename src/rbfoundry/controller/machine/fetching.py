@@ -57,8 +57,8 @@ class Fetching:
             return now
         for want in wants:
             if want.job is None and want.has_source():
-                due = min(due, want.due)
-                if want.due <= now:
+                due = min(due, self.sources.due(lane, want.ref, want.due))
+                if due <= now:
                     want.job = self._run(lane, want)
                     lane.stir()
             if want.job:

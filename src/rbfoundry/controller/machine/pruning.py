@@ -12,6 +12,7 @@ from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place
 
 FORK_SHARES = 4
 _HEADS_IN_A_SHARE = 1024  # a change of epoch has all heads in memory, so each counts for more than its bytes
+_READER_SHARES = 2
 _AT_ONCE = 64  # batches of one lane in a tick
 
 
@@ -23,7 +24,7 @@ class Pruning:
         # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
         self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
         self._spare = 0  # bytes
-        self._done = 0  # the last event that may be pruned
+        self._done = 0  # the last event that every reader has had
         self._full = self._freed = self._resting = False
 
     def advance(self, lane: Lane) -> None:
@@ -84,15 +85,20 @@ class Pruning:
         if self._full and imported:
             self._log.prune_imported(excess)
             return True
-        context, self._done = self._context, self._read
-        if self._full and excess <= 2 * context.share:  # a reader that keeps going gets a little more room
-            self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
+        context = self._context
+        self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
         fair = room // max(1, sum(map(bool, held.values())))
         crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
         crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
-        return any(self._prune(lane, min(excess, held[lane.key] - fair)) for lane in crowded)
+        for lane in crowded:
+            # A reader that keeps going gets more room. The windows alone may exceed a short history, so each
+            # lane has that room too: a member that catches up delivers a whole share at once.
+            waits = min(excess, lane.state.kept_bytes - context.share) <= _READER_SHARES * context.share
+            if self._prune(lane, min(excess, held[lane.key] - fair), self._done if waits else self._read):
+                return True
+        return False
 
-    def _prune(self, lane: Lane, wanted: float = math.inf) -> bool:
+    def _prune(self, lane: Lane, wanted: float = math.inf, last_event: float = math.inf) -> bool:
         """Drop old batches, lowest first, until `wanted` bytes are free. Returns whether it did."""
         state, freed = lane.state, 0
         if self._bare.get(lane) == state.old_before:
@@ -102,7 +108,7 @@ class Pruning:
         ):
             if not lane.is_old(ref):
                 break
-            if freed >= wanted or (record.entry > self._done and wanted < math.inf):
+            if freed >= wanted or record.entry > last_event:
                 return bool(freed)
             freed += record.weight
             self._chains.drop(lane, ref, record)

@@ -405,13 +405,14 @@ class Rules:
             frame.add(pack(self._status(link)))
         if link.common:
             self.voting.fill(link, frame, urgent=False)
-        self.serving.fill(link, frame)
-        if frame.parts:
-            data = pack(frame.parts)
-            context.effects.frames.append((link.peer.key, data))
-            link.peer.traffic.frames_sent += 1
-            link.peer.traffic.bytes_sent += len(data)
-        if frame.room <= 0:
+        is_full = frame.room <= 0
+        for each in self.serving.frames(link, frame):
+            if each.parts:
+                data = pack(each.parts)
+                context.effects.frames.append((link.peer.key, data))
+                link.peer.traffic.frames_sent += 1
+                link.peer.traffic.bytes_sent += len(data)
+        if is_full:
             link.wake()
             context.wake(context.now)
         elif link.closing:

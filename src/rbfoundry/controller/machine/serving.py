@@ -4,10 +4,12 @@ Each link sends one body at a time, in the order asked, with urgent lanes first.
 link has room for them. The queues of a slow network lie outside the member, where a vote cannot pass a body.
 So the receiver acknowledges each frame of pieces, and the sender keeps only as much in flight as adds little
 to the round trip.
+
+A stalled link or a busy member lengthens the round trip too, and then needs more in flight, not less. The two
+are told apart by the acknowledgements: a queue lets frames through one by one, and a stall all at once.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -21,11 +23,12 @@ from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Receiv
 ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
-_FAST, _FAST_WINDOW = 2 << 20, 256 << 10  # a link that has once carried so much a second keeps this window
+_TICK_BYTES = 512 << 10  # for one link; they stay in memory until the socket has taken them
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
-_JITTER_MEMORY = 10  # seconds
+_LONGEST_STALL = 1.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
+_AT_ONCE = 0.002  # seconds
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
@@ -35,7 +38,6 @@ class _Sent(NamedTuple):
     size: int
     flight: int  # all that was in flight on its link with it
     at: float
-    alone: bool  # hardly anything was in flight on any link, so a delay is not this member's doing
 
 
 class _Flow:
@@ -46,9 +48,9 @@ class _Flow:
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self.frames: dict[int, _Sent] = {}  # in flight, by nonce
         self.round_trip = _LONGEST_TRIP  # the shortest
-        self.jitter: deque[tuple[float, float]] = deque(maxlen=4)  # lone frames' delays, and when
+        self.acknowledged: list[tuple[_Sent, float]] = []  # at once, with their round trips
+        self.acknowledged_at = 0.0
         self.late_since = math.inf  # since when every round trip has been late
-        self.least = _LEAST_WINDOW
 
     @property
     def portion(self) -> int:
@@ -56,27 +58,35 @@ class _Flow:
         return max(_LEAST_WINDOW, self.window // 8)
 
     def acknowledge(self, nonce: int, now: float) -> None:
-        filled = 2 * self.in_flight >= self.window
+        if self.acknowledged and now > self.acknowledged_at + _AT_ONCE:
+            self.adjust(now)
+        if not self.acknowledged:
+            self.acknowledged_at = now
         while nonce in self.frames:
-            size, flight, sent_at, alone = self.frames.pop(next(iter(self.frames)))
-            self.in_flight -= size
-            self.round_trip = min(self.round_trip, now - sent_at)
-            delay = now - sent_at - self.round_trip
-            if alone and delay >= _TARGET / 2:  # less is the time that the frame itself takes
-                self.jitter.append((min(delay, _LONGEST_TRIP - self.round_trip), now))
-            delay -= max((each for each, at in self.jitter if now < at + _JITTER_MEMORY), default=0)
-            if size and flight >= _FAST * (
-                now - sent_at
-            ):  # on such a link, delay means a busy peer or a loss
-                self.least = _FAST_WINDOW
-            if delay <= _TARGET:
-                self.late_since = math.inf
-                self.window += size if filled and delay < _TARGET / 2 else 0
-            elif sent_at >= self.late_since + _JITTER:
-                self.window, self.late_since = self.window // 2, now
-            else:
-                self.late_since = min(self.late_since, now)
-            self.window = min(max(self.window, self.least), _MOST_WINDOW)
+            sent = self.frames.pop(next(iter(self.frames)))
+            self.round_trip = min(self.round_trip, now - sent.at)
+            self.acknowledged.append((sent, now - sent.at))
+
+    def adjust(self, now: float) -> None:
+        """Set the window by what has been acknowledged at once."""
+        (first, _), (last, trip) = self.acknowledged[0], self.acknowledged[-1]
+        size, flight = sum(sent.size for sent, _ in self.acknowledged), self.in_flight
+        self.in_flight, self.acknowledged = flight - size, []
+        if not size:
+            return
+        delay, stalled = trip - self.round_trip, 3 * (size - first.size) >= flight
+        if stalled or delay <= _TARGET:
+            self.late_since = math.inf
+            if 2 * flight >= self.window and delay < _TARGET / 2:
+                self.window += size
+            elif 2 * flight >= self.window and stalled:
+                most = int(last.flight * _LONGEST_STALL / trip)
+                self.window = max(self.window, min(self.window + size, most))
+        elif last.at >= self.late_since + _JITTER:
+            self.window, self.late_since = self.window // 2, now
+        else:
+            self.late_since = min(self.late_since, now)
+        self.window = min(max(self.window, _LEAST_WINDOW), _MOST_WINDOW)
 
 
 class Serving:
@@ -92,8 +102,7 @@ class Serving:
     def _ping(self, flow: _Flow, size: int) -> Ping:
         nonce = int.from_bytes(self._context.world.random_bytes(7))
         flow.in_flight += size
-        alone = size > 0 and sum(each.in_flight for each in self._flows.values()) <= 5 * _LEAST_WINDOW // 2
-        flow.frames[nonce] = _Sent(size, flow.in_flight, self._context.now, alone)
+        flow.frames[nonce] = _Sent(size, flow.in_flight, self._context.now)
         return Ping(nonce)
 
     def push(self, link: Link, lane: Lane, ref: Ref) -> None:
@@ -109,6 +118,8 @@ class Serving:
     def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
         for piece in self._pieces(flow, lane, ref, 0):
             key, context = (lane.id, ref), self._context
+            if ref.epoch != context.running.id or lane.is_old(ref):  # the peer would throw it away
+                return
             lacking = sum(
                 link.peer.bit for link, each in self._flows.items() if key in each.queues[lane.urgent]
             )
@@ -129,14 +140,32 @@ class Serving:
     def on_received(self, link: Link, received: Received) -> None:
         flow = self._flows[link]
         flow.acknowledge(received.nonce, self._context.now)
-        if any(flow.queues):
+        if flow.acknowledged:
             link.wake()
 
     def on_disconnect(self, link: Link) -> None:
         self._flows.pop(link, None)
 
-    def fill(self, link: Link, frame: Frame) -> None:
+    def frames(self, link: Link, frame: Frame) -> Iterator[Frame]:
+        """This frame, and as many more as fill the window. So a member whose ticks are slow sends no less."""
         flow = self._flows[link]
+        if flow.acknowledged:
+            flow.adjust(self._context.now)
+        if any(flow.queues) and not flow.frames:  # so that even one frame of pieces can show a stall
+            lead = Frame()
+            lead.add(pack(self._ping(flow, 0)))
+            yield lead
+        most = min(flow.window, flow.in_flight + _TICK_BYTES)
+        while frame.room > 0 and any(flow.queues) and flow.in_flight < most:
+            self._fill(flow, frame)
+            yield frame
+            frame = Frame()
+        yield frame
+        if any(flow.queues) and flow.in_flight < flow.window:
+            link.wake()
+            self._context.wake(self._context.now)
+
+    def _fill(self, flow: _Flow, frame: Frame) -> None:
         size, room = 0, min(flow.portion, flow.window - flow.in_flight)
         for queue in reversed(flow.queues):
             while queue and frame.room > 0 and size < room:
@@ -148,9 +177,6 @@ class Serving:
                     size += len(data)
         if size:
             frame.add(pack(self._ping(flow, size)))
-            if any(flow.queues) and flow.in_flight < flow.window:
-                link.wake()
-                self._context.wake(self._context.now)
 
     def _add(self, link: Link, lane: Lane, ref: Ref, messages: Iterator[Batch | Served]) -> None:
         queue = self._flows[link].queues[lane.urgent]

@@ -51,6 +51,13 @@ class Sources:
         self._context, self._chains = context, chains
         self._asked: dict[Link, dict[Search, None]] = {}  # in the order in which they are answered
         self._partial: dict[Peer, dict[tuple[Lane, Ref], _Partial]] = {}
+        self._pushed: dict[Lane, tuple[Ref, float]] = {}  # the last piece that its origin sent unasked
+
+    def due(self, lane: Lane, ref: Ref, due: float) -> float:
+        """When to fetch a batch. If it waits behind others that its origin is sending, it would come twice."""
+        timing, (pushed, at) = self._context.timing, self._pushed.get(lane, (ref, -math.inf))
+        is_behind = pushed.epoch == ref.epoch and pushed.slot <= ref.slot
+        return max(due, min(at + timing.lag, due + timing.stall)) if is_behind else due
 
     def ask(self, search: Search, ref: Ref, above: Place) -> bool:
         """See that the batch is being asked for, and call again by `search.until`. False: nobody is left."""
@@ -197,6 +204,8 @@ class Sources:
             each for each in waiting if each.lane is lane and each.expected == ref and each.bodies == bodies
         ]
         if not mine:
+            if link.peer.key == lane.key:
+                self._pushed[lane] = ref, context.now
             return False
         size = self.take(link.peer, lane, ref, batch) if bodies else LEAST_WEIGHT
         lane.note_progress(size, context.limits.progress_bytes, context.now)
