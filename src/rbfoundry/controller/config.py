@@ -53,11 +53,9 @@ class Limits:
     heads: int = 64  # of one peer's handover that are in memory at once, for one lane
     rounds: int = 8  # that one peer may ask for in a group with liars, before it must earn more
     timing: Timing = Timing()
-    backlog_bytes: int = 1 << 30  # accepted, and has no effect
-    overlap_seconds: float = 300.0  # accepted, and has no effect
 
     def __post_init__(self) -> None:
         for field in fields(self):
             value = getattr(self, field.name)
-            if field.name not in ("timing", "backlog_bytes", "overlap_seconds") and not value > 0:
+            if field.name != "timing" and not value > 0:
                 raise InputError(f"the limit {field.name} is {value}: expected a positive number")

@@ -263,3 +263,14 @@ def test_a_folder_of_another_format_is_refused_untouched(tmp_path, version, advi
     with pytest.raises(InputError, match=advice):
         Disk(tmp_path / "killed")
     assert files_of(tmp_path / "killed") == before
+
+
+def test_searches_between_changes_write_each_row_once(tmp_path, monkeypatch):
+    with closing(Disk(tmp_path)) as disk:
+        written, write = [], disk._write
+        monkeypatch.setattr(disk, "_write", lambda rows: (written.extend(rows), write(rows)))
+        for number in range(50):
+            disk.put(b"b%02d" % number, b"a body, which no search is for")
+            disk.put(b"r%02d" % number, b"its record")
+            assert len(disk.scan(b"r")) == number + 1
+        assert written == [b"r%02d" % number for number in range(50)]

@@ -127,3 +127,17 @@ async def test_strangers_get_nowhere(tmp_path):
         assert len(links._gate.entrants) - len(links.channels) <= 128
         for writer in writers:
             writer.close()
+
+
+async def test_a_planned_change_of_key_raises_no_alarm_of_a_refusal(tmp_path, monkeypatch):
+    met, admits = [], Links.admits
+    async with Rig(tmp_path) as rig:
+        monkeypatch.setattr(Links, "admits", lambda *both: (met.append(both[1].peer), admits(*both))[1])
+        rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: "d" in met)
+        await rig.stop("d", crash=True)
+        await rig.start("d")
+        await rig.settle()
+        assert [text for texts in rig.alarms.values() for text in texts if "refused" in text] == []

@@ -143,7 +143,7 @@ class Fetching:
                 child, ref, filled, length = record, record.header.parent, filled + record.weight, length + 1
                 yield False
             else:
-                source = search.link
+                source, search.needed = search.link, context.share - filled
                 found = self._ask(search, ref, first=child is None)
                 if starting and search.link is not source:  # rule 12 waits until each source has been tried
                     lane.progressed_at = context.now

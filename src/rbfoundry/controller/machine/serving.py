@@ -20,14 +20,13 @@ from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
 from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
 
-ANSWER_BYTES = 256 << 10  # an answer takes no more batches once it is this long
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
 _TICK_BYTES = 512 << 10  # for one link; they stay in memory until the socket has taken them
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
-_LONGEST_STALL = 1.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
+_LONGEST_STALL = 2.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
 _AT_ONCE = 0.002  # seconds
 _TARGET = 0.05  # seconds by which bodies may lengthen the round trip
 
@@ -187,7 +186,7 @@ class Serving:
 
     def _answer(self, flow: _Flow, lane: Lane, fetch: Fetch) -> Iterator[Batch | Served]:
         ref: Ref | None = fetch.ref
-        offset, left = fetch.offset, ANSWER_BYTES
+        offset, left = fetch.offset, fetch.most
         while ref and left > 0 and (record := self._chains.record(lane, ref)):
             if fetch.bodies:
                 yield from self._pieces(flow, lane, ref, offset)

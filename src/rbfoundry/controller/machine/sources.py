@@ -11,8 +11,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.serving import ANSWER_BYTES
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Header, Malformed, Place, Ref, Served
+from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_ANSWER_BYTES, Batch, Cancel, Fetch, Header, Malformed, Place, Ref, Served
 
 _MOST_PARTIAL = 4  # unfinished bodies from one peer
 _PATIENCE = 8  # stalls, for the best of sources that are all slow
@@ -32,6 +31,8 @@ class Search:
         self.asked: Ref | None = None  # the request that it is answering
         self.expected: Ref | None = None  # the batch that comes next in that answer
         self.allowed = 0  # how many more bytes the answer may have
+        self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
+        self.needed = MAX_ANSWER_BYTES  # the walk ends within so many bytes
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
@@ -75,6 +76,9 @@ class Sources:
             return True
         if search.link and self._has_faster(search, search.link):
             self.leave(search)
+        # While whole answers come in time, each is twice the last. Or round trips would bound the rate.
+        grows = search.link and search.allowed <= 0 and context.now < search.asked_at + context.timing.stall
+        search.most = max(min(2 * search.most if grows else 0, search.needed, MAX_ANSWER_BYTES), ANSWER_BYTES)
         if (link := search.link) is None:
             search.got, search.timed, search.until = 0, (0, context.now), context.now + context.timing.stall
             choice = (
@@ -84,8 +88,9 @@ class Sources:
                 return choice
             link = choice
         self.leave(search)
-        link.say(Fetch(search.lane.id, ref, self._progress(link, search.lane, ref), above, search.bodies))
-        search.link, search.asked, search.expected, search.allowed = link, ref, ref, ANSWER_BYTES
+        offset, search.asked_at = self._progress(link, search.lane, ref), context.now
+        link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
+        search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
         self._asked.setdefault(link, {})[search] = None
         return True
 

@@ -17,6 +17,7 @@ MAX_BODY_BYTES = MAX_PAYLOAD + 64  # the largest payload, with its line's other 
 MAX_FRAME_BYTES = MAX_PAYLOAD + (1 << 18)  # the largest certificate, beside other messages
 MAX_MESSAGES = 4096  # in one frame
 MAX_HEADERS = 256  # in one message
+ANSWER_BYTES, MAX_ANSWER_BYTES = 256 << 10, 2 << 20  # for one `Fetch`: at first, and at most
 MAX_TIPS = 8  # the branches of one lane that a status can list
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
@@ -167,6 +168,7 @@ class Fetch(_Message, frozen=True, tag=7):
     offset: Count
     above: tuple[Small, Small, Count]
     bodies: bool = True  # if not, each `Batch` in the answer has only a header, and a length of 0
+    most: Annotated[int, Meta(ge=1, le=MAX_ANSWER_BYTES)] = ANSWER_BYTES  # then it takes no more batches
 
 
 class Batch(_Message, frozen=True, tag=8):
