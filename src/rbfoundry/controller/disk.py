@@ -58,6 +58,7 @@ PRAGMA secure_delete = OFF;
 PRAGMA journal_size_limit = 33554432;
 """
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
+_CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
 _ABOVE = b"\xff" * 256  # any key's ending
@@ -101,6 +102,7 @@ class Disk:
         self._recent: Rows = {}  # committed, and not handed to the database
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
         self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
+        self._cached: Rows = {}  # read from the database or found absent, and not changed since
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
@@ -196,15 +198,24 @@ class Disk:
         return bool(self._fresh)
 
     def get(self, key: bytes) -> bytes | None:
-        for rows in self._fresh, self._recent, *(rows for rows, _ in reversed(self._handed)):
+        for rows in self._fresh, self._cached, self._recent:
+            if key in rows:
+                return rows[key]
+        for rows, _ in reversed(self._handed):
             if key in rows:
                 return rows[key]
         self._wait_for_database()
         with self._naming_errors():
-            return self._read(key)
+            value = self._read(key)
+        if len(self._cached) >= _CACHED_ROWS:
+            self._cached = {}
+        if value is None or len(value) <= _CACHED_BYTES:
+            self._cached[key] = value
+        return value
 
     def put(self, key: bytes, value: bytes | None) -> None:
         self._fresh[key] = self._unseen[key[:1]][key] = value
+        self._cached.pop(key, None)
 
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
         self._wait_for_database()

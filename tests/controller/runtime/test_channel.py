@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -140,3 +141,17 @@ def test_no_bytes_from_a_stranger_raise_or_open(junk, exchange, number):
     for data in junk, greeting + junk:
         (channel := Channel(Side("b"))).data_received(data)
         assert not channel.is_open
+
+
+@pytest.mark.parametrize(("waited", "taken"), [(0, 1), (0.05, 7), (1, 13)])
+async def test_a_connection_is_read_for_longer_the_longer_it_has_waited(monkeypatch, waited, taken):
+    """Each frame takes 4 ms."""
+    a, b = friends()
+    sender, receiver = await join(a, b)
+    start = receiver._read_at + waited
+    clock = SimpleNamespace(monotonic=lambda: start + 0.004 * len(b.frames))
+    monkeypatch.setattr("rbfoundry.controller.channel.time", clock)
+    receiver.data_received(b"".join(sender.seal(b"frame") for _ in range(20)))
+    assert len(b.frames) == taken
+    sender.close()
+    receiver.close()

@@ -231,7 +231,7 @@ class Epochs:
         """
         context, stuck = self._context, self._context.timing.stuck
         if (began := self._unsettled_since) is not None:
-            self._grant_at = began + min(max(2 * (context.now - began), stuck), _LONGEST_REST * stuck)
+            self._grant_at = began + min(max(2 * (context.now - began), stuck / 4), _LONGEST_REST * stuck)
             level = sum(link.peer.bit for link in context.links if link.level and link.told_level)
             if context.running.quorums.is_quorum(level | context.running.bit):
                 self._unsettled_since = None
