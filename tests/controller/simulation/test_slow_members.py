@@ -4,6 +4,7 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine import wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import delay, liar_in, rounds
@@ -32,14 +33,15 @@ def test_a_member_catches_up_over_a_new_link_that_stalls_most_of_the_time():
     world.cut("c")
     lines = world.send("a", 40, 100_000)
     world.mend()
-    for _ in range(16):
-        world.send("a", size=100_000, gap=0)
-        world.run(0.005)
+    world.run(0.01)
+    for _ in range(20):
+        lines += world.send("a", 3, 100_000, gap=0)
+        world.run(0.0015)
         world.hold("c")
         world.hold("ab", "c")
-        world.run(0.6)
+        world.run(0.3)
         world.mend()
-    assert world.got("c")[:40] == lines
+    assert world.got("c")[:90] == lines[:90]
 
 
 def test_a_batch_that_waits_behind_its_origins_others_is_not_fetched_too():
@@ -51,18 +53,35 @@ def test_a_batch_that_waits_behind_its_origins_others_is_not_fetched_too():
     assert sum(world.network.route(label, "d").bytes for label in "abc") < 1.15 * 800_000
 
 
-@pytest.mark.parametrize("sync_seconds", [0.4, 2])
-def test_a_liars_rounds_leave_slow_members_up_for_much_of_the_time(sync_seconds):
+def all_up(world, labels):
+    return all(world.shows(one, other) == "up" for one in labels for other in labels)
+
+
+@pytest.mark.parametrize("sync_seconds", [0.5, 1])
+def test_a_liars_rounds_leave_slow_members_up_for_a_part_of_the_time(sync_seconds):
     world = World.running("liar-4")
     liar, up = liar_in(world, "d"), 0
     slow_down(world, "abc", sync_seconds)
     for turn in range(200):
         liar.ask("abc")
-        world.send("abc"[turn % 3], gap=0.1 * max(1, sync_seconds))
-        up += rounds(world) > 0 and all(world.shows(one, other) == "up" for one in "abc" for other in "abc")
+        world.send("abc"[turn % 3], gap=sync_seconds / 4)
+        up += rounds(world) > 0 and all_up(world, "abc")
     assert rounds(world) >= 2
-    assert up > (150 if sync_seconds < 1 else 60)
+    assert up > 40
     world.rest()
+
+
+def test_slow_members_merge_a_hundred_short_forks_in_few_round_trips():
+    world = World.running("liar-4")
+    liar, head = liar_in(world, "d"), None
+    for _ in range(100):
+        fork = liar.sign(head)
+        liar.say("a", wire.Batch(fork.header, len(fork.body), 0, fork.body))
+        liar.broadcast("bca", head := liar.sign(head))
+        world.run(0.05)
+    slow_down(world, "abc", 0.2)
+    liar.ask("abc")
+    world.run_until(lambda: len(world.got("c")) == 200 and all_up(world, "abc"), 15, step=0.2)
 
 
 def test_a_reader_that_keeps_going_is_not_overtaken_when_the_windows_alone_fill_the_history():

@@ -216,6 +216,9 @@ class Epochs:
             self.out_of_rounds = False
         if not stuck or rounds.asked == self.next_round:
             return
+        if context.now < self._grant_at:  # the batch may only be waiting for the last round's handover
+            context.wake(self._grant_at)
+            return
         paid = self._spend(context.keys.public, 0 if own else context.limits.rounds // 2)
         self.out_of_rounds = not paid
         if paid or own:  # the peers keep their own accounts, and grant the round when it has been earned
@@ -227,11 +230,11 @@ class Epochs:
     def _grant(self) -> None:
         """No correct member is stuck soon after a round has begun, so rounds need not follow at once.
 
-        On slow members a round takes long. They get as long again to work, or liars could keep them changing.
+        Liars must not keep slow members changing, so a change gets at most a quarter of their time.
         """
         context, stuck = self._context, self._context.timing.stuck
         if (began := self._unsettled_since) is not None:
-            self._grant_at = began + min(max(2 * (context.now - began), stuck / 4), _LONGEST_REST * stuck)
+            self._grant_at = began + min(max(4 * (context.now - began), stuck / 4), _LONGEST_REST * stuck)
             level = sum(link.peer.bit for link in context.links if link.level and link.told_level)
             if context.running.quorums.is_quorum(level | context.running.bit):
                 self._unsettled_since = None

@@ -33,6 +33,7 @@ from rbfoundry.controller.machine.wire import (
     pack,
 )
 
+_SHORT_JOBS = 32  # for each peer and lane: fetches of one batch each. A liar makes such forks without waiting
 _NEAR = 32  # the entries below a stable one that are looked at for its ancestors
 
 
@@ -215,10 +216,11 @@ class Handovers:
             while writing.pages and len(headers) + page <= MAX_HEADERS:
                 lane = next(iter(writing.pages))
                 start = writing.pages.pop(lane)
-                found = self._list(lane, start, page + 1)
+                size = min(4 * page, MAX_HEADERS - len(headers)) if start else page
+                found = self._list(lane, start, size + 1)
                 answers += [lane.id] if start else []
-                headers += [vouch.header for _, vouch in found[:page]]
-                more += [(lane.id, ref) for ref, _ in found[page:]]
+                headers += [vouch.header for _, vouch in found[:size]]
+                more += [(lane.id, ref) for ref, _ in found[size:]]
             writing.complete |= not writing.pages
             frame.add(pack(Handover(headers, more, writing.complete, answers)))
 
@@ -294,7 +296,7 @@ class Handovers:
             return
         context, chains = self._context, self._chains
         paging = any(each[lane].is_unread for each in self._reading.values() if lane in each)
-        by_peer: dict[Peer, list[Want]] = {}
+        by_peer: dict[tuple[Peer, int], list[Want]] = {}
         for ref in sorted(waiting, reverse=True):
             named = waiting[ref]
             if self._is_past(lane, ref):  # it may lack the batch, so its vouch must not make others fetch it
@@ -315,10 +317,12 @@ class Handovers:
             ):
                 self._vouch(lane, ref, named)
             else:
+                parent = named.header.parent
+                job = ref.hash[0] % _SHORT_JOBS if parent is None or chains.holds(lane, parent) else 0
                 for peer in named.want.sources:
-                    by_peer.setdefault(peer, []).append(named.want)
-        for peer, wants in by_peer.items():
-            self._fetching.pursue(lane, ("handover", peer), wants)
+                    by_peer.setdefault((peer, job), []).append(named.want)
+        for owner, wants in by_peer.items():
+            self._fetching.pursue(lane, ("handover", *owner), wants)
         if all(want.tried for wants in by_peer.values() for want in wants):
             self._report(lane)
         unread = False

@@ -106,11 +106,10 @@ class Sources:
         now, (got, since) = self._context.now, search.timed
         if search.got - got < ANSWER_BYTES // 2 or now <= since:
             return False
-        link.peer.rate, link.peer.rate_at, search.timed = (
-            (search.got - got) / (now - since),
-            now,
-            (search.got, now),
-        )
+        rate, before = (search.got - got) / (now - since), link.peer.rate if got else 0
+        link.peer.rate, link.peer.rate_at, search.timed = rate, now, (search.got, now)
+        if rate > 1.5 * before and now < since + self._context.timing.stall:  # its window is still opening
+            return False
         return link.peer.rate < _FAST and any(
             self._rate(other) > 2 * link.peer.rate
             and other.slow_at <= link.slow_at
