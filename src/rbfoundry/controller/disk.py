@@ -25,7 +25,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.redo import MARK_BYTES, Redo
+from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
@@ -61,6 +61,7 @@ _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables i
 _CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
+_TOO_LONG = bytes(CAPACITY)  # stands for a record that only the database can take, which saves a copy of it
 _ABOVE = b"\xff" * 256  # any key's ending
 
 Rows = dict[bytes, bytes | None]
@@ -229,7 +230,8 @@ class Disk:
     def commit(self) -> None:
         if self._unsynced is not None:
             self.sync()
-        self._unsynced = msgspec.msgpack.encode(self._fresh)
+        fits = sum(map(len, filter(None, self._fresh.values()))) < CAPACITY
+        self._unsynced = msgspec.msgpack.encode(self._fresh) if fits else _TOO_LONG
         self._commits += 1
         self._recent |= self._fresh
         self._fresh = {}

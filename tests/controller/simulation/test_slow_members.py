@@ -108,3 +108,18 @@ def test_a_liars_files_pass_at_8_mib_a_second_while_others_broadcast():
         assert delay(world, "a") < 0.05
         world.run(0.1)
     assert 12 <= len(world.got("b", "d")) <= 8 * (world.now - began) + 4
+
+
+@pytest.mark.parametrize("seconds", [0.1, 0.5, 1.5, 4])
+def test_a_peer_that_feigns_stalls_keeps_a_bounded_queue_on_the_uplink(seconds):
+    world = World.running("pair")
+    world.throttle("a", None, uplink := Throttle(50_000))
+    world.send("a", 4, MIB - 100)
+    queues = []
+    for _ in range(round(40 / seconds)):
+        world.hold("b")
+        world.run(seconds)
+        world.mend()
+        world.run(0.01)
+        queues.append(uplink.free_at - world.now)
+    assert max(queues) < 2.2

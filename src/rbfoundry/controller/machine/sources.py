@@ -11,7 +11,18 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_ANSWER_BYTES, Batch, Cancel, Fetch, Header, Malformed, Place, Ref, Served
+from rbfoundry.controller.machine.wire import (
+    ANSWER_BYTES,
+    MAX_ANSWER_BYTES,
+    Batch,
+    Cancel,
+    Fetch,
+    Header,
+    Malformed,
+    Place,
+    Ref,
+    Served,
+)
 
 _MOST_PARTIAL = 4  # unfinished bodies from one peer
 _PATIENCE = 8  # stalls, for the best of sources that are all slow
