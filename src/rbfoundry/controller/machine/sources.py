@@ -66,7 +66,7 @@ class Sources:
         self._pushed: dict[Lane, tuple[Ref, float]] = {}  # the last piece that its origin sent unasked
 
     def due(self, lane: Lane, ref: Ref, due: float) -> float:
-        """When to fetch a batch. If it waits behind others that its origin is sending, it would come twice."""
+        """When to fetch a batch. One that waits behind others that its origin is sending would come twice."""
         timing, (pushed, at) = self._context.timing, self._pushed.get(lane, (ref, -math.inf))
         is_behind = pushed.epoch == ref.epoch and pushed.slot <= ref.slot
         return max(due, min(at + timing.lag, due + timing.stall)) if is_behind else due
