@@ -36,6 +36,7 @@ from typing import NamedTuple
 import sites
 
 ROOT = Path(__file__).resolve().parents[2]
+MEMBER = Path(__file__).with_name("member.py")
 FAULT, HEARTBEAT_SECONDS = "byzantine:2", 3
 SETTLING_SECONDS = 1.0
 
@@ -101,7 +102,7 @@ def run_members(python, plan, folder, listeners, stack):
     for name in plan["running"]:
         descriptor = listeners[int(name[1:])].fileno()
         own = json.dumps(plan | {"name": name, "folder": str(folder), "listening": descriptor})
-        command = [python, Path(__file__).with_name("member.py"), own]
+        command = [python, MEMBER, own]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         members[name] = stack.enter_context(subprocess.Popen(command, pass_fds=[descriptor], **pipes))
         stack.callback(members[name].kill)
