@@ -11,8 +11,18 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.serving import ANSWER_BYTES
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Header, Malformed, Place, Ref, Served
+from rbfoundry.controller.machine.wire import (
+    ANSWER_BYTES,
+    MAX_ANSWER_BYTES,
+    Batch,
+    Cancel,
+    Fetch,
+    Header,
+    Malformed,
+    Place,
+    Ref,
+    Served,
+)
 
 _MOST_PARTIAL = 4  # unfinished bodies from one peer
 _PATIENCE = 8  # stalls, for the best of sources that are all slow
@@ -32,6 +42,8 @@ class Search:
         self.asked: Ref | None = None  # the request that it is answering
         self.expected: Ref | None = None  # the batch that comes next in that answer
         self.allowed = 0  # how many more bytes the answer may have
+        self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
+        self.needed = MAX_ANSWER_BYTES  # the walk ends within so many bytes
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
@@ -51,6 +63,13 @@ class Sources:
         self._context, self._chains = context, chains
         self._asked: dict[Link, dict[Search, None]] = {}  # in the order in which they are answered
         self._partial: dict[Peer, dict[tuple[Lane, Ref], _Partial]] = {}
+        self._pushed: dict[Lane, tuple[Ref, float]] = {}  # the last piece that its origin sent unasked
+
+    def due(self, lane: Lane, ref: Ref, due: float) -> float:
+        """When to fetch a batch. One that waits behind others that its origin is sending would come twice."""
+        timing, (pushed, at) = self._context.timing, self._pushed.get(lane, (ref, -math.inf))
+        is_behind = pushed.epoch == ref.epoch and pushed.slot <= ref.slot
+        return max(due, min(at + timing.lag, due + timing.stall)) if is_behind else due
 
     def ask(self, search: Search, ref: Ref, above: Place) -> bool:
         """See that the batch is being asked for, and call again by `search.until`. False: nobody is left."""
@@ -68,6 +87,9 @@ class Sources:
             return True
         if search.link and self._has_faster(search, search.link):
             self.leave(search)
+        # While whole answers come in time, each is twice the last. Or round trips would bound the rate.
+        grows = search.link and search.allowed <= 0 and context.now < search.asked_at + context.timing.stall
+        search.most = max(min(2 * search.most if grows else 0, search.needed, MAX_ANSWER_BYTES), ANSWER_BYTES)
         if (link := search.link) is None:
             search.got, search.timed, search.until = 0, (0, context.now), context.now + context.timing.stall
             choice = (
@@ -77,8 +99,9 @@ class Sources:
                 return choice
             link = choice
         self.leave(search)
-        link.say(Fetch(search.lane.id, ref, self._progress(link, search.lane, ref), above, search.bodies))
-        search.link, search.asked, search.expected, search.allowed = link, ref, ref, ANSWER_BYTES
+        offset, search.asked_at = self._progress(link, search.lane, ref), context.now
+        link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
+        search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
         self._asked.setdefault(link, {})[search] = None
         return True
 
@@ -94,11 +117,10 @@ class Sources:
         now, (got, since) = self._context.now, search.timed
         if search.got - got < ANSWER_BYTES // 2 or now <= since:
             return False
-        link.peer.rate, link.peer.rate_at, search.timed = (
-            (search.got - got) / (now - since),
-            now,
-            (search.got, now),
-        )
+        rate, before = (search.got - got) / (now - since), link.peer.rate if got else 0
+        link.peer.rate, link.peer.rate_at, search.timed = rate, now, (search.got, now)
+        if rate > 1.5 * before and now < since + self._context.timing.stall:  # its window is still opening
+            return False
         return link.peer.rate < _FAST and any(
             self._rate(other) > 2 * link.peer.rate
             and other.slow_at <= link.slow_at
@@ -197,6 +219,8 @@ class Sources:
             each for each in waiting if each.lane is lane and each.expected == ref and each.bodies == bodies
         ]
         if not mine:
+            if link.peer.key == lane.key:
+                self._pushed[lane] = ref, context.now
             return False
         size = self.take(link.peer, lane, ref, batch) if bodies else LEAST_WEIGHT
         lane.note_progress(size, context.limits.progress_bytes, context.now)
