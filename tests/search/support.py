@@ -1,11 +1,7 @@
-"""Builds goals and screened rows for the search's tests."""
+"""Builds goals and gathers harvests for the search's tests."""
 
 from rbfoundry.core.model import Model
-from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal, Harvest
-from rbfoundry.search.roles import codec
-from rbfoundry.search.roles.settings import Settings
-from rbfoundry.search.roles.workshop import Workshop
 
 CROSSED_RELAYS = """protocol crossed
 role v = 1
@@ -27,18 +23,6 @@ at others on A from 2 of v+w+z: deliver
 
 def goal_for(n, faults, budget, max_steps=None):
     return Goal(n, tuple(Model.parse(n, fault) for fault in faults.split()), budget, max_steps)
-
-
-def shop_for(n, faults, seed=0, **settings):
-    return Workshop(goal_for(n, faults, 10_000), seed, Settings(**settings))
-
-
-def screened(shop, source, effort=6):
-    """One entry for a text, with its report. There is none if the text does not fit a row."""
-    entry = codec.encode(parse(source, shop.goal.models[0]), shop.goal.n)
-    shop.screens.cost(entry)
-    shop.survivors(entry, effort)
-    return entry
 
 
 def gather(searcher, enough, generations=20_000):

@@ -10,9 +10,9 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
-from rbfoundry.search.roles import codec
+from rbfoundry.search.crowds.walk import ring_of
 from rbfoundry.search.searcher import Searcher
-from tests.search.support import first_found, gather, goal_for, screened, shop_for
+from tests.search.support import first_found, gather, goal_for
 
 REQUESTS = [
     (7, "byzantine:2", 66),
@@ -30,6 +30,12 @@ REQUESTS = [
     (3, "crash:3", 6),
     (5, "crash:0", 4),
     (4, "byzantine:1", 10**12),
+    (12, "byzantine:2", 90, 10**9),
+    (2, "byzantine:1", 1),
+    (1, "crash:0", 0, 0),
+    (16, "byzantine:2", 79),
+    (13, "byzantine:2 crash:3", 92),
+    (22, "byzantine:7", 800),
 ]
 
 
@@ -90,9 +96,8 @@ def test_rings_are_proposed_wherever_the_checker_takes_them(n, crashes, proposed
     source = (
         f"protocol p\non broadcast: send A to all\non A from all: deliver, send A to next {crashes} of all\n"
     )
-    shop = shop_for(n, f"crash:{crashes}")
-    model = shop.goal.models[0]
-    assert codec.decode(screened(shop, source)).uses_next == proposed
+    [model] = models = goal_for(n, f"crash:{crashes}", 0).models
+    assert bool(ring_of(models)) == proposed
     try:
         taken = check(parse(source, model), model, max_states=1).reason != Reason.TOO_LARGE
     except InputError:

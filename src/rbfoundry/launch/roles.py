@@ -27,7 +27,7 @@ SHARD_MIB = 2048
 _MODULES = {
     Role.REPLICA: ["rbfoundry.replica.process", "rbfoundry.catalog.application"],
     Role.COORDINATOR: ["rbfoundry.web.server"],
-    Role.WORKER: ["rbfoundry.worker.process", "numpy.random"],
+    Role.WORKER: ["rbfoundry.worker.process"],
 }
 
 

@@ -11,16 +11,19 @@ class Shares(Generic[T]):
 
     def __init__(self) -> None:
         self._used: dict[T, float] = {}  # time, divided by the share that the task then had
-        self._turn: tuple[T, float] | None = None
+        self._turn: tuple[T, float] | None = None  # the last task, and its share
+        self._owed = 0.0
 
     def choose(self, shares: Mapping[T, float]) -> T:
         """The task that is furthest behind, or the first of several. Some share must be over 0."""
+        if self._turn:  # A turn that raised the task's share is charged at the new one.
+            last, share = self._turn
+            self._used[last] += self._owed / max(share, shares.get(last, 0))
         task = min((one for one in shares if shares[one]), key=lambda one: self._used.get(one, 0))
-        now, self._turn = self._used.get(task, 0), (task, shares[task])
-        self._used = {one: max(self._used.get(one, 0), now) for one in shares}
+        now, self._turn, self._owed = self._used.get(task, 0), (task, shares[task]), 0
+        self._used = {one: max(self._used.get(one, 0) - now, 0) for one in shares}
         return task
 
     def charge(self, time: float) -> None:
         """To the task that was chosen last."""
-        if self._turn:
-            self._used[self._turn[0]] += time / self._turn[1]
+        self._owed += time

@@ -98,7 +98,8 @@ class Circuit:
             return 1 + round((least - 1) * after / max(before, 1) + random.uniform(-0.3, 0.3))
 
         gates = {
-            slot: tuple(term._replace(least=count(*term[:3])) for term in gate) for slot, gate in self.gates.items()
+            slot: tuple(term._replace(least=count(*term[:3])) for term in gate)
+            for slot, gate in self.gates.items()
         }
         return Circuit(sizes, gates)
 
@@ -117,7 +118,8 @@ class Circuit:
             return f"{slot // STRIDE}{'abcD'[slot % STRIDE]}"
 
         def show(term: Term) -> str:
-            return f"{'relay ' * term.relay}{term.least} of {'+'.join(map(name, ranks(term.inputs) + ranks(term.doubled)))}"
+            inputs = "+".join(map(name, ranks(term.inputs) + ranks(term.doubled)))
+            return f"{'relay ' * term.relay}{term.least} of {inputs}"
 
         return "\n".join(
             f"{self.sizes[slot // STRIDE]:2} x {name(slot)}: {' or '.join(map(show, gate))}"

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import accumulate, product
 from random import Random
 
@@ -32,7 +33,9 @@ def to_protocol(circuit: Circuit, ring: int = 0) -> Protocol:
 
     places: dict[Rule, int] = defaultdict(int, dict.fromkeys(actions(0), ORIGIN))
     for slot, gate in circuit.gates.items():
-        for term, rule in product(gate, [Rule(0, (), Action.DELIVER)] if is_delivery(slot) else actions(slot)):
+        for term, rule in product(
+            gate, [Rule(0, (), Action.DELIVER)] if is_delivery(slot) else actions(slot)
+        ):
             on_broadcast = slot < STRIDE and term.least == 1 and term.inputs & 1
             for tests in [()] if on_broadcast else _triggers(term, types, members):
                 action = Action.RELAY if term.relay else rule.action
@@ -51,7 +54,7 @@ def _without_idle_echo(rules: list[Rule], kind: int) -> list[Rule]:
 
 
 def _triggers(term: Term, types: dict[int, int], members: dict[int, int]) -> Iterator[tuple[Test, ...]]:
-    """A test counts one type at one weight, so a term over several becomes a rule for each least way to meet it."""
+    """A test counts one type at one weight, so a mixed term needs a rule for each way to meet it."""
     senders: dict[tuple[int, int], int] = defaultdict(int)
     for signal in ranks(term.inputs):
         senders[1 + (term.doubled >> signal & 1), types[signal]] |= members[signal // STRIDE]
@@ -63,7 +66,9 @@ def _triggers(term: Term, types: dict[int, int], members: dict[int, int]) -> Ite
             (weight, kind), nodes = groups[0], senders[groups[0]]
             yield from ways(groups[1:], needed)
             for count in range(1, min(nodes.bit_count(), -(-needed // weight)) + 1):
-                yield from ((Test(kind, count, nodes), *rest) for rest in ways(groups[1:], needed - weight * count))
+                yield from (
+                    (Test(kind, count, nodes), *rest) for rest in ways(groups[1:], needed - weight * count)
+                )
 
     return ways(sorted(senders, reverse=True), term.least)
 
@@ -95,23 +100,32 @@ def _types(circuit: Circuit) -> dict[int, int]:
 
 def to_circuit(protocol: Protocol) -> Circuit | None:
     """Like nodes become a crowd. Of two tests joined by `and` only their sum is kept, so it may be wrong."""
-    if not (net := to_net(protocol)) or len(crowds := [[0], *net.like_nodes(net.size)]) > MOST_CROWDS:
+    net = to_net(replace(protocol, rules=tuple(rule._replace(next=0) for rule in protocol.rules)))
+    if not net or len(crowds := [[0], *net.like_nodes(net.size)]) > MOST_CROWDS:
         return None
-    slots = {}
+    slots = {0: 0}
+    for slot in range(1, per_node.delivery(0)):  # What the origin sends at once is its broadcast.
+        if any(
+            all(one.least == 1 and one.signals & 1 for one in term.quorums)
+            for term in net.gates.get(slot, ())
+        ):
+            slots[slot] = 0
     for crowd, nodes in enumerate(crowds):
         for node in nodes:
-            signals = sorted(slot for slot in (0, *net.gates) if slot // per_node.WIDTH == node)[:-1]
-            if len(signals) >= STRIDE:
+            signals = sorted(
+                slot for slot in net.gates if slot // per_node.WIDTH == node and slot not in slots
+            )[:-1]
+            places = range(max(crowd * STRIDE, 1), delivery_of(crowd))
+            if len(signals) > len(places):
                 return None
-            slots |= {slot: crowd * STRIDE + index for index, slot in enumerate(signals)}
-            slots[per_node.delivery(node)] = delivery_of(crowd)
+            slots |= dict(zip(signals, places, strict=False)) | {per_node.delivery(node): delivery_of(crowd)}
 
     def gathered(term: per_node.Term) -> Term:
         masks = [mask(slots[slot] for slot in ranks(one.signals) if slot in slots) for one in term.quorums]
         doubled = masks[0] & masks[-1] if masks[1:] else 0
         return Term(masks[0] | masks[-1], doubled, sum(quorum.least for quorum in term.quorums), term.relay)
 
-    gates = {slots[slot]: tuple(map(gathered, gate)) for slot, gate in net.gates.items() if slot in slots}
+    gates = {slots[slot]: tuple(map(gathered, gate)) for slot, gate in net.gates.items() if slots.get(slot)}
     if not all(gates.get(delivery_of(crowd)) for crowd in range(len(crowds))):
         return None
     return Circuit(dict(enumerate(map(len, crowds))), gates)

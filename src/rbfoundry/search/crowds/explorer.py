@@ -33,7 +33,9 @@ class Explorer:
         self._goal, self._table, self._random, self._on_find = goal, table, random, on_find
         self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
         self._smallest = goal.smallest_group(goal.max_steps)
-        self._walk, self._climber = (Walk(goal.models, goal.max_steps, random.getrandbits(64)) for _ in range(2))
+        self._walk, self._climber = (
+            Walk(goal.models, goal.max_steps, random.getrandbits(64)) for _ in range(2)
+        )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
         self._steps, self._work_below = self._run(), 0
@@ -65,7 +67,9 @@ class Explorer:
             return None
         ratio = (liars - 1) / liars
         n = 1 + math.ceil((self._goal.n - 1) * ratio)
-        models = (Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models)
+        models = (
+            Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models
+        )
         return Explorer(Goal(n, tuple(models), max_steps=self._goal.max_steps), self._table, self._random)
 
     def _run(self) -> Iterator[None]:
@@ -96,7 +100,10 @@ class Explorer:
 
     def _from_seed(self, tactics: Tactics) -> Iterator[None]:
         if start := self.seeds.pop()():
-            yield from self._set_out(start, tactics | {"imagined": 0})
+            self._walk.steer(tactics := tactics | {"imagined": 0})
+            if self._start(start, tactics) and self._walk.prove():
+                self._keep_best()
+            yield from self._set_out(start, tactics)
 
     def _search_below(self, tactics: Tactics) -> Iterator[None]:
         for _ in range(4):
@@ -147,7 +154,7 @@ class Explorer:
     def _descend(self, tactics: Tactics, bar: float) -> Iterator[None]:
         """Until it stalls, which is the sooner the further it is above `bar`."""
         walk, panel = self._walk, self._walk.panel
-        surplus = (sum(panel.best.size) - self._goal.n) * self._degree
+        surplus = self._surplus()
         walk.steer(tactics)
         while True:
             above = max((panel.rank - surplus) / max(bar, 1) - 1, 0)
@@ -156,7 +163,14 @@ class Explorer:
                 break
             walk.run(min(left, SLICE))
             yield
-        if walk.has_best and (best := walk.best).senders <= self._goal.n + self._faults:
-            self.archive.add(best, best.messages - surplus)
+        self._keep_best()
+
+    def _surplus(self) -> int:
+        """The messages of the walk's imagined listeners."""
+        return int(sum(self._walk.panel.best.size) - self._goal.n) * self._degree
+
+    def _keep_best(self) -> None:
+        if self._walk.has_best and (best := self._walk.best).senders <= self._goal.n + self._faults:
+            self.archive.add(best, messages := best.messages - self._surplus())
             if self._on_find and best.senders <= self._goal.n:
-                self._on_find(best, best.messages - surplus, partial(self.archive.remove, best))
+                self._on_find(best, messages, partial(self.archive.remove, best))

@@ -54,7 +54,7 @@ def family_of(models: Iterable[Model]) -> Family:
 
 
 def needs_nets(family: Family) -> bool:
-    """Against crashes alone the role search finds the optimum at once."""
+    """Against crashes alone the crowds find the optimum at once."""
     return any(one.liars or one.uniform for one in family)
 
 

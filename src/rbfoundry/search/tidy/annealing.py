@@ -55,7 +55,7 @@ def polish(protocol: Protocol, models: Sequence[Model], seconds: float, seed: in
     """
     started = time.monotonic()
     protocol = with_roles(protocol.n, protocol.rules)
-    if protocol.uses_next:  # Only the role search makes rings, and its files are short.
+    if protocol.uses_next:  # The search makes only short ones with rings.
         return protocol
     atoms = protocol.classes()
     best = _draft(lines_of(protocol.rules), atoms)

@@ -137,7 +137,9 @@ static inline bool is_changed(const Draft *draft) {
         const Gate *gate = &draft->gate[slot], *old = &draft->old_gate[slot];
         if (gate->reads != old->reads || gate->terms != old->terms) return true;
         for (const Term *T = gate->term, *U = old->term; T < gate->term + gate->terms; T++, U++)
-            if (T->inputs != U->inputs || T->doubled != U->doubled || T->count != U->count || T->relay != U->relay) return true;
+            if (T->inputs != U->inputs || T->doubled != U->doubled || T->count != U->count ||
+                T->relay != U->relay)
+                return true;
     }
     return memcmp(draft->is.size, draft->was.size, CROWDS);
 }
@@ -145,7 +147,8 @@ static inline bool is_changed(const Draft *draft) {
 static inline int most_forged(const Draft *draft, int crowd, Set signals) {
     int forged = 0;
     for (Set layer; signals; signals ^= layer)
-        forged += min(draft->group.liars, mass_from_others(draft, crowd, layer = first_of_each_crowd(signals)));
+        forged +=
+            min(draft->group.liars, mass_from_others(draft, crowd, layer = first_of_each_crowd(signals)));
     return forged;
 }
 
@@ -170,7 +173,8 @@ static inline float price_gate(const Draft *draft, int slot) {
            tactics->forward * (lowest == 1);
 }
 
-/* Drops the terms that can never hold, that another implies or that repeat the broadcast, and makes no relay floodable. */
+/* Drops the terms that can never hold, that another implies or that repeat the broadcast, and makes no relay
+ * floodable. */
 static inline void normalize(Draft *draft, int slot, Set present) {
     Gate *gate = &draft->gate[slot];
     int crowd = crowd_of(slot), size = draft->is.size[crowd];
@@ -189,7 +193,8 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     for (int index = gate->terms; gate->terms > 1 && index--;) {
         Term *T = &gate->term[index];
         EACH_TERM (U, gate)
-            if (U != T && U->relay >= T->relay && T->count - weight(draft, T->inputs & ~U->inputs, T->doubled & ~U->doubled) >= U->count) {
+            if (U != T && U->relay >= T->relay &&
+                T->count - weight(draft, T->inputs & ~U->inputs, T->doubled & ~U->doubled) >= U->count) {
                 *T = gate->term[--gate->terms];
                 break;
             }
@@ -216,7 +221,8 @@ static inline bool wire(Draft *draft, int crowd) {
     Set heard = (for_signals | for_delivery) & ~(is->size[crowd] == 1 ? own : 0);
     if (crowd && !((heard | for_delivery) & own) && mass(draft, heard) == group->liars + group->faults + 1) {
         Gate *gate = edit_gate(draft, delivery);
-        gate->term[0] = (Term){heard, .count = group->liars + 1}, gate->terms = 1, gate->reads = for_delivery = heard;
+        gate->term[0] = (Term){heard, .count = group->liars + 1}, gate->terms = 1,
+        gate->reads = for_delivery = heard;
         gate->price = price_gate(draft, delivery);
         is->live |= just(delivery), is->derived |= (Set)!for_signals << delivery;
     }
@@ -226,7 +232,9 @@ static inline bool wire(Draft *draft, int crowd) {
         EACH_TERM (T, gate)
             if (T->count <= group->liars && liars_suffice(draft, crowd, T)) return false;
         int silent = min(group->faults, mass_from_others(draft, crowd, for_delivery & ~slots_of(0)));
-        if (gate->terms == 1 && gate->term[0].count > weight(draft, for_delivery, gate->term[0].doubled) - silent) return false;
+        if (gate->terms == 1 &&
+            gate->term[0].count > weight(draft, for_delivery, gate->term[0].doubled) - silent)
+            return false;
     }
     return for_delivery &&
            (!crowd || mass_from_others(draft, crowd, first_of_each_crowd(heard)) >= group->degree);
@@ -310,7 +318,8 @@ static void save(const Draft *draft, Circuit *circuit) {
         int heard = messages_to(draft, crowd);
         circuit->messages += heard * circuit->size[crowd];
         if (signals_in(draft) & slots_of(crowd))
-            circuit->traffic += (roll(&(Dice){heard}) + (draft->is.hears[crowd] & BROADCAST)) * circuit->size[crowd];
+            circuit->traffic +=
+                (roll(&(Dice){heard}) + (draft->is.hears[crowd] & BROADCAST)) * circuit->size[crowd];
     }
 }
 
@@ -326,7 +335,8 @@ static inline void sort_signals(const Draft *draft, Order *order) {
         fired = 0;
         EACH (slot, waiting)
             EACH_TERM (T, &draft->gate[slot])
-                fired |= (Set)(weight(draft, T->inputs & ~waiting, T->doubled & ~waiting) >= T->count) << slot;
+                fired |= (Set)(weight(draft, T->inputs & ~waiting, T->doubled & ~waiting) >= T->count)
+                         << slot;
         EACH (slot, fired ? fired : waiting)
             *next++ = slot;
     }

@@ -1,4 +1,5 @@
-/* Finds a right circuit from nothing: it draws small ones at random, and edits those that the pool nearly passes.
+/* Finds a right circuit from nothing: it draws small ones at random, and edits those that the pool nearly
+   passes.
 
    All that it knows is that a gate mostly reads the signal before it. */
 
@@ -8,7 +9,7 @@ static inline Gate random_gate(const Draft *draft, Dice *dice, int previous, int
     Gate gate = {0};
     do {
         Set inputs = just(gate.terms || roll_chance(dice, 0.15f) ? pick(dice, signals) : previous);
- if (gate.terms && own && roll_chance(dice, draft->tactics->feedback)) inputs = just(own);
+        if (gate.terms && own && roll_chance(dice, draft->tactics->feedback)) inputs = just(own);
         while (roll_chance(dice, draft->tactics->more_inputs))
             inputs |= just(pick(dice, signals));
         append(&gate, term_over(draft, dice, inputs));
@@ -36,7 +37,8 @@ static bool random_circuit(Draft *draft, Dice *dice, int nodes) {
         *edit_gate(draft, chain[link]) = random_gate(draft, dice, chain[link - 1], chain[link], signals);
     Gate delivery = random_gate(draft, dice, chain[length], 0, signals);
     EACH (crowd, draft->is.crowds)
-        *edit_gate(draft, delivery_of(crowd)) = crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, .count = 1}}, 1};
+        *edit_gate(draft, delivery_of(crowd)) =
+            crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, .count = 1}}, 1};
     return settle(draft);
 }
 
@@ -48,7 +50,8 @@ static bool climb(Walk *walk, int nodes, int work) {
     for (int64_t end = panel->clock + work; panel->clock++ < end;) {
         if (!random_circuit(&walk->draft, &walk->dice, nodes)) continue;
         sort_signals(&walk->draft, &walk->order);
-        float lowest = walk->penalty = penalty_for(walk, &walk->order, tactics->wrong + tactics->flaw * tactics->basic_flaw);
+        float lowest = walk->penalty =
+            penalty_for(walk, &walk->order, tactics->wrong + tactics->flaw * tactics->basic_flaw);
         if (lowest == INFINITY) continue;
         walk->shape = price_shape(&walk->draft, &walk->messages);
         for (int idle = 0; idle < tactics->climb_edits; idle++, try_edit(walk)) {

@@ -143,8 +143,10 @@ static bool lean_on_message(const Site *at) {
         Gate *gate = edit_gate(at->draft, slot);
         EACH_TERM (T, gate) {
             if (!has(T->inputs, at->heard)) continue;
-            Set inputs = (T->inputs ^ just(at->heard)) | other, doubled = inputs & (T->doubled | (T->inputs & other));
-            respond(at, T, response, weight(at->draft, inputs, doubled) - weight(at->draft, T->inputs, T->doubled));
+            Set inputs = (T->inputs ^ just(at->heard)) | other,
+                doubled = inputs & (T->doubled | (T->inputs & other));
+            respond(at, T, response,
+                    weight(at->draft, inputs, doubled) - weight(at->draft, T->inputs, T->doubled));
             T->inputs = inputs, T->doubled = doubled;
         }
     }
@@ -162,11 +164,13 @@ static bool spread_signal(const Site *at) {
 
 static bool merge_signals(const Site *at) {
     Draft *draft = at->draft;
-    Set others = signals_in(draft) & ~just(at->heard), siblings = others & gates_at(draft, crowd_of(at->heard));
+    Set others = signals_in(draft) & ~just(at->heard),
+        siblings = others & gates_at(draft, crowd_of(at->heard));
     int heir = pick(at->dice, siblings && roll_chance(at->dice, 0.7f) ? siblings : others);
     if (has(siblings, heir) && roll_coin(at->dice))
         EACH_TERM (T, &draft->gate[at->heard])
-            append(edit_gate(draft, heir), (Term){T->inputs, T->doubled, T->count, T->relay || roll_coin(at->dice)});
+            append(edit_gate(draft, heir),
+                   (Term){T->inputs, T->doubled, T->count, T->relay || roll_coin(at->dice)});
     return rewire(at, readers_of(draft, at->heard), at->heard, just(at->heard), just(heir));
 }
 
@@ -185,8 +189,9 @@ static bool new_signal(const Site *at) {
     return rewire(at, readers, at->heard, roll_chance(at->dice, 0.6f) ? just(at->heard) : 0, just(slot));
 }
 
-/* The crowd comes to hear about as few messages as it may, and does everything on any that outnumber the liars.
-   They are those that another crowd hears, or any, or new signals that say that their sender has delivered. */
+/* The crowd comes to hear about as few messages as it may, and does everything on any that outnumber the
+   liars. They are those that another crowd hears, or any, or new signals that say that their sender has
+   delivered. */
 static bool hear_least(const Site *at) {
     Draft *draft = at->draft;
     Dice *dice = at->dice;
@@ -216,7 +221,8 @@ static bool copy_crowd(const Site *at) {
     bool mirrored = roll_coin(at->dice);
     if (!model || !at->crowd) return false;
     EACH (slot, gates_at(draft, model))
-        *edit_gate(draft, at->crowd * STRIDE + slot % STRIDE) = mirrored ? mirror(at, slot) : draft->gate[slot];
+        *edit_gate(draft, at->crowd * STRIDE + slot % STRIDE) =
+            mirrored ? mirror(at, slot) : draft->gate[slot];
     return true;
 }
 
@@ -324,7 +330,8 @@ static bool drop_term(const Site *at) {
 }
 
 static bool borrow_term(const Site *at) {
-    Gate gate = draw_gate(at, roll_chance(at->dice, 0.4f) ? gates_at(at->draft, at->crowd) : gates_in(at->draft));
+    Gate gate =
+        draw_gate(at, roll_chance(at->dice, 0.4f) ? gates_at(at->draft, at->crowd) : gates_in(at->draft));
     Term term = gate.term[roll_below(at->dice, gate.terms)];
     term.relay |= roll_coin(at->dice);
     if (roll_chance(at->dice, 0.3f)) term.count += draw_sign(at->dice);
@@ -343,9 +350,10 @@ static bool shortcut(const Site *at) {
 /* In the order of tactics.py. The first CROWD_EDITS apply to a crowd, and the others to a gate. */
 enum { CROWD_EDITS = 13 };
 static bool (*const EDITS[EDIT_KINDS])(const Site *) = {
-    drop_message, add_message,  swap_message, lean_on_message, withdraw_signal, spread_signal, merge_signals, new_signal, hear_least,
-    copy_crowd,   move_nodes,   retire_nodes, split_crowd,     toggle_input,  swap_input, toggle_double, change_count,
-    change_like_counts, toggle_relay, new_term, drop_term,     borrow_term,   borrow_gate,   shortcut};
+    drop_message,  add_message,  swap_message, lean_on_message, withdraw_signal, spread_signal,
+    merge_signals, new_signal,   hear_least,   copy_crowd,      move_nodes,      retire_nodes,
+    split_crowd,   toggle_input, swap_input,   toggle_double,   change_count,    change_like_counts,
+    toggle_relay,  new_term,     drop_term,    borrow_term,     borrow_gate,     shortcut};
 
 /* Applies one edit somewhere among the slots of `region`. False if the result cannot be right. */
 static inline bool apply_edit(Draft *draft, Dice *dice, int kind, Set region, Set favoured) {

@@ -57,8 +57,8 @@ typedef struct {
     int most_steps; /* 0 for no limit */
     int drift_to;   /* messages that the walk is pulled to; 0 to descend */
 
-    Circuit best; /* the cheapest that has been proved since the start, or else the start */
-    int rank;     /* its messages and its toll for senders, or else UNRANKED */
+    Circuit best;          /* the cheapest that has been proved since the start, or else the start */
+    int rank;              /* its messages and its toll for senders, or else UNRANKED */
     int64_t clock, gained; /* the work done in all, and when the rank last fell */
     int64_t tried, accepted, replays, states, attacks;
 } Panel;

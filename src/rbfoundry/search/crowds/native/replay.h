@@ -5,16 +5,18 @@
    let it. So an attack fits every circuit, and adapts to an edit.
 
    A message that helps one gate of a node also counts in its other gates. `stranded` allows for that between
-   pairs of gates only, so this adversary is a little stronger than the real one: it may beat a right circuit. */
+   pairs of gates only, so this adversary is a little stronger than the real one: it may beat a right circuit.
+ */
 
 /* The fields of an attack. Each number is an upper limit. */
 enum {
     ALL_LIARS,
     ALL_CRASHERS,
-    UNIFORM,                    /* a truth value */
-    LIARS,                      /* by crowd */
-    CRASHERS = LIARS + CROWDS,  /* by crowd */
-    KEEPERS = CRASHERS + CROWDS, /* by signal: correct nodes that keep its lock for 0, and are helped to send */
+    UNIFORM,                   /* a truth value */
+    LIARS,                     /* by crowd */
+    CRASHERS = LIARS + CROWDS, /* by crowd */
+    KEEPERS =
+        CRASHERS + CROWDS, /* by signal: correct nodes that keep its lock for 0, and are helped to send */
     RELAYERS = KEEPERS + SLOTS, /* by signal: correct nodes that send 0 if they can be helped to relay it */
     CRASHING_KEEPERS = RELAYERS + SLOTS,
     FIELDS = CRASHING_KEEPERS + SLOTS,
@@ -29,7 +31,8 @@ typedef struct {
     Row field[FIELDS];
 } Block;
 
-/* The lanes that beat a circuit, and those of them that break validity or integrity, consistency, or the limit on steps. */
+/* The lanes that beat a circuit, and those of them that break validity or integrity, consistency, or the
+ * limit on steps. */
 typedef struct {
     Set beaten, basic, split, late;
 } Outcome;
@@ -81,10 +84,12 @@ static inline void fire_zero(const Gate *gate, const Run *run, Firing *must, Fir
 static inline Lanes spread_one(const Draft *draft, const Block *block, int part, Run *run, int slot) {
     int crowd = crowd_of(slot);
     Lanes correct = run->correct[crowd], crashers = run->crashers[crowd], before = run->ones[slot];
-    Lanes kept = least_of(FIELD(KEEPERS + slot), correct) + least_of(FIELD(CRASHING_KEEPERS + slot), crashers);
+    Lanes kept =
+        least_of(FIELD(KEEPERS + slot), correct) + least_of(FIELD(CRASHING_KEEPERS + slot), crashers);
     Firing firing = fire(&draft->gate[slot], run->ones);
     run->contested[slot] = firing.any;
-    run->ones[slot] = run->liars[crowd] + only_if(firing.any, correct + crashers - only_if(~firing.relay, kept));
+    run->ones[slot] =
+        run->liars[crowd] + only_if(firing.any, correct + crashers - only_if(~firing.relay, kept));
     return before - run->ones[slot];
 }
 
@@ -93,9 +98,11 @@ static inline Lanes spread_zero(const Draft *draft, const Block *block, int part
     Firing must, can;
     fire_zero(&draft->gate[slot], run, &must, &can);
     Lanes open = ~run->contested[slot], all = splat(MOST_NODES);
-    Lanes helped = most_of(only_if(can.any, FIELD(KEEPERS + slot)), only_if(can.relay, FIELD(RELAYERS + slot)));
+    Lanes helped =
+        most_of(only_if(can.any, FIELD(KEEPERS + slot)), only_if(can.relay, FIELD(RELAYERS + slot)));
     Lanes sure = least_of(run->correct[crowd], helped | only_if(must.relay | (must.any & open), all));
-    Lanes crashing = only_if(can.any, FIELD(CRASHING_KEEPERS + slot)) | only_if(can.relay | (can.any & open), all);
+    Lanes crashing =
+        only_if(can.any, FIELD(CRASHING_KEEPERS + slot)) | only_if(can.relay | (can.any & open), all);
     Lanes offered = sure + run->liars[crowd] + least_of(run->crashers[crowd], crashing);
     Lanes gained = (run->sure[slot] - sure) | (run->offered[slot] - offered);
     run->sure[slot] = sure, run->offered[slot] = offered;
@@ -120,7 +127,8 @@ static inline __attribute__((always_inline)) void spread(const Draft *draft, con
 static inline Lanes entails(const Draft *draft, const Run *run, int cause, int effect) {
     Lanes always = splat(-1), unlocked = has(DELIVERIES, effect) ? always : ~run->contested[effect];
     EACH_TERM (U, &draft->gate[cause]) {
-        Lanes follows = sum_over(U->inputs, U->doubled, run->offered) - splat(U->count); /* if U cannot hold */
+        Lanes follows =
+            sum_over(U->inputs, U->doubled, run->offered) - splat(U->count); /* if U cannot hold */
         EACH_TERM (T, &draft->gate[effect]) {
             if (!(T->inputs & U->inputs)) continue;
             Lanes lacking = splat(T->count - 1 - U->count - has(U->inputs, cause) - has(U->doubled, cause)) +
@@ -151,13 +159,15 @@ static inline Lanes stranded(const Draft *draft, const Run *run, const Lanes *wi
                 else
                     impossible |= follows & (run->sure[effect] - run->sure[cause]);
             }
-        both |= (delivered & starves) | (starved & delivers) | (delivers & starves & (1 - run->correct[crowd]));
+        both |=
+            (delivered & starves) | (starved & delivers) | (delivers & starves & (1 - run->correct[crowd]));
         delivered |= delivers, starved |= starves;
     }
     return both & ~impossible;
 }
 
-/* Where a correct node has not delivered after so many steps, if the origin is correct and the faulty silent. */
+/* Where a correct node has not delivered after so many steps, if the origin is correct and the faulty silent.
+ */
 static inline Lanes overdue(const Draft *draft, const Order *order, const Run *run, int steps) {
     Lanes rounds[2][SLOTS], *sent = rounds[0], late = {0};
     for (const uint8_t *slot = order->slot; *slot; slot++)
@@ -165,7 +175,8 @@ static inline Lanes overdue(const Draft *draft, const Order *order, const Run *r
     rounds[0][0] = rounds[1][0] = splat(1);
     for (int round = 1; round < steps; sent = rounds[round++ % 2])
         for (const uint8_t *slot = order->slot; *slot; slot++)
-            rounds[round % 2][*slot] = only_if(fire(&draft->gate[*slot], sent).any, run->correct[crowd_of(*slot)]);
+            rounds[round % 2][*slot] =
+                only_if(fire(&draft->gate[*slot], sent).any, run->correct[crowd_of(*slot)]);
     EACH (crowd, draft->is.crowds)
         late |= ~fire(&draft->gate[delivery_of(crowd)], sent).any & -run->correct[crowd];
     return late & -run->correct[0];
@@ -212,13 +223,14 @@ __attribute__((flatten)) static Outcome replay(const Draft *draft, const Order *
         zero |= crashed[part];
         outcome.basic |= true_lanes((one & ~-run->liars[0]) | (starved & -run->correct[0])) << part * WIDTH;
         outcome.split |= true_lanes(one & zero) << part * WIDTH;
- outcome.beaten = outcome.basic | outcome.split;
+        outcome.beaten = outcome.basic | outcome.split;
         doubtful |= true_lanes(zero & starved) << part * WIDTH;
     }
     if (count_of(outcome.beaten) <= enough && doubtful & ~outcome.beaten)
         for (int part = 0; part < PARTS; part++)
-            outcome.beaten |= true_lanes(stranded(draft, &runs[part], witness[part], victim[part], crashed[part]))
-                              << part * WIDTH;
+            outcome.beaten |=
+                true_lanes(stranded(draft, &runs[part], witness[part], victim[part], crashed[part]))
+                << part * WIDTH;
     if (count_of(outcome.beaten) <= enough && most_steps)
         for (int part = 0; part < PARTS; part++)
             outcome.late |= true_lanes(overdue(draft, order, &runs[part], most_steps)) << part * WIDTH;

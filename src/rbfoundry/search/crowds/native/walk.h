@@ -1,8 +1,8 @@
 /* Anneals one circuit. An edit must pass the pool of attacks, or pay for those that beat it.
 
-   Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones. A
-   circuit that survives is the anchor, to which the walk goes back if it stays wrong. Some anchors, and all that
-   are the cheapest yet, get a proof: a whole search under every placement.
+   Now and then the circuit is audited: mutants of the pool's attacks, and short searches, look for new ones.
+   A circuit that survives is the anchor, to which the walk goes back if it stays wrong. Some anchors, and all
+   that are the cheapest yet, get a proof: a whole search under every placement.
 
    A circuit whose proof is too long is abandoned like a wrong one. The checker's time follows that length. */
 
@@ -33,10 +33,12 @@ static float penalty_for(Walk *walk, const Order *order, float allowance) {
     Panel *panel = walk->panel;
     const Tactics *tactics = &panel->tactics;
     Pool *pool = &walk->pool;
-    float flaws = 0, most_flaws = allowance > tactics->wrong ? (allowance - tactics->wrong) / tactics->flaw : 0;
+    float flaws = 0,
+          most_flaws = allowance > tactics->wrong ? (allowance - tactics->wrong) / tactics->flaw : 0;
     for (int first = 0; first < max(pool->filled, 1); first += LANES) {
         int enough = most_flaws - flaws < LANES ? most_flaws - flaws : LANES;
-        Outcome outcome = replay(&walk->draft, order, &pool->blocks[first / LANES], panel->most_steps, enough);
+        Outcome outcome =
+            replay(&walk->draft, order, &pool->blocks[first / LANES], panel->most_steps, enough);
         panel->replays++, panel->clock++;
         if (!outcome.beaten) continue;
         flaws += count_of(outcome.beaten) + tactics->basic_flaw * (outcome.basic != 0) +
@@ -64,16 +66,19 @@ static void assess(Walk *walk) {
     walk->penalty = penalty_for(walk, &walk->order, INFINITY);
 }
 
-/* One edit, or several. A further one is in a crowd that the last one changed or made, or is about its signals. */
+/* One edit, or several. A further one is in a crowd that the last one changed or made, or is about its
+ * signals. */
 static inline bool draw_edits(Walk *walk) {
     Draft *draft = &walk->draft;
     Dice *dice = &walk->dice;
     Set anywhere = draft->is.hears[0] == BROADCAST ? ~slots_of(0) : ~(Set)0;
     for (Set region = anywhere, favoured = 0;;) {
         Set crowds = draft->is.crowds;
-        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region, favoured)) return false;
+        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region, favoured))
+            return false;
         Set born = draft->is.crowds & ~crowds;
-        if (!roll_chance(dice, born ? draft->tactics->again_if_split : draft->tactics->again)) return is_changed(draft);
+        if (!roll_chance(dice, born ? draft->tactics->again_if_split : draft->tactics->again))
+            return is_changed(draft);
         Set last = slots_of(born ? __builtin_ctzll(born) : crowd_of(pick(dice, draft->touched)));
         bool is_inside = roll_coin(dice);
         region = is_inside ? last : anywhere, favoured = is_inside ? 0 : last;
@@ -84,8 +89,8 @@ static inline bool accepts_edits(Walk *walk) {
     Draft *draft = &walk->draft;
     int messages;
     float shape = price_shape(draft, &messages);
-    float allowance = price_messages(walk, walk->messages) - price_messages(walk, messages) + walk->shape - shape +
-                      walk->penalty - draft->tactics->heat * logf(roll_unit(&walk->dice));
+    float allowance = price_messages(walk, walk->messages) - price_messages(walk, messages) + walk->shape -
+                      shape + walk->penalty - draft->tactics->heat * logf(roll_unit(&walk->dice));
     if (allowance < 0) return false;
     EACH (child, draft->is.crowds & ~draft->was.crowds)
         EACH (parent, draft->was.crowds)
