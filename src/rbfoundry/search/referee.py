@@ -6,6 +6,7 @@ to the ledger. So an improvement that nobody awaits is held back for a moment, i
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from random import Random
 
@@ -28,6 +29,7 @@ _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
 _LONG_HOLD_SECONDS = 0.75  # in place of HOLD_SECONDS after a check that ran out of time
 _CHECK_STATES = 1_000_000
+_SHORT_CHECK_STATES = 20_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,6 +90,16 @@ class Referee:
                 if wanted and not self._judge(held):
                     held.refuted()
 
+    @property
+    def wants_a_failure(self) -> bool:
+        return self.is_sampling and self.clock >= self._failure_due
+
+    def examine(self, protocol: Protocol) -> None:
+        """Has the checker find the counterexample to a candidate that a walk refuted, so that it is saved."""
+        with suppress(InputError):  # It is past a limit of the language.
+            self._verdicts(canonical(protocol), _SHORT_CHECK_STATES)
+        self._postpone_failures()
+
     def _judge(self, candidate: Candidate) -> bool:
         """False if it is wrong, or cannot be served."""
         models = self._goal.models
@@ -119,25 +131,21 @@ class Referee:
             return 0
         return min(_POLISH_SHARE * self.clock, _MOST_POLISH_SECONDS)
 
-    def _verdicts(self, form: Canonical) -> list[Verdict]:
+    def _verdicts(self, form: Canonical, states: int = _CHECK_STATES) -> list[Verdict]:
         """Under each model, up to the first that is not a pass."""
         verdicts = []
         for model in self._goal.models:
             key = form.key(model)
             verdicts.append(
-                self._check(form.protocol, model, max_states=_CHECK_STATES, seconds=_CHECK_SECONDS, key=key)
+                self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
             )
-            if (
-                verdicts[-1].outcome is Outcome.FAILED
-                and self.is_sampling
-                and self.clock >= self._failure_due
-            ):
-                self._save(form, verdicts[-1])
+            if verdicts[-1].outcome is Outcome.FAILED and self.wants_a_failure:
+                self.harvest.checked.append(Checked(key, model, form.text, verdicts[-1]))
+                self._postpone_failures()
             if verdicts[-1].outcome is not Outcome.VERIFIED:
                 break
         return verdicts
 
-    def _save(self, form: Canonical, verdict: Verdict) -> None:
-        """A young search saves more often, since most searches are short."""
+    def _postpone_failures(self) -> None:
+        """A young search saves them more often, since most searches are short."""
         self._failure_due = self.clock + min(max(self.clock, 1), FAILURE_SECONDS)
-        self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict))

@@ -69,12 +69,13 @@ class Circuit:
         return sum(self.sizes[slot // STRIDE] for slot in ranks(signals))
 
     def resized(self, n: int, random: Random) -> "Circuit | None":
-        """With more listeners or fewer. None if too many nodes send. New listeners can make it wrong."""
+        """With more listeners or fewer, or a longer ring. None if too many nodes send. It may be wrong."""
         sizes, gates = dict(self.sizes), dict(self.gates)
         for crowd in reversed(self.listeners):
             sizes[crowd] -= min(sizes[crowd], max(sum(sizes.values()) - n, 0))
-        if (missing := n - self.nodes) > 0 and self.listeners:
-            sizes[self.listeners[0]] += missing
+        flooding = (slot // STRIDE for slot in gates if not is_delivery(slot) and self.is_flood(slot))
+        if (missing := n - self.nodes) > 0 and (hosts := self.listeners or list(flooding)):
+            sizes[hosts[0]] += missing
         elif missing > 0 and 1 < len(sizes) < MOST_CROWDS:
             model = min(sizes.keys() - {0}, key=lambda one: self.mass(self.hears[one]) + 2 * random.random())
             crowd = min(set(range(MOST_CROWDS)) - sizes.keys())

@@ -50,6 +50,10 @@ class Explorer:
         next(self._steps)
         return self.work - before
 
+    def take_near_miss(self) -> Circuit | None:
+        missed = self._walk.take_near_miss() or self._climber.take_near_miss()
+        return missed.circuit.resized(self._goal.n, Random(0)) if missed else None
+
     def draw_tactics(self) -> Tactics:
         """A young search keeps to short proofs, so that the checker's time stays in proportion to its own."""
         tactics = draw(self._table, self._degree, self._random)

@@ -146,10 +146,12 @@ class Adapter:
         return settings.least_share + self._trailing_share / (1 + fruitless / settings.trailing_work) ** 2
 
     def set_library(self, library: Library) -> None:
-        """What is known of the examples that stay is kept."""
+        """What is known of the examples that stay is kept. One that can be served cuts the present try short."""
         self._sources = {
             one: self._sources.get(one) or _Source(one) for one in library.examples if self._is_near(one)
         }
+        if self._servable(self._limit):
+            self._steps, self._fruitless, self._trailing_share = self._run(), 0, _SERVING_SHARE
 
     def step(self) -> int:
         """Returns its work."""
@@ -188,17 +190,20 @@ class Adapter:
     def _leads(self, limit: int | None) -> bool:
         return self._nodes.reach.within(limit) == self._best(limit) < self._rival(limit)
 
-    def _choose(self, limit: int | None) -> tuple[_Source, bool]:
-        """First, and as it is, the cheapest example that is already right, if that would be a gain."""
-        n, sources, best = self._goal.n, list(self._sources.values()), self._best(limit)
-        right = [
+    def _servable(self, limit: int | None) -> list[_Source]:
+        """The examples that are right already, and would be a gain."""
+        return [
             source
-            for source in sources
+            for source in self._sources.values()
             if self._served[source, limit] < _SERVINGS
             and self._covers(source.example)
-            and source.example.reaches(n, best - 1, limit or math.inf)
+            and source.example.reaches(self._goal.n, self._best(limit) - 1, limit or math.inf)
         ]
-        if right:
+
+    def _choose(self, limit: int | None) -> tuple[_Source, bool]:
+        """First, and as it is, the cheapest example that can be served."""
+        n, sources, best = self._goal.n, list(self._sources.values()), self._best(limit)
+        if right := self._servable(limit):
             source = min(right, key=lambda one: one.example.cost(n))
             self._served[source, limit] += 1
             return source, True

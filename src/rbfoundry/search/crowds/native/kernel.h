@@ -59,6 +59,7 @@ typedef struct {
 
     Circuit best;          /* the cheapest that has been proved since the start, or else the start */
     int rank;              /* its messages and its toll for senders, or else UNRANKED */
+    Circuit near_miss;     /* the last that would have been the best, had its proof not refuted it */
     int64_t clock, gained; /* the work done in all, and when the rank last fell */
     int64_t tried, accepted, replays, states, attacks;
 } Panel;

@@ -187,6 +187,7 @@ static bool prove(Walk *walk) {
     Proof proof = walk->penalty ? REFUTED : attempt_proof(walk);
     if (proof == TOO_LONG) walk->has_moved = false, walk->rested = panel->clock;
     if (proof == TOO_LONG && is_grounded(walk)) go_to(walk, &walk->proved), drop_anchor(walk);
+    if (proof == REFUTED && rank_of(walk) < panel->rank) save(&walk->draft, &panel->near_miss);
     if (proof != PROVED) return false;
     walk->rested = panel->clock + (int)(panel->tactics.proof_rest * (panel->clock - began));
     drop_anchor(walk), walk->proved = walk->anchor, walk->proved.steps = walk->steps;
