@@ -146,7 +146,7 @@ class Adapter:
         return settings.least_share + self._trailing_share / (1 + fruitless / settings.trailing_work) ** 2
 
     def set_library(self, library: Library) -> None:
-        """What is known of the examples that stay is kept. One that can be served cuts the present try short."""
+        """What is known of the examples that stay is kept. One that can be served ends the present try."""
         self._sources = {
             one: self._sources.get(one) or _Source(one) for one in library.examples if self._is_near(one)
         }
