@@ -127,7 +127,7 @@ def test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so
     world.submit("r", seconds=0)
     world.run(5)
     assert world.costs("r") is None
-    assert "no worker" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    assert "no worker" in world.overview().delays["byzantine:1/07"]
     world.stamps["w0"] = world.stamp
     world.run(TICK)
     assert world.costs("r") == [(18, 2)]

@@ -45,7 +45,7 @@ async def test_a_worker_that_hears_no_answers_is_answered_at_once_and_counts_as_
     coordinator.scheduler, poll = world.scheduler, replace(world.poll("w0"), deaf=True)
     coordinator._informed.set()
     assert await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER)) == m.Polled(poll.seen)
-    assert world.scheduler.seats["w0"].heard == world.now
+    assert world.scheduler.workers["w0"].heard == world.now
 
 
 @pytest.mark.parametrize("early", [True, False])
@@ -58,7 +58,7 @@ def test_a_new_coordinator_fences_a_worker_whose_lease_the_last_one_ended(early)
         world.scheduler.heard(world.poll("w1"), world.now)
     world.run(0)
     assert world.scheduler.heard(world.poll("w1"), world.now)[0] is None
-    assert world.scheduler.seats.keys() == {"w0"}
+    assert world.scheduler.workers.keys() == {"w0"}
 
 
 @pytest.mark.parametrize("tag", ["Poll", "Poll2"])
@@ -74,8 +74,8 @@ async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeyp
     poll = msgspec.msgpack.decode(msgspec.msgpack.encode(sent), type=m.ToCoordinator)
     with pytest.raises(Refused, match="upgrade"):
         await coordinator._handle(poll, SimpleNamespace(role=Role.WORKER))
-    overview = world.scheduler.overview(world.now)
+    overview = world.overview()
     assert overview.warnings == ("the workers old run an earlier release and get no work: upgrade them",)
     assert [worker.doing for worker in overview.workers] == ["idle", "old release"]
     world.run(timing.SILENT + 1)
-    assert not world.scheduler.overview(world.now).warnings
+    assert not world.overview().warnings

@@ -7,6 +7,7 @@ from rbfoundry.api import Engineer
 from rbfoundry.catalog.commands import CancelCheck
 from rbfoundry.catalog.records import CheckJob, ProveJob
 from rbfoundry.coordinator import retries
+from rbfoundry.coordinator.backlog import Want
 from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
@@ -97,7 +98,7 @@ def test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_fille
 ):
     world = lending(3, "ada")
     scheduler, proof = world.scheduler, ProveJob("p", "", Problem.of_models((LIAR,)), False, None)
-    scheduler.backlog.derive([(proof, "bob" if awaited else None)])
+    scheduler.backlog.want("search", [Want(proof, "bob" if awaited else None)])
     ask = BorrowHosts("w1", 100, "p", "p", proof_is_firm)
     assert len(scheduler.lend(ask, world.now)) == 3
     lent = scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", 1), world.now)

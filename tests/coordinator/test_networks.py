@@ -116,7 +116,7 @@ def test_alike_origins_share_one_search_one_proof_and_one_text():
     )
     for plan in request.plans:
         assert (plan.ranks[0], plan.source, price(plan.source, plan.ranks)) == (plan.origin, GOOD, plan.price)
-    assert not world.sizes() and not world.scheduler.searches.networks.active
+    assert not world.sizes() and not world.scheduler.searches.active
     assert world.counts.open_requests == 0
 
 
@@ -265,7 +265,7 @@ def test_the_cheapest_find_of_the_last_moment_is_waited_for():
     world.find_plan(GOOD)
     world.run(5)
     assert not world.request("r").closed and not world.sizes()
-    assert [task.id for task in world.scheduler.overview(world.now).tasks if task.kind == "request"] == ["r"]
+    assert [task.id for task in world.overview().tasks if task.kind == "request"] == ["r"]
     world.quick = (PriceJob, PlanJob)
     world.run(0)
     assert world.prices("r") == everywhere(price(GOOD))

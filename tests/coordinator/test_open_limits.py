@@ -17,7 +17,7 @@ def test_a_request_whose_live_run_no_worker_can_finish_says_why_and_ends_with_a_
     world.submit("r", seconds=0.1), world.submit("impatient", seconds=0.1)
     world.run(600)
     assert not world.request("r").closed
-    assert "is held up: it went wrong" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    assert "is held up: it went wrong" in world.overview().delays["byzantine:1/07"]
     assert world.do(c.Cancel("impatient", api.Engineer("ada"))).answer.protocols[0].proofs[0].live is None
     del world.setbacks["w1"]
     world.run(2 * LONGEST_RETRY_SECONDS)

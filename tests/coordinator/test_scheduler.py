@@ -1,5 +1,7 @@
 """How the workers are shared, and what happens to their work when they or the coordinator fail."""
 
+from itertools import islice
+
 import pytest
 
 from rbfoundry.catalog import changes
@@ -11,6 +13,14 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, Find
 from tests.catalog.bench import committee, evidence, proved
 from tests.coordinator.world import TICK, World
+
+
+def divide(claims, workers):
+    shared = shares.Shares()
+    for claim in claims:
+        shared.put(claim.problem_id, claim)
+    list(shared.balance(workers, 0.0))
+    return shared.given
 
 
 def test_a_flood_from_one_engineer_gets_no_more_than_one_request_from_another():
@@ -59,8 +69,8 @@ def test_a_search_starts_on_a_few_workers_and_soon_has_them_all():
 
 def test_a_flood_of_unstarted_searches_does_not_go_before_anothers_old_one():
     flood = [shares.Claim(str(number), frozenset(["ada"]), 0.0) for number in range(1, 100)]
-    old = shares.Claim("old", frozenset(["bob"]), 1.0, workers=4)
-    assert shares.divide([*flood, old], 8, {})[0]["old"] == 4
+    old = shares.Claim("old", frozenset(["bob"]), 1.0)
+    assert divide([*flood, old], 8)["old"] == 4
 
 
 def test_a_flood_of_live_runs_does_not_go_before_anothers():
@@ -80,7 +90,7 @@ def test_a_search_whose_worker_is_late_or_cut_off_from_the_ledger_gets_another(t
     world.run(0)
     kept = world.orders["w0"]
     setattr(world, trouble, {"w0"})
-    world.scheduler.seats["w0"].answered = world.now
+    world.scheduler.answered(world.scheduler.workers["w0"], world.now)
     spent = world.run(2)
     assert world.orders["w0"].search.id == kept.search.id
     assert spent[kept.search.problem.n] > 2
@@ -94,7 +104,8 @@ def test_a_proof_whose_worker_is_late_or_cut_off_from_the_ledger_goes_to_another
     world.find(committee(7))
     (holder,) = world.holders(ProveJob)
     setattr(world, trouble, {holder})
-    world.scheduler.seats[holder].answered, world.quick = world.now, (ProveJob,)
+    world.scheduler.answered(world.scheduler.workers[holder], world.now)
+    world.quick = (ProveJob,)
     world.run(timing.OVERDUE_POLL)
     assert world.request("r").closed
 
@@ -109,10 +120,10 @@ def test_a_search_that_kills_its_workers_gets_one_until_one_lasts():
             world.scheduler.lose(name)
         world.run(TICK)
     assert world.sizes()[20] <= 1
-    assert "died searching" in world.scheduler.overview(world.now).warnings[0]
+    assert "died searching" in world.overview().warnings[0]
     world.run(10)
     assert world.sizes()[20] > 1
-    assert not world.scheduler.overview(world.now).warnings
+    assert not world.overview().warnings
 
 
 @pytest.mark.parametrize(("field", "during", "after"), [("quorum", False, True), ("silent", {"w0"}, set())])
@@ -211,7 +222,7 @@ def test_each_try_of_a_live_run_is_on_another_machine():
     queue_a_live_run(world)
     for attempt in (1, 2, 3):
         (holder,) = world.holders(LiveJob)
-        machines.add(world.scheduler.seats[holder].machine)
+        machines.add(world.scheduler.workers[holder].machine)
         world.live(world.job(holder, LiveJob).key, "inconclusive", attempt)
         world.run(TICK)
     assert len(machines) == 3
@@ -235,7 +246,7 @@ def test_a_job_that_nobody_can_do_ends(workers, setback, seconds):
 def test_a_coordinator_that_stood_still_blames_no_worker():
     world = World(3)
     world.scheduler.plan(world.now + 60)
-    assert len(world.scheduler.overview(world.now + 60).workers) == 3
+    assert len(world.overview(60).workers) == 3
 
 
 def test_a_new_coordinator_keeps_searches_effort_and_running_checks():
@@ -337,9 +348,9 @@ def test_live_runs_that_follow_their_answers_take_every_idle_worker_before_the_a
     assert (world.jobs, world.sizes().keys()) == ([], {7})
 
 
-def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood(monkeypatch):
-    monkeypatch.setattr("rbfoundry.coordinator.searches.MOST_REVIEWED", 2)
+def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood():
     world = World(2)
+    world.limit = lambda steps: islice(steps, 2)
     for n in range(8, 33):
         world.submit(f"flood-{n}", "ada", n=n)
     world.submit("lone", "bob")
@@ -361,7 +372,7 @@ def test_a_find_that_reaches_a_new_coordinator_before_its_cell_does_is_kept():
 def test_a_young_search_of_many_engineers_is_not_spread_thin_beside_other_young_ones():
     busy = shares.Claim("busy", frozenset(f"engineer-{number}" for number in range(20)), 0.5)
     others = [shares.Claim(f"cell-{number}", frozenset([f"other-{number}"]), 0.5) for number in range(3)]
-    assert set(shares.divide([busy, *others], 8, {})[0].values()) == {2}
+    assert set(divide([busy, *others], 8).values()) == {2}
 
 
 def test_a_search_keeps_its_workers_while_all_of_them_have_jobs():

@@ -3,7 +3,7 @@
 import pytest
 
 from rbfoundry.catalog.records import LiveJob, ProveJob
-from rbfoundry.coordinator.placing import SLOW_JOB_SECONDS
+from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts, Find
 from tests.coordinator.test_closing import BRACHA, EVERYTHING, FAIR, TWO_STEP, asked
@@ -39,7 +39,7 @@ def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, check
         world.fail_over()
         world.find(FAIR, checked=checked)
     world.run(10 * timing.GAIN_GRACE)
-    assert "30 messages" in world.scheduler.overview(world.now).delays["byzantine:1/07"]
+    assert "30 messages" in world.overview().delays["byzantine:1/07"]
     world.quick = EVERYTHING
     world.run(TICK)
     assert world.costs("r") == [(30, 2)]

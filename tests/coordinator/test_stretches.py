@@ -1,7 +1,5 @@
 """How long a default request is searched, and what the searches of a family's sizes do for each other."""
 
-from collections import Counter
-
 import pytest
 
 from rbfoundry import api
@@ -169,7 +167,7 @@ def test_a_searched_cell_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_
     world = asked()
     world.find(FAIR)
     seconds_until_closed(world)
-    monkeypatch.setattr("rbfoundry.coordinator.scheduler.divide", lambda *_: (Counter(), Counter()))
+    monkeypatch.setattr("rbfoundry.coordinator.scheduler.Scheduler._searchers", lambda _: 0)
     world.submit("open", budget=20)
     world.submit("timed", n=8, seconds=1)
     world.run(timing.PATIENCE - timing.LONG_STRETCH + TICK)

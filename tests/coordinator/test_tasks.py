@@ -19,7 +19,7 @@ ADA, BOB, OPERATOR = api.Engineer("ada"), api.Engineer("bob"), api.Engineer("roo
 
 
 def overview(world):
-    return world.scheduler.overview(world.now)
+    return world.overview()
 
 
 def cancel(world, name, by=OPERATOR):
@@ -249,7 +249,7 @@ def test_the_shards_of_a_proof_that_leaves_the_queue_for_a_moment_are_kept(event
         world.run(0)
         world.scheduler.lend(BorrowHosts("w0", 9, proof.id, "space"), world.now)
     else:
-        monkeypatch.setattr(world.scheduler.searches, "jobs", list)
+        monkeypatch.setattr("rbfoundry.coordinator.family.Member.jobs", lambda *_: ())
     for _ in range(20):
         world.run(TICK)
         assert (world.scheduler.backlog.get(proof.id), told_to_drop(world)) == (None, {""})

@@ -18,7 +18,7 @@ from tests.coordinator.world import TICK, World
 
 
 def warnings(world):
-    return " ".join(world.scheduler.overview(world.now).warnings)
+    return " ".join(world.overview().warnings)
 
 
 @pytest.mark.parametrize("options", [{}, {"first": True}, {"seconds": 1}])
@@ -93,7 +93,7 @@ def test_no_clock_runs_while_plans_fail(monkeypatch):
     world = asked(seconds=5)
     world.run(1)
     with monkeypatch.context() as patch:
-        patch.setattr("rbfoundry.coordinator.scheduler.divide", lambda *_: 1 / 0)
+        patch.setattr("rbfoundry.coordinator.shares.Shares.balance", lambda *_: 1 / 0)
         for _ in range(40):
             world.now += TICK
             with pytest.raises(ZeroDivisionError):
@@ -160,7 +160,7 @@ def test_a_job_that_no_worker_is_able_to_do_stays_open_and_says_why(kind):
     world.check("k") if kind is CheckJob else world.submit("r", seconds=0.1)
     world.run(120)
     assert not any(order.give_up for _, order in world.tries)
-    delays = world.scheduler.overview(world.now).delays
+    delays = world.overview().delays
     assert "it went wrong" in delays["k" if kind is CheckJob else "byzantine:1/07"]
     assert "it went wrong" in warnings(world)
     world.setbacks = {}
@@ -242,7 +242,7 @@ def test_only_workers_that_can_work_keep_the_standby_from_leading():
     world = World(3)
     world.stalled, world.ledgers = {"w0"}, {"w1": "another"}
     world.run(timing.SILENT + 1)
-    overview = world.scheduler.overview(world.now)
+    overview = world.overview()
     assert (len(overview.workers), overview.fit) == (3, {"w2"})
 
 

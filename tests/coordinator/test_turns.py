@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from itertools import count, product
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,8 +10,8 @@ from rbfoundry.api import Audit, CheckQuestion, Engineer
 from rbfoundry.catalog.commands import Cancel
 from rbfoundry.catalog.records import CheckJob, LiveJob, ProveJob, ReproveJob, Stamp
 from rbfoundry.coordinator import backlog
-from rbfoundry.coordinator.placing import MOST_JOBS, SLOW_JOB_SECONDS, Placing
-from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.placing import MOST_JOBS, Placing
+from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, WorkerRecord, Workers
 from rbfoundry.core.problem import Problem
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, Poll
@@ -26,42 +27,55 @@ class Queue:
     """A backlog and its workers. Every job takes the same `seconds`, and the searches never end."""
 
     def __init__(self, workers, seconds):
-        stamps = [Stamp(f"w{i}", "life", 1) for i in range(workers)]
-        self.seats = {s.worker: Seat(s, 0.0, Poll(s, (), f"{s.worker}:1", 0), number=1) for s in stamps}
         self.backlog, self.seconds, self.now = backlog.Backlog(), seconds, 0.0
-        self.placing = Placing(self.seats, self.backlog, 1)
-        self.derived, self.started, self.numbers, self.progress = {}, {}, count(), {}
+        self.workers = Workers(self.backlog.owners, self.now)
+        for stamp in (Stamp(f"w{i}", "life", 1) for i in range(workers)):
+            poll = Poll(stamp, (), f"{stamp.worker}:1", 0)
+            self.workers[stamp.worker] = WorkerRecord(stamp, 0.0, poll, is_seen=True)
+        self.placing = Placing(self.workers, self.backlog, 1)
+        self.started, self.numbers, self.progress = {}, count(), {}
+
+    def store(self, jobs=(), audits=()):
+        self.backlog.update(
+            SimpleNamespace(fresh=False, jobs=dict(jobs), audits=dict(audits)), -timing.OVERDUE
+        )
 
     def add(self, kind, engineer):
         name = f"{kind}/{engineer}/{next(self.numbers)}"
         if kind == "proof":
-            self.derived[name] = ProveJob(name, "", Problem.of_models((LIAR,)), False, None), engineer
+            job = ProveJob(name, "", Problem.of_models((LIAR,)), False, None)
+            self.backlog.want(name, [backlog.Want(job, engineer)])
         elif kind == "audit":
-            audit = Audit(engineer, total=10**6)
-            self.backlog._audits.setdefault(engineer, backlog._Cutter(audit))
+            self.store(audits={engineer: Audit(engineer, total=10**6)})
             return f"audit/{engineer}/0"
         else:
-            self.backlog._since[name] = -timing.OVERDUE
-            self.backlog.jobs[name] = {
+            jobs = {
                 "check": CheckJob(name, engineer, CheckQuestion("text", 7, "crash:1")),
                 "redo": ReproveJob(name, "", (LIAR,)),
                 "run": LiveJob(name, name, "", LIAR, 1),
-            }[kind]
+            }
+            self.store({name: jobs[kind]})
         return name
 
     def run(self, seconds, calm=False):
-        seats = list(self.seats.values())
         for _ in range(round(seconds / TICK)):
-            self.now += TICK
-            for seat in seats:
-                for name in [name for name in seat.jobs if self.now >= self.started[name] + self.seconds]:
-                    del seat.jobs[name]
-                    self.derived.pop(name, None), self.backlog.jobs.pop(name, None)
-                reports = {name: JobReport(o.handed, progress=self.progress) for name, o in seat.jobs.items()}
-                seat.poll = Poll(seat.stamp, (), seat.address, 0, jobs=reports)
-            self.backlog.derive(self.derived.values())
-            self.placing.place(seats, self.placing.running(seats, True, True, self.now), True, calm, self.now)
-            for name in (name for seat in seats for name in seat.jobs):
+            self.now = self.workers.now = self.now + TICK
+            for worker in self.workers.values():
+                for name in [name for name in worker.jobs if self.now >= self.started[name] + self.seconds]:
+                    self.backlog.finish(name)
+                    self.store({name: None})
+                    self.placing.take(worker, name)
+                reports = {
+                    name: JobReport(o.handed, progress=self.progress) for name, o in worker.jobs.items()
+                }
+                worker.poll = Poll(worker.stamp, (), worker.address, 0, jobs=reports)
+                self.workers.changed(worker)
+            for name in list(self.placing.holders):
+                self.placing.review(name, True, True)
+            list(self.backlog.wake(self.now))
+            list(self.placing.place_awaited())
+            list(self.placing.place_others(True, calm))
+            for name in self.placing.holders:
                 self.started.setdefault(name, self.now)
 
 
@@ -98,10 +112,10 @@ def test_jobs_that_are_on_shards_for_days_leave_room_on_their_directors_worker(h
 
 def test_proofs_that_no_request_waits_for_any_more_give_way_to_a_check():
     queue = Queue(1, seconds=1e9)
-    for engineer in range(MOST_JOBS - 1):
-        queue.add("proof", f"ada{engineer}")
+    proofs = [queue.add("proof", f"ada{engineer}") for engineer in range(MOST_JOBS - 1)]
     queue.run(10)
-    queue.derived = {name: (job, None) for name, (job, _) in queue.derived.items()}
+    for name in proofs:
+        queue.backlog.want(name, [backlog.Want(queue.backlog.get(name))])
     job = queue.add("check", "bob")
     queue.run(1)
     assert job in queue.started

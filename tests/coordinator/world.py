@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob, LiveJob, PolishJob, ProveJob, ResizeJob
+from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
@@ -20,6 +21,14 @@ TICK = 0.25
 proved, _resize = cache(proved), cache(_resize)
 
 
+def at_once(steps):
+    try:
+        while True:
+            next(steps)
+    except StopIteration as end:
+        return end.value
+
+
 class World(Bench):
     """A searching worker finds only what `find` tells it to. Jobs of the kinds in `quick` take one round.
 
@@ -28,6 +37,7 @@ class World(Bench):
     """
 
     round_trips = False
+    limit = iter
 
     def __init__(self, workers, quick=(ProveJob, ResizeJob)):
         super().__init__()
@@ -58,22 +68,26 @@ class World(Bench):
         before = self.cursor, len(self.done), dict(self.orders)
         searches = self.scheduler.searches
         while True:
-            changes = self.ask(c.GetChanges(self.cursor, searches.wanted(), True, searches.networks.wanted()))
-            self.scheduler.update(changes, self.now)
+            families, on_networks = searches.wanted()
+            changes = self.ask(c.GetChanges(self.cursor, families, True, on_networks))
+            at_once(self.scheduler.update(changes, self.now))
             self.identity = changes.ledger
-            if (changes.cursor, searches.wanted(), searches.networks.wanted()) == (self.cursor, (), ()):
+            if (changes.cursor, *searches.wanted()) == (self.cursor, (), ()):
                 break
             self.cursor = changes.cursor
         for name in sorted(self.stamps.keys() - self.silent, reverse=True):
             self.scheduler.heard(self.poll(name, cpu_seconds), self.now)
-        self.orders |= {seat.stamp.worker: seat.orders for seat in self.scheduler.plan(self.now)}
+        self.orders |= {worker.name: worker.orders for worker in self.scheduler.plan(self.now, self.limit)}
         if not self.unsaved and self.scheduler.has_news(self.now):
             self.unsaved = self.scheduler.news(self.now)
         if self.unsaved and self.quorum:
             self.do(self.unsaved)
             self.scheduler.saved(self.unsaved)
             self.unsaved = None
-        return before != (self.cursor, len(self.done), self.orders)
+        return self.scheduler.is_behind or before != (self.cursor, len(self.done), self.orders)
+
+    def overview(self, later=0):
+        return at_once(overview(self.scheduler, self.now + later))
 
     def poll(self, name, cpu_seconds=0):
         orders, work = self.orders.get(name, Orders()), {}

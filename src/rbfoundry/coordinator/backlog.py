@@ -1,4 +1,4 @@
-"""The jobs that wait for a worker, in the order they should start. Pure; knows no worker.
+"""The open jobs, and the order in which those that wait for a worker should start. Pure; knows no worker.
 
 Jobs stand in lanes. Each engineer has one for what their requests wait for and one for their checks. So has
 each audit, and so have the proofs to redo and the live runs that follow their answers. A lane with nothing
@@ -8,220 +8,240 @@ for at most one job of each other.
 Audits are cut into ranges here, as workers become free, so the ledger stores only how far each has got.
 """
 
-from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from itertools import count
 from typing import NamedTuple
 
 from rbfoundry.api import Audit
+from rbfoundry.catalog import records as r
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import (
-    BACKGROUND_AUDIT,
-    AnyJob,
-    AuditJob,
-    CheckJob,
-    LiveJob,
-    PolishJob,
-    ReproveJob,
-    is_background,
-)
-from rbfoundry.net import timing
+from rbfoundry.coordinator.queues import KeyedQueue
 
 AUDIT_RANGE = 64
 
 
-class Turn(NamedTuple):
-    """A job to start. It is `first` if no other of its lane is running.
+class Kind(Enum):
+    AWAITED = auto()
+    CHECK = auto()
+    """Also the proofs to redo, which are in nobody's name."""
+    AUDIT = auto()
+    RUN = auto()
+    """The live runs that follow their answers."""
+    ATLAS = auto()
+    POLISH = auto()
+    IDLE_AUDIT = auto()
 
-    Unless it `has_room`, it may not take a further worker. One that is `urgent` gets the normal priority.
+
+class Want(NamedTuple):
+    """A job that a search or a request needs. It takes its `owner`'s turn, unless nobody waits for it.
+
+    Jobs that are `closing` a request go first in their lane.
     """
 
-    job: AnyJob
-    first: bool = False
-    has_room: bool = True
-    urgent: bool = False
+    job: r.AnyJob
+    owner: str | None = None
+    closing: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class Lane:
+    kind: Kind
+    name: str
+    waiting: KeyedQueue[str] = field(default_factory=KeyedQueue)
+    running: dict[str, None] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _Entry:
+    job: r.AnyJob
+    number: int
+    lane: Lane | None = None
+    is_running: bool = False
 
 
 @dataclass(slots=True)
 class _Cutter:
     audit: Audit
     next: int = 0
-    returned: dict[str, AuditJob] = field(default_factory=dict)
-
-    def cut(self, running: Collection[str]) -> AuditJob | None:
-        while self.returned:
-            _, job = self.returned.popitem()
-            if job.id not in running and job.end > self.audit.audited:
-                return job
-        start = max(self.next, self.audit.audited)
-        self.next = max(start, min(start + AUDIT_RANGE, self.audit.total))
-        if start == self.next:
-            return None
-        return AuditJob(f"audit/{self.audit.id}/{start}", self.audit.id, start, self.next)
 
 
 class Backlog:
-    """`jobs` are the ledger's. `derived` follow from the searches, and `owners` wait for them."""
+    """`stored` are the ledger's jobs, and `owners` the engineers who wait for any job."""
 
     def __init__(self) -> None:
-        self.jobs: dict[str, AnyJob] = {}
-        self.derived: dict[str, AnyJob] = {}
+        self.stored: dict[str, r.AnyJob] = {}
+        self.stored_at: dict[str, float] = {}
         self.owners: dict[str, str] = {}
-        self._since: dict[str, float] = {}
+        self.runs: dict[str, None] = {}
+        self.changed = KeyedQueue[str]()
+        """The jobs that have ended or changed, for the caller to take."""
+        self._entries: dict[str, _Entry] = {}
+        self._wants: dict[str, dict[str, Want]] = {}
+        """By job, and then by who wants it."""
+        self._wanted_by: dict[str, list[str]] = {}
+        self._lanes: dict[Kind, dict[str, Lane]] = {kind: {} for kind in Kind}
+        self._resting = KeyedQueue[str]()
         self._audits: dict[str, _Cutter] = {}
-        self._served: dict[tuple[str, str], int] = {}
-        self._starts = count(1)
+        self._served: dict[tuple[Kind, str], int] = {}
+        self._numbers = count(1)
+
+    # What goes in
 
     def update(self, changes: Changes, now: float) -> None:
         if changes.fresh:
-            self.jobs, self._since, self._audits = {}, {}, {}
-        for job_id, job in changes.jobs.items():
+            for name in list(self._audits):
+                self._end_audit(name)
+        gone: dict[str, r.AnyJob | None] = dict.fromkeys(self.stored if changes.fresh else ())
+        for job_id, job in (gone | changes.jobs).items():
             if job is None:
-                self.jobs.pop(job_id, None)
-                self._since.pop(job_id, None)
+                self.stored.pop(job_id, None)
+                self.stored_at.pop(job_id, None)
             else:
-                self.jobs[job_id] = job
-                self._since.setdefault(job_id, now)
+                self.stored[job_id] = job
+                self.stored_at.setdefault(job_id, now)
+            self._file(job_id)
         for audit in changes.audits.values():
-            self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
             if audit.done:
-                del self._audits[audit.id]
-                self._served.pop(("audit", audit.id), None)
+                self._end_audit(audit.id)
+            elif audit.id not in self._audits or self._audits[audit.id].audit != audit:
+                self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
+                self._cut(audit.id)
 
-    def derive(self, jobs: Iterable[tuple[AnyJob, str | None]]) -> None:
-        self.derived, self.owners = {}, {}
-        for job, owner in jobs:
-            self.derived.setdefault(job.id, job)
-            if owner is not None:
-                self.owners.setdefault(job.id, owner)
+    def want(self, source: str, wants: Iterable[Want]) -> None:
+        """These take the place of all that `source` has wanted."""
+        by_job = {want.job.id: want for want in wants}
+        for job_id in self._wanted_by.pop(source, ()):
+            if job_id not in by_job and self._wants.get(job_id, {}).pop(source, None) is not None:
+                self._file(job_id)
+        for job_id, want in by_job.items():
+            if self._wants.setdefault(job_id, {}).get(source) != want:
+                self._wants[job_id][source] = want
+                self._file(job_id)
+        if by_job:
+            self._wanted_by[source] = list(by_job)
 
-    def runs(self) -> Iterator[str]:
-        return (job.id for job in (*self.jobs.values(), *self.derived.values()) if isinstance(job, LiveJob))
+    def finish(self, job_id: str) -> None:
+        """A job that is not stored is done."""
+        self._wants.pop(job_id, None)
+        self._file(job_id)
 
-    def get(self, job_id: str) -> AnyJob | None:
-        return self.derived.get(job_id) or self.jobs.get(job_id)
+    def start(self, job_id: str) -> None:
+        entry = self._entries[job_id]
+        if entry.lane:
+            self._served[entry.lane.kind, entry.lane.name] = next(self._numbers)
+        self.count_on(job_id, True)
+
+    def count_on(self, job_id: str, is_running: bool) -> None:
+        """One that does not run returns to the place that it had."""
+        if (entry := self._entries.get(job_id)) and entry.is_running != is_running:
+            entry.is_running = is_running
+            self._file(job_id)
+            if isinstance(entry.job, r.AuditJob):
+                self._cut(entry.job.audit)
+
+    def rest(self, job_id: str, until: float) -> None:
+        """Let the jobs behind it pass."""
+        self._resting.put(job_id, until)
+        self._file(job_id)
+
+    def wake(self, now: float) -> Iterator[None]:
+        return map(self._file, self._resting.take(now))
+
+    # What comes out
+
+    def get(self, job_id: str) -> r.AnyJob | None:
+        return self._entries[job_id].job if job_id in self._entries else None
+
+    def sources(self, job_id: str) -> list[str]:
+        return list(self._wants.get(job_id, ()))
 
     def auditor(self, audit_id: str) -> str | None:
         return self._audits[audit_id].audit.engineer if audit_id in self._audits else None
 
-    def is_open(self, job: AnyJob) -> bool:
-        if isinstance(job, AuditJob):
-            return job.audit in self._audits and job.end > self._audits[job.audit].audit.audited
+    def is_open(self, job: r.AnyJob) -> bool:
         current = self.get(job.id)
-        if isinstance(job, LiveJob) and isinstance(current, LiveJob):
+        if isinstance(job, r.AnyLiveJob) and isinstance(current, r.AnyLiveJob):
             return job.attempt == current.attempt  # Several texts may share its key.
         return current == job
 
-    def may_return(self, job_id: str) -> bool:
-        kind, _, rest = job_id.partition("/")
-        if kind != "audit" or not rest:  # A check may be called "audit".
-            return bool(self.get(job_id))
-        name, _, start = rest.rpartition("/")
-        cutter = self._audits.get(name)
-        return cutter is not None and cutter.audit.audited < min(int(start) + AUDIT_RANGE, cutter.audit.total)
+    def lanes(self, *kinds: Kind) -> list[Lane]:
+        return [lane for kind in kinds for lane in self._lanes[kind].values()]
 
-    def give_back(self, job: AnyJob) -> None:
-        """A worker has lost a job before finishing it."""
-        if isinstance(job, AuditJob) and job.audit in self._audits:
-            self._audits[job.audit].returned[job.id] = job
+    def running(self, *kinds: Kind) -> int:
+        return sum(len(lane.running) for lane in self.lanes(*kinds))
 
-    def started(self, job: AnyJob) -> None:
-        self._served[self._lane(job)] = next(self._starts)
+    def waiting(self, kind: Kind) -> int:
+        return sum(len(lane.waiting) for lane in self.lanes(kind))
 
-    def _lane(self, job: AnyJob) -> tuple[str, str]:
-        if job.id in self.owners:
-            return "awaited", self.owners[job.id]
-        if isinstance(job, CheckJob):
-            return "check", job.engineer
-        return ("audit", job.audit) if isinstance(job, AuditJob) else (type(job).__name__, "")
+    def turn(self, lane: Lane) -> tuple[int, int, object]:
+        """The lane with the least goes next."""
+        return len(lane.running), self._served.get((lane.kind, lane.name), 0), lane.waiting.lowest
 
-    def _last_served(self, job: AnyJob) -> int:
-        return self._served.get(self._lane(job), 0)
+    # Filing
 
-    def awaited(self, running: Collection[str], workers: int) -> list[Turn]:
-        """The jobs that requests wait for and that are not `running`, engineer by engineer.
-
-        Nobody may hold so many slow ones that they leave no room on the workers.
-        """
-        waiting = [self.derived[job_id] for job_id in self.owners if job_id not in running]
-        turns = _turns(waiting, running, self.owners)
-        waiting = [job for job in waiting if turns[job.id] < 2 * workers]
-        waiting.sort(key=lambda job: (turns[job.id], self._last_served(job)))
-        return [Turn(job, first=turns[job.id] == 0, urgent=True) for job in waiting]
-
-    def others(
-        self,
-        running: Mapping[str, AnyJob],
-        workers: int,
-        searching: bool,
-        calm: bool,
-        now: float,
-        may_start: Callable[[AnyJob], bool],
-    ) -> Iterator[Turn]:
-        """Yield the other jobs to start, the `first` ones first, for as long as the caller has workers."""
-        held = [job for job in running.values() if job.id not in self.owners]
-        waiting = [job for job in self.jobs.values() if job.id not in running and job.id not in self.owners]
-        waiting = list(filter(may_start, waiting))
-        spare = [job for job in held if isinstance(job, LiveJob) or job.id in self.derived]
-        runs = [job for job in waiting if isinstance(job, LiveJob)]
-        due = [job for job in runs if now >= self._since[job.id] + (timing.CALM if calm else timing.OVERDUE)]
-
-        def run(job: AnyJob, first: bool = False) -> Turn:
-            return Turn(job, first, urgent=now >= self._since[job.id] + timing.OVERDUE)
-
-        heads: list[AnyJob] = []
-        if due and not any(isinstance(job, LiveJob) and job.id in self.jobs for job in held):
-            spare.append(due[0])
-            heads.append(due.pop(0))
-
-        # Checks, proofs to redo and audits that somebody asked for.
-        asked = [job for job in waiting if not isinstance(job, LiveJob)]
-        room = max(1, workers // 4) if searching else workers
-        room -= sum(
-            not (isinstance(job, LiveJob) or job.id in self.derived or is_background(job)) for job in held
-        )
-        engineers = {job.id: job.engineer for job in (*asked, *held) if isinstance(job, CheckJob)}
-        turns = _turns(asked, [job.id for job in held if isinstance(job, CheckJob | ReproveJob)], engineers)
-        asked.sort(key=lambda job: turns[job.id])
-        audits = [cutter for cutter in self._audits.values() if cutter.audit.id != BACKGROUND_AUDIT]
-        auditing = {job.audit for job in held if isinstance(job, AuditJob)}
-        unstarted = (cutter.cut(running) for cutter in audits if cutter.audit.id not in auditing)
-        firsts = sum(turns[job.id] == 0 for job in asked)
-        for head in sorted([*heads, *asked[:firsts], *filter(None, unstarted)], key=self._last_served):
-            if isinstance(head, LiveJob):
-                yield run(head, first=True)
+    def _file(self, job_id: str) -> None:
+        """Put a job where it now belongs."""
+        wants, entry = list(self._wants.get(job_id, {}).values()), self._entries.get(job_id)
+        job = wants[0].job if wants else self.stored.get(job_id)
+        owner = next((want.owner for want in wants if want.owner is not None), None)
+        was_awaited = self.owners.pop(job_id, None) is not None
+        if not wants:
+            self._wants.pop(job_id, None)
+        left = entry.lane if entry else None
+        if entry:
+            self._leave_lane(job_id, entry)
+            if job != entry.job or was_awaited != (owner is not None):
+                self.changed.put(job_id, entry.number)
+        if job is None:
+            self._entries.pop(job_id, None)
+            self.runs.pop(job_id, None)
+            return
+        entry = self._entries[job_id] = entry or _Entry(job, next(self._numbers))
+        entry.job = job
+        if owner is not None:
+            self.owners[job_id] = owner
+        if isinstance(job, r.AnyLiveJob):
+            self.runs[job_id] = None
+        if entry.is_running or job_id not in self._resting.ranks:
+            kind, name = self._lane_of(job) if owner is None else (Kind.AWAITED, owner)
+            same = left if left and (left.kind, left.name) == (kind, name) else self._lanes[kind].get(name)
+            lane = entry.lane = self._lanes[kind][name] = same or Lane(kind, name)
+            if entry.is_running:
+                lane.running[job_id] = None
             else:
-                yield Turn(head, first=True, has_room=room > 0)
-                room -= 1
-        yield from map(Turn, asked[firsts : firsts + max(0, room)])
-        room -= len(asked) - firsts
-        for cutter in audits:
-            while room > 0 and (cut := cutter.cut(running)):
-                room -= 1
-                yield Turn(cut)
+                lane.waiting.put(job_id, (not any(want.closing for want in wants), entry.number))
 
-        # What nobody waits for: promised live runs, the work of improving the atlas, and polish.
-        room = max(1, workers // 16 if not calm else workers // 4 if searching else workers) - len(spare)
-        yield from map(run, due[: max(0, room)])
-        derived = [job for job in self.derived.values() if not (job.id in running or job.id in self.owners)]
-        derived = [job for job in derived if job.id not in self.jobs and may_start(job)]
-        carrying = [job for job in derived if not isinstance(job, PolishJob)] if calm else []
-        yield from map(Turn, carrying[: max(0, max(1, workers // 4) - len(spare) - len(due))])
-        room = (workers + 4) // 8 if searching or not calm else max(1, workers // 4)
-        polish = [job for job in derived if isinstance(job, PolishJob)]
-        yield from map(Turn, polish[: max(0, room - len(spare) - len(due) - len(carrying))])
-        if calm and not (searching or self.jobs) and BACKGROUND_AUDIT in self._audits:
-            for _ in range(max(1, workers // 4) - sum(map(is_background, held))):
-                if cut := self._audits[BACKGROUND_AUDIT].cut(running):
-                    yield Turn(cut)
+    def _leave_lane(self, job_id: str, entry: _Entry) -> None:
+        if lane := entry.lane:
+            entry.lane = None
+            lane.running.pop(job_id, None)
+            lane.waiting.discard(job_id)
+            if not (lane.running or lane.waiting):
+                del self._lanes[lane.kind][lane.name]
 
+    def _lane_of(self, job: r.AnyJob) -> tuple[Kind, str]:
+        if isinstance(job, r.AuditJob):
+            return Kind.IDLE_AUDIT if r.is_background(job) else Kind.AUDIT, job.audit
+        if isinstance(job, r.CheckJob | r.ReproveJob):
+            return Kind.CHECK, job.engineer if isinstance(job, r.CheckJob) else ""
+        if job.id in self.stored:
+            return Kind.RUN, ""
+        return Kind.POLISH if isinstance(job, r.PolishJob) else Kind.ATLAS, ""
 
-def _turns(waiting: Iterable[AnyJob], running: Collection[str], owners: Mapping[str, str]) -> dict[str, int]:
-    """For each job, how many its engineer has ahead of it, counting those that run already."""
-    ahead = Counter(owners.get(job_id) for job_id in running)
-    turns = {}
-    for job in waiting:
-        turns[job.id] = ahead[owners.get(job.id)]
-        ahead[owners.get(job.id)] += 1
-    return turns
+    def _cut(self, name: str) -> None:
+        """Drop the ranges of an audit that are saved, and have one waiting while any is left."""
+        cutter, source = self._audits[name], f"audit/{name}"
+        audit, known = cutter.audit, map(self.get, self._wanted_by.get(source, ()))
+        ranges = [job for job in known if isinstance(job, r.AuditJob) and job.end > audit.audited]
+        start = max(cutter.next, audit.audited)
+        if start < audit.total and all(self._entries[job.id].is_running for job in ranges):
+            cutter.next = min(start + AUDIT_RANGE, audit.total)
+            ranges.append(r.AuditJob(f"{source}/{start}", name, start, cutter.next))
+        self.want(source, map(Want, ranges))
+
+    def _end_audit(self, name: str) -> None:
+        self._audits.pop(name, None)
+        self._served.pop((Kind.AUDIT, name), None)
+        self.want(f"audit/{name}", ())

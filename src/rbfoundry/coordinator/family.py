@@ -5,62 +5,86 @@ bound. So once a group is large enough for the voters, every larger size has the
 above its bound. One search then serves them all.
 """
 
-from collections.abc import Iterator, Mapping
+import math
+from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
+
+from msgspec.structs import replace
 
 from rbfoundry.catalog.carrying import Carry, carries, untried
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,
     AnyJob,
+    PolishJob,
+    ProblemJob,
     ProveJob,
     ResizeJob,
+    SearchRecord,
     aim_of,
+    task_id,
     text_digest,
 )
-from rbfoundry.coordinator.search import SHORT_LINES, Carrying, Kin, Search
+from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request
+from rbfoundry.coordinator.shares import Claim
+from rbfoundry.coordinator.threshold_search import (
+    SHORT_LINES,
+    Carrying,
+    Kin,
+    Needs,
+    ThresholdSearch,
+    ThresholdWaiter,
+)
 from rbfoundry.core.model import MAX_NODES
 from rbfoundry.core.problem import FamilyId, Problem
 from rbfoundry.language.resize import large_enough
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find
+from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Work
 
 MOST_CARRIED = 16
 """In one job."""
 MOST_SEEDS = 8
 """From other sizes."""
-ADVICE_A_SECOND = 1000
-"""How many workers of one problem are told of its new finds, at most."""
 
 
 class Family:
-    def __init__(self, name: FamilyId) -> None:
-        self.name = name
-        self.searches: dict[int, Search] = {}
+    def __init__(self, name: FamilyId, generation: int, cancelled: Collection[str]) -> None:
+        self.name, self.generation, self.cancelled = name, generation, cancelled
+        self.searches: dict[int, Member] = {}
         """By size."""
         self.loaded = False
         """Whether the ledger has told of its problems. Nothing is decided for it before."""
         self._hopeful: dict[int, list[Carry]] = {}
 
-    def search(self, problem: Problem) -> Search:
+    def search(self, problem: Problem) -> "Member":
         if problem.n not in self.searches:
-            self.searches[problem.n] = Search(problem)
+            self.searches[problem.n] = Member(problem, self)
         return self.searches[problem.n]
+
+    def doubt(self, generation: int) -> None:
+        """Any of its protocols may have gone."""
+        self.loaded, self.generation = False, generation
+        for search in self.searches.values():
+            search.learn((), None, generation)
+            search.candidates.reconsider()
+            search.needs, search.carrying, search.reserve = Needs(), [], ()
+            for waiter in search.waiters.values():
+                waiter.phase = Phase.LOADING
+        self.front_changed()
 
     def front_changed(self) -> None:
         self._hopeful.clear()
 
-    def larger(self) -> Iterator[Search]:
+    def larger(self) -> Iterator["Member"]:
         """Every size from the smallest that has a protocol."""
         if solved := [n for n, search in self.searches.items() if search.front]:
             smallest = self.searches[min(solved)].problem
             for n in range(smallest.n + 1, MAX_NODES + 1):
                 yield self.searches.get(n) or self.search(smallest.resized(n))
 
-    def review(
-        self, search: Search, now: float, version: int, attempts: Mapping[str, int], roomy: bool
-    ) -> None:
-        search.candidates.prune(search.entries, version)
+    def review(self, search: "Member", moment: Moment) -> None:
+        now, roomy = moment.clock, moment.roomy
+        search.candidates.prune(search.entries, moment.version)
         hopeful, foreseen = self._hopeful_for(search), self._foreseen_for(search)
         self._finish_carrying(search, [*hopeful, *foreseen])
         tried = set(search.record.carried)
@@ -71,7 +95,7 @@ class Family:
             for one in (*awaited, *untried(foreseen, tried))
             if any(question.admits(one.messages, one.steps) for question in questions)
         ]
-        search.review(now, awaited, self._kin_of(search, coming, roomy), attempts, roomy)
+        search.assess(moment, awaited, self._kin_of(search, coming, roomy))
         self._start_carrying(search, coming)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has
         # closed, only what is owed is proved, so that the front stands still. On a crowded cluster, so it is
@@ -82,7 +106,7 @@ class Family:
             search.flushed_at = now
             search.candidates.owe()
 
-    def _kin_of(self, search: Search, coming: list[Carry], roomy: bool) -> Kin:
+    def _kin_of(self, search: "Member", coming: list[Carry], roomy: bool) -> Kin:
         """A problem follows only what is under way: a search, or texts that are `coming` from its size."""
         kin, size = Kin(), search.problem.n
         for steps in search.asked_aims():
@@ -102,12 +126,12 @@ class Family:
                         kin.leads.setdefault(steps, other.id)
         return kin
 
-    def carry_unasked(self, search: Search) -> None:
+    def carry_unasked(self, search: "Member") -> None:
         self._start_carrying(
             search, untried(self._hopeful_for(search), {*search.record.carried, *search.deferred})
         )
 
-    def _start_carrying(self, search: Search, wanted: list[Carry]) -> None:
+    def _start_carrying(self, search: "Member", wanted: list[Carry]) -> None:
         """Those that are not on their way yet. They do not wait for those that are."""
         under_way = {name for one in search.carrying for name in one.names}
         if not (chosen := sorted(untried(wanted, under_way))[: max(0, MOST_CARRIED - len(under_way))]):
@@ -119,28 +143,28 @@ class Family:
         job_id = f"resize/{search.id}/{text_digest(' '.join(names))[:16]}"
         search.carrying.append(Carrying(ResizeJob(job_id, sources, search.problem, stored), names))
 
-    def resized(self, search: Search, job: ResizeJob, finds: tuple[Find, ...]) -> None:
+    def resized(self, search: "Member", job: ResizeJob, finds: tuple[Find, ...]) -> None:
         for one in search.carrying:
             if one.job == job and one.digests is None:
                 one.digests = {text_digest(find.source) for find in finds}
                 for find in finds:
                     search.candidates.add(find, search.entries, carried=True)
 
-    def too_large(self, search: Search, digest: str) -> None:
+    def too_large(self, search: "Member", digest: str) -> None:
         """Shards are taken for a carried text only if a request waits. Otherwise it stays untried."""
         search.candidates.too_large(digest, awaited=bool(search.waiters))
         for one in [one for one in search.carrying if not search.waiters and digest in (one.digests or ())]:
             search.deferred.update(one.names)
             search.carrying.remove(one)
 
-    def _finish_carrying(self, search: Search, hopeful: list[Carry]) -> None:
+    def _finish_carrying(self, search: "Member", hopeful: list[Carry]) -> None:
         unproven = {one.entry.digest for one in search.candidates if one.carried}
         if done := [one for one in search.carrying if one.digests is not None and not one.digests & unproven]:
             tried = {*search.record.carried, *(name for one in done for name in one.names)}
             search.change(carried=tuple(one.name for one in hopeful if one.name in tried))
             search.carrying = [one for one in search.carrying if one not in done]
 
-    def jobs(self, search: Search, now: float) -> list[AnyJob]:
+    def jobs(self, search: "Member", now: float) -> list[AnyJob]:
         """Short ones first."""
         search.hold_back(min(other.needs.closing_since for other in self.searches.values()), now)
         jobs: list[AnyJob] = [one.job for one in search.carrying if one.digests is None]
@@ -150,7 +174,7 @@ class Family:
             jobs.append(ProveJob(job_id, one.source, search.problem, one.entry.grown, one.carried, quick))
         return [*jobs, *search.needs.live.values()]
 
-    def advise(self, search: Search, now: float) -> Advice:
+    def advise(self, search: "Member", now: float) -> Advice:
         """What the problem's workers should know. It changes no faster than they can all be told."""
         if now < search.advised_at + search.workers / ADVICE_A_SECOND:
             return search.advice
@@ -178,14 +202,14 @@ class Family:
             search.advice, search.advised_at = advice, now
         return search.advice
 
-    def _hopeful_for(self, search: Search) -> list[Carry]:
+    def _hopeful_for(self, search: "Member") -> list[Carry]:
         size = search.problem.n
         if size not in self._hopeful:
             held = {n: (*other.entries, *other.reserve) for n, other in self.searches.items()}
             self._hopeful[size] = carries(search.problem.thresholds, search.entries, held)
         return self._hopeful[size]
 
-    def _foreseen_for(self, search: Search) -> list[Carry]:
+    def _foreseen_for(self, search: "Member") -> list[Carry]:
         """The checked finds of smaller sizes that are being proved. They are carried meanwhile."""
         proving = {
             n: [one.entry for one in other.candidates if one.checked and one.owed and not one.held]
@@ -195,6 +219,103 @@ class Family:
         known = {one.name for one in self._hopeful_for(search)}
         own = [entry for entry, _ in search.best_texts()] if proving else []
         return untried(carries(search.problem.thresholds, own, proving, regrow=False), known)
+
+
+class Member(ThresholdSearch):
+    """The search of one size of a family."""
+
+    def __init__(self, problem: Problem, family: Family) -> None:
+        super().__init__(problem)
+        self.family, self.record = family, SearchRecord(generation=family.generation)
+        self._shown: object = None
+
+    @property
+    def is_cancelled(self) -> bool:
+        """It keeps its finds for the next request, since a worker reports none twice."""
+        cancelled = self.family.cancelled
+        return bool(cancelled) and not self.waiters and task_id(self.subject) in cancelled
+
+    @property
+    def is_timed(self) -> bool:
+        return bool(self.running or self.candidates or self.needs.following)
+
+    @property
+    def is_over(self) -> bool:
+        return self.family.loaded and not (self.waiters or self.workers or self.candidates or self.carrying)
+
+    def join(self, request: Request) -> None:
+        record = request.record
+        # The ledger's copy of the effort is a pulse old, which must not shorten a request's own time.
+        began = record.searched if request.inherited or not self.family.loaded else self.record.effort
+        self.waiters[record.id] = ThresholdWaiter(record, began - record.effort, request.inherited)
+        self.rest_until, self.flushed_at = -math.inf, self.flushed_at if self.running else request.joined_at
+
+    def heard(self, worker: str, work: Work, clock: float) -> bool:
+        self.depths[worker] = self.depths.get(worker, 0.0) + work.effort.cpu_seconds
+        if self.family.loaded:
+            self.spend(work.effort, work.last_failure)
+        return sum(self.candidates.add(find, self.entries) for find in work.finds) > 0
+
+    def reported(self, job: ProblemJob, report: JobReport) -> None:
+        if isinstance(job, ProveJob):
+            digest = text_digest(job.source)
+            if not report.done:
+                self.candidates.advance(digest, report.computed, report.handed, report.phase == "sharded")
+            elif job.local and report.undecided:
+                self.family.too_large(self, digest)
+            else:
+                self.candidates.saved(digest, report.version)
+        elif isinstance(job, ResizeJob) and report.done:
+            self.family.resized(self, job, report.finds)
+        elif isinstance(job, PolishJob) and report.done:
+            self.finish_polish(job, report.finds)
+
+    def review(self, moment: Moment) -> float:
+        if self.family.loaded:
+            self.family.review(self, moment)
+        searching = self.needs.searching
+        # A default search that is taken up again has had a worker, so its wait for the next one counts.
+        resumed = self.record.effort.cpu_seconds > 0 and all(
+            w.record.question.seconds is None for w in searching
+        )
+        self.running = bool(self.workers or ((self.running or resumed) and searching))
+        return self.needs.left if self.workers or self.needs.left > timing.PULSE else math.inf
+
+    def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
+        if self.family.loaded and not self.is_cancelled:
+            if self.candidates or self.carrying or self.needs.live:
+                yield from (
+                    (job, not self.is_passed_over(job)) for job in self.family.jobs(self, moment.clock)
+                )
+            yield from ((job, False) for job in self.spare_jobs(moment))
+
+    def spare_jobs(self, moment: Moment) -> list[AnyJob]:
+        """If engineers have asked about it: the runs that the next would wait for, and polish."""
+        at_rest = self.front and self.record.aims and not (self.waiters or self.candidates or self.carrying)
+        runs = self.runs(self.front[0], moment.attempts) if at_rest else ()
+        return [*(run for run in runs if task_id(run.id) not in self.family.cancelled), *self.to_polish()]
+
+    def claim(self) -> Claim | None:
+        """It is also searched for the requests of the sizes that follow it."""
+        following = (one for other in self.family.searches.values() for one in other.needs.following)
+        followers = {waiter.record.engineer for waiter, lead in following if lead == self.id}
+        claim = super().claim()
+        return replace(claim, engineers=claim.engineers | followers) if claim and followers else claim
+
+    def order(self, now: float) -> SearchOrder:
+        return self._order(self.problem, self.family.advise(self, now))
+
+    def affected(self) -> Iterable["Member"]:
+        """The other sizes, if what they go by has changed. A size with no protocol shows them nothing."""
+        needs, earlier = self.needs, self._shown
+        self._shown = None
+        if self._best or self.candidates:
+            self._shown = (
+                (self._best, needs.aims, bool(needs.closing), needs.closing_since, needs.following),
+                [steps for steps, aim in self.record.aims.items() if aim.ripe],
+                [one.entry for one in self.candidates if one.checked and one.owed and not one.held],
+            )
+        return () if self._shown == earlier else self.family.searches.values()
 
 
 @lru_cache(maxsize=4096)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
 
@@ -34,8 +34,8 @@ class _Loan(NamedTuple):
 
 
 class Loans:
-    def __init__(self, seats: dict[str, Seat], is_open: Callable[[str], bool]) -> None:
-        self._seats, self._is_open = seats, is_open
+    def __init__(self, workers: Workers, is_open: Callable[[str], bool]) -> None:
+        self._workers, self._is_open = workers, is_open
         self._loans: dict[str, _Loan] = {}
         """By subject, oldest first. A loan counts as new when its check first fills its shards."""
         self.unwanted: set[str] = set()
@@ -50,15 +50,15 @@ class Loans:
     def most_workers(self) -> int:
         return max(self._counted_at, default=0)
 
-    def job_on(self, seat: Seat) -> str | None:
+    def job_on(self, host: WorkerRecord) -> str | None:
         """The job whose shard it hosts for another worker, or "" if that one's director has gone."""
-        if loan := self._loans.get(seat.shard or seat.lent_to or ""):
-            return None if loan.ask.worker == seat.stamp.worker else loan.ask.job
-        return "" if seat.shard else None
+        if loan := self._loans.get(host.shard or host.lent_to or ""):
+            return None if loan.ask.worker == host.name else loan.ask.job
+        return "" if host.shard else None
 
-    def job_served_by(self, seat: Seat) -> str:
+    def job_served_by(self, host: WorkerRecord) -> str:
         """The job to which it is lent, or "" if there is none."""
-        loan = self._loans.get(seat.lent_to or "")
+        loan = self._loans.get(host.lent_to or "")
         return loan.ask.job if loan else ""
 
     def review(self, searching: bool, workers: int, now: float) -> None:
@@ -66,17 +66,17 @@ class Loans:
 
         A cluster with no worker at all has not shrunk.
         """
-        counted = self._counted_at | {workers or self.most_workers: now}
-        self._counted_at = {count: at for count, at in counted.items() if now - at < timing.AWAY}
+        workers = workers or self.most_workers
+        more = {
+            count: at for count, at in self._counted_at.items() if count > workers and now - at < timing.AWAY
+        }
+        self._counted_at = more | {workers: now}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
         self._end(lambda loan: now - loan.asked_at > timing.LOAN and not self._is_under_way(loan.ask))
-        self.unwanted &= {seat.shard for seat in self._seats.values()} if self.unwanted else set()
-        for seat in self._seats.values():
-            if seat.lent_to not in self._loans:
-                seat.lent_to = None
+        self.unwanted &= {host.shard for host in self._workers.values()} if self.unwanted else set()
 
     def _is_under_way(self, ask: BorrowHosts) -> bool:
-        return self._is_open(ask.job) and any(seat.shard == ask.subject for seat in self._seats.values())
+        return self._is_open(ask.job) and any(host.shard == ask.subject for host in self._workers.values())
 
     def end(self, job: str) -> None:
         self._ended.append(job)
@@ -91,17 +91,25 @@ class Loans:
 
     def _end(self, is_over: Callable[[_Loan], bool]) -> None:
         """An engineer whose first loan ends has had a turn, and their others go to the back."""
+        if not any(map(is_over, self._loans.values())):
+            return
         firsts = {loan.engineer: loan for loan in reversed(self._loans.values()) if not loan.spare}
         served = {engineer for engineer, loan in firsts.items() if is_over(loan)}
         left = ((name, loan) for name, loan in self._loans.items() if not is_over(loan))
         self._loans = dict(sorted(left, key=lambda item: item[1].engineer in served))
+        for host in self._workers.values():
+            if host.lent_to is not None and host.lent_to not in self._loans:
+                host.lent_to = None
+                self._workers.changed(host)
+            elif host.shard in self.unwanted:
+                self._workers.changed(host)
 
     def lend(
-        self, ask: BorrowHosts, engineer: str, usable: Sequence[Seat], now: float, spare: bool
+        self, ask: BorrowHosts, engineer: str, usable: Sequence[WorkerRecord], now: float, spare: bool
     ) -> list[str]:
         """The addresses of its hosts, which may be none yet."""
         if not ask.most:
-            return [seat.address for seat in usable if seat.shard == ask.subject]
+            return [host.address for host in usable if host.shard == ask.subject]
         if not self._is_open(ask.job) and ask.job in self._ended:
             return []
         if (earlier := self._loans.get(ask.subject)) and ask.least and not earlier.ask.least:
@@ -115,20 +123,22 @@ class Loans:
         )
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
             self._deal_again(usable, now)
-        return [seat.address for seat in usable if seat.lent_to == ask.subject]
+        return [host.address for host in usable if host.lent_to == ask.subject]
 
-    def _deal_again(self, usable: Sequence[Seat], now: float) -> None:
+    def _deal_again(self, usable: Sequence[WorkerRecord], now: float) -> None:
         self._dealt_at = now
-        for seat in usable:  # A new coordinator hears of loans in any order. Those under way had their turn.
-            if seat.brought and seat.brought in self._loans:
-                self._loans, seat.brought = {seat.brought: self._loans[seat.brought]} | self._loans, ""
+        for host in usable:  # A new coordinator hears of loans in any order. Those under way had their turn.
+            if host.brought and host.brought in self._loans:
+                self._loans, host.brought = {host.brought: self._loans[host.brought]} | self._loans, ""
         half, searched = len(usable) - len(usable) // 2, now - self._searching_since
         # A host that is taken back loses its states, so a short search only shares its processor.
         may_keep = self._shares(usable, half if searched >= timing.RECALL else len(usable))
         may_take = self._shares(usable, half if searched >= 0 else len(usable))
-        for seat, subject in self._deal(usable, may_keep, may_take):
-            if seat.lent_to != subject:
-                seat.lent_to, seat.lent_at = subject, now
+        for host, subject in self._deal(usable, may_keep, may_take):
+            if host.lent_to != subject:
+                host.lent_to, host.lent_at = subject, now
+                self._workers.changed(host)
+                self._workers.stir(host)
 
     def _line(self, spare: bool) -> dict[str, BorrowHosts]:
         ahead: Counter[str] = Counter()
@@ -139,10 +149,10 @@ class Loans:
                 ahead[loan.engineer] += 1
         return {name: self._loans[name].ask for name in sorted(ranks, key=ranks.__getitem__)}
 
-    def _shares(self, usable: Sequence[Seat], allowed: int) -> Counter[str]:
+    def _shares(self, usable: Sequence[WorkerRecord], allowed: int) -> Counter[str]:
         """After the line is served, the loans that have not filled their shards share the `allowed`."""
         shares: Counter[str] = Counter()
-        begun = {seat.shard for seat in usable}
+        begun = {host.shard for host in usable}
         for spare in False, True:
             shares += _serve(self._line(spare), len(usable) - shares.total(), begun)
         totals: Counter[str] = Counter()
@@ -158,31 +168,31 @@ class Loans:
         return shares
 
     def _deal(
-        self, usable: Sequence[Seat], may_keep: Counter[str], may_take: Counter[str]
-    ) -> list[tuple[Seat, str | None]]:
-        dealt: list[tuple[Seat, str | None]] = []
+        self, usable: Sequence[WorkerRecord], may_keep: Counter[str], may_take: Counter[str]
+    ) -> list[tuple[WorkerRecord, str | None]]:
+        dealt: list[tuple[WorkerRecord, str | None]] = []
         counts: Counter[str] = Counter()
 
-        def give(seat: Seat, subject: str | None, most: Counter[str]) -> bool:
+        def give(host: WorkerRecord, subject: str | None, most: Counter[str]) -> bool:
             if subject is None or counts[subject] >= most[subject]:
                 return False
-            dealt.append((seat, subject))
+            dealt.append((host, subject))
             counts[subject] += 1
             return True
 
-        def is_shunned(seat: Seat, subject: str | None) -> bool:
-            return subject in self._loans and seat.address in self._loans[subject].ask.shunned
+        def is_shunned(host: WorkerRecord, subject: str | None) -> bool:
+            return subject in self._loans and host.address in self._loans[subject].ask.shunned
 
         directed = {loan.ask.worker: name for name, loan in self._loans.items()}
-        free = sorted(usable, key=lambda s: (s.lent_to != s.shard, s.lent_at, s.stamp.worker not in directed))
-        free = [seat for seat in free if not give(seat, seat.shard, may_keep)]
+        free = sorted(usable, key=lambda s: (s.lent_to != s.shard, s.lent_at, s.name not in directed))
+        free = [host for host in free if not give(host, host.shard, may_keep)]
         free = [s for s in free if is_shunned(s, s.lent_to) or not give(s, s.lent_to, may_keep)]
-        free = [s for s in free if s.shard or not give(s, directed.get(s.stamp.worker), may_take)]
-        free.sort(key=lambda seat: (bool(seat.shard), bool(seat.jobs), seat.stamp.worker))
+        free = [s for s in free if s.shard or not give(s, directed.get(s.name), may_take)]
+        free.sort(key=lambda host: (bool(host.shard), bool(host.jobs), host.name))
         for name in self._loans:
             choice = sorted(free, key=partial(is_shunned, subject=name))
-            free = [seat for seat in choice if not give(seat, name, may_take)]
-        return dealt + [(seat, None) for seat in free]
+            free = [host for host in choice if not give(host, name, may_take)]
+        return dealt + [(host, None) for host in free]
 
 
 def _serve(line: dict[str, BorrowHosts], hosts: int, begun: Collection[str]) -> Counter[str]:

@@ -4,16 +4,15 @@ A job is counted on only while a copy of it advances. Otherwise another worker g
 stays, since it may hold hours of work that only wait for the ledger, and the later ones give way to the next.
 """
 
+import heapq
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import count
-from operator import attrgetter
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, count, islice
 
 from rbfoundry.catalog.records import AnyJob, CheckJob, ProblemJob, is_background
-from rbfoundry.coordinator.backlog import Backlog, Turn
+from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.retries import Retries
-from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobOrder, JobReport
 
@@ -21,212 +20,246 @@ MOST_JOBS = 4
 """On one worker. One that a request waits for may exceed that twofold if it is its engineer's only one."""
 OTHER_PLACES = MOST_JOBS - 1
 """On one worker, for checks, audits and the like, however many jobs requests wait for there."""
-SLOW_JOB_SECONDS = 2.0
-"""An awaited job has its worker to itself for this long. The next may then go beside it."""
 APART_SECONDS = 30.0
 """Jobs that may be killing workers are kept apart, until one has computed for this long."""
+MOST_COMPARED = 256
+"""The workers among which a job that has failed looks for a new one on a new machine."""
+REST_SECONDS = 0.1
+"""A job that none of the free workers may try again stands aside for this long."""
+_SPARE = Kind.RUN, Kind.ATLAS, Kind.POLISH
 
 
 class Placing:
-    def __init__(self, seats: dict[str, Seat], backlog: Backlog, first_number: int) -> None:
+    """`least_missed` gives the searching worker that should be the next to take a job, if there is one."""
+
+    def __init__(
+        self,
+        workers: Workers,
+        backlog: Backlog,
+        first_number: int,
+        least_missed: Callable[[], Iterable[WorkerRecord]] = tuple,
+    ) -> None:
         self.retries = Retries()
-        self._seats, self._backlog, self._numbers = seats, backlog, count(first_number)
+        self.holders: dict[str, list[WorkerRecord]] = {}
+        """By job, in the order in which they got it."""
+        self._workers, self._backlog, self._numbers = workers, backlog, count(first_number)
+        self._least_missed = least_missed
         self._stranded: dict[str, str] = {}
         self._put_off_at = -math.inf
 
-    def hand_back(self, seat: Seat, job_id: str, report: JobReport, now: float) -> None:
-        self.retries.note(job_id, seat.stamp.worker, seat.machine, now, report.setback, report.why)
-        self.take(seat, job_id)
+    # Jobs that workers hold
 
-    def take(self, seat: Seat, job_id: str) -> None:
-        self._backlog.give_back(seat.jobs.pop(job_id).job)
+    def hand_back(self, worker: WorkerRecord, job_id: str, report: JobReport | None = None) -> None:
+        """Its try has ended without a result."""
+        if self._backlog.get(job_id):
+            setback, why = (report.setback, report.why) if report else (None, "")
+            self.retries.note(job_id, worker.name, worker.machine, self._workers.now, setback, why)
+        self.take(worker, job_id)
 
-    def host_died(self, job_id: str, seat: Seat, machine: str, usable: list[Seat], now: float) -> None:
+    def take(self, worker: WorkerRecord, job_id: str) -> None:
+        del worker.jobs[job_id]
+        self._workers.changed(worker)
+        self.holders[job_id].remove(worker)
+        for other in self.holders[job_id]:
+            self._workers.stir(other)
+        if not self.holders[job_id]:
+            del self.holders[job_id]
+            self._stranded.pop(job_id, None)
+            self._backlog.count_on(job_id, False)
+
+    def adopt(self, worker: WorkerRecord) -> None:
+        """A worker that arrives after a takeover or a lost connection keeps the jobs that nobody else has."""
+        for job_id, report in worker.poll.jobs.items() if worker.poll else ():
+            if (job := self._backlog.get(job_id)) and not (job_id in self.holders or report.done):
+                self._give(worker, JobOrder(job, report.handed, awaited=report.awaited))
+
+    def host_died(self, job_id: str, host: WorkerRecord, machine: str) -> None:
         """A job that is found to kill its hosts is taken from its director, to be given up."""
-        self.retries.host_died(job_id, seat.stamp.worker, machine, seat.born, now)
-        if (job := self._backlog.get(job_id)) and self._fault(job, usable):
-            for director in usable:
-                if job_id in director.jobs and not director.jobs[job_id].give_up:
+        if job := self._backlog.get(job_id):
+            self.retries.host_died(job_id, host.name, machine, host.born, self._workers.now)
+            for director in list(self.holders.get(job_id, ())) if self._fault(job) else ():
+                if not director.jobs[job_id].give_up:
                     self.take(director, job_id)
+
+    def review(self, job_id: str, searching: bool, saving: bool) -> None:
+        """Take away the copies of a job that should stop, and queue it again unless one can be counted on.
+
+        Unless the ledger is `saving`, no other worker would do better.
+        """
+        for worker in list(self.holders.get(job_id, ())):
+            is_stuck = worker.report(job_id).still >= timing.STUCK and not worker.trouble
+            if is_stuck or not self._backlog.is_open(worker.jobs[job_id].job):
+                self.hand_back(worker, job_id)
+            elif self._gives_way(worker, worker.jobs[job_id], searching):
+                self.take(worker, job_id)
+        if self._backlog.get(job_id) is None:
+            self.retries.forget(job_id)
+        if not (holders := self.holders.get(job_id)):
+            return
+        advancing = next((one for one in holders if not saving or self._advances(one, job_id)), None)
+        self._stranded.pop(job_id, None)
+        if advancing is None and holders[0].report(job_id).still >= timing.SILENT:
+            self._stranded[job_id] = (
+                f"{holders[0].name} holds it, and {holders[0].trouble or 'it stands still'}"
+            )
+        for worker in holders[1:] if saving else ():
+            if worker is not advancing:
+                self.hand_back(worker, job_id)
+        self._backlog.count_on(job_id, advancing is not None)
+
+    def _gives_way(self, worker: WorkerRecord, order: JobOrder, searching: bool) -> bool:
+        if order.job.id in self._backlog.owners:
+            return not order.awaited  # It runs at the lowest priority.
+        if is_background(order.job):
+            return bool(searching or self._backlog.stored or worker.lent_to)
+        return len(worker.jobs) >= MOST_JOBS and isinstance(order.job, ProblemJob)
+
+    def _advances(self, worker: WorkerRecord, job_id: str) -> bool:
+        is_late = job_id in self._backlog.owners and not worker.is_ready(
+            self._workers.now, timing.OVERDUE_POLL
+        )
+        return not is_late and worker.report(job_id).still < timing.SILENT
 
     def delays(self, now: float) -> dict[str, str]:
         """Why each job is held up that is. One whose present try has lasted is not."""
-        lasting = {
-            job_id
-            for seat in self._seats.values()
-            for job_id in seat.jobs
-            if seat.report(job_id).computed >= APART_SECONDS
-        }
-        return {job: why for job, why in self.retries.troubles(now) if job not in lasting} | self._stranded
+        return {
+            job_id: why
+            for job_id, why in self.retries.troubles(now)
+            if all(worker.report(job_id).computed < APART_SECONDS for worker in self.holders.get(job_id, ()))
+        } | self._stranded
 
-    def puts_search_off(self, now: float) -> bool:
+    def puts_search_off(self) -> bool:
         """Whether a job that a request waits for is on its first try, and may still end in a moment.
 
         A stream of such jobs puts it off for only half of the time.
         """
         is_brief = any(
             job_id in self._backlog.owners and not self.retries.has_failed(job_id)
-            for seat in self._seats.values()
-            if now < seat.job_at + SLOW_JOB_SECONDS
-            for job_id in seat.jobs
+            for worker in self._workers.having(lambda load: load.reserved)
+            for job_id in worker.jobs
         )
-        if is_brief and now >= self._put_off_at + 2 * SLOW_JOB_SECONDS:
-            self._put_off_at = now
-        return is_brief and now < self._put_off_at + SLOW_JOB_SECONDS
+        if is_brief and self._workers.now >= self._put_off_at + 2 * SLOW_JOB_SECONDS:
+            self._put_off_at = self._workers.now
+        return is_brief and self._workers.now < self._put_off_at + SLOW_JOB_SECONDS
 
-    def running(self, usable: list[Seat], searching: bool, saving: bool, now: float) -> dict[str, AnyJob]:
-        """Take away the jobs that should stop, and return those that can be counted on.
+    # Jobs that wait. Each step starts one, and a later call goes on where an earlier one was left.
 
-        Unless the ledger is `saving`, no other worker would do better.
-        """
-        held = {job_id for seat in usable for job_id in seat.jobs}
-        copies: defaultdict[str, list[Seat]] = defaultdict(list)
-        for seat in usable:
-            if not seat.number:
-                self._adopt(seat, held)
-            for job_id in list(self._unwanted(seat, searching, now)):
-                self.take(seat, job_id)
-            for job_id in seat.jobs:
-                copies[job_id].append(seat)
-        running: dict[str, AnyJob] = {}
-        self._stranded = {}
-        for job_id, seats in copies.items():
-            seats.sort(key=lambda seat: seat.jobs[job_id].handed)
-            first, job = seats[0], seats[0].jobs[job_id].job
-            advancing = [seat for seat in seats if not saving or self._advances(seat, job_id, now)]
-            if advancing:
-                running[job_id] = job
-            else:
-                self._backlog.give_back(job)
-                if first.report(job_id).still >= timing.SILENT:
-                    why = first.trouble or "it stands still"
-                    self._stranded[job_id] = f"{first.stamp.worker} holds it, and {why}"
-            for seat in seats[1:] if saving else ():
-                if [seat] != advancing[:1]:
-                    self.retries.note(job_id, seat.stamp.worker, seat.machine, now)
-                    self.take(seat, job_id)
-        return running
+    def place_awaited(self) -> Iterator[None]:
+        """Engineer by engineer. Nobody may hold so many slow jobs that they leave no room on the workers."""
 
-    def _adopt(self, seat: Seat, held: set[str]) -> None:
-        """A worker that arrives after a takeover or a lost connection keeps the jobs that nobody else has."""
-        for job_id, report in seat.poll.jobs.items() if seat.poll else ():
-            if (job := self._backlog.get(job_id)) and not (job_id in held or report.done):
-                seat.jobs[job_id] = JobOrder(job, report.handed, awaited=report.awaited)
-                held.add(job_id)
+        def places(lane: Lane) -> Iterator[WorkerRecord]:
+            def suits(load: Load) -> bool:
+                return not load.reserved and load.computing < (1 if lane.running else 2) * MOST_JOBS
 
-    def _unwanted(self, seat: Seat, searching: bool, now: float) -> Iterator[str]:
-        backlog, is_full = self._backlog, len(seat.jobs) >= MOST_JOBS
-        for job_id, order in seat.jobs.items():
-            awaited, is_stuck = job_id in backlog.owners, seat.report(job_id).still >= timing.STUCK
-            if not backlog.is_open(order.job) or (is_stuck and not seat.trouble):
-                self.retries.note(job_id, seat.stamp.worker, seat.machine, now)
-                yield job_id
-            elif (
-                (awaited and not order.awaited)  # It runs at the lowest priority.
-                or (is_background(order.job) and (searching or backlog.jobs or seat.lent_to))
-                or (is_full and not awaited and isinstance(order.job, ProblemJob))
-            ):
-                yield job_id
+            if len(lane.running) < 2 * len(self._workers.usable):
+                yield from self._workers.having(lambda load: load.is_free and not load.seniority)
+                yield from self._least_missed()
+                yield from self._workers.having(suits)
 
-    def _advances(self, seat: Seat, job_id: str, now: float) -> bool:
-        is_late = job_id in self._backlog.owners and not seat.is_ready(now, timing.OVERDUE_POLL)
-        return not is_late and seat.report(job_id).still < timing.SILENT
+        if self._workers.count(lambda load: not load.reserved):
+            yield from self._serve(self._backlog.lanes(Kind.AWAITED), places)
 
-    def place(
-        self, usable: list[Seat], running: dict[str, AnyJob], searching: bool, calm: bool, now: float
-    ) -> None:
-        self.retries.keep(self._backlog.may_return)
-        ready = [seat for seat in usable if seat.is_ready(now)]
-        ready.sort(
-            key=lambda seat: (len(seat.jobs), seat.lent_to is not None, seat.search is not None, -seat.since)
-        )
-
-        self._place_awaited(ready, usable, running, now)
-        self._place_others(ready, usable, running, searching, calm, now)
-
-    def _place_awaited(
-        self, ready: list[Seat], usable: list[Seat], running: dict[str, AnyJob], now: float
-    ) -> None:
-        def is_free(seat: Seat) -> bool:
-            """A check may last for hours, so an awaited job goes beside it."""
-            return now >= seat.job_at + SLOW_JOB_SECONDS or not any(o.awaited for o in seat.jobs.values())
-
-        free = [(seat, len(seat.computing)) for seat in ready if is_free(seat)]
-        roomy = _machines(seat for seat, jobs in free if jobs < MOST_JOBS)
-        crammed = _machines(seat for seat, jobs in free if jobs < 2 * MOST_JOBS)
-        for turn in self._backlog.awaited(running, len(usable)) if crammed else ():
-            if seat := self._hand_out(turn, crammed if turn.first else roomy, usable, now):
-                seat.job_at, running[turn.job.id] = now, turn.job
-                roomy.pop(seat.stamp.worker, None)
-                del crammed[seat.stamp.worker]
-
-    def _place_others(
-        self,
-        ready: list[Seat],
-        usable: list[Seat],
-        running: dict[str, AnyJob],
-        searching: bool,
-        calm: bool,
-        now: float,
-    ) -> None:
+    def place_others(self, searching: bool, calm: bool) -> Iterator[None]:
         """The first job of a lane goes beside whatever a worker holds. Only the others need an idle one."""
-        owners = self._backlog.owners.keys()
+        backlog, workers = self._backlog, len(self._workers.usable)
+        quarter = max(1, workers // 4)
 
-        def has_place(seat: Seat) -> bool:
-            """What requests wait for has places of its own, and a problem's spare jobs give way."""
-            taken = sum(not (job.id in owners or isinstance(job, ProblemJob)) for job in seat.computing)
-            return taken < OTHER_PLACES
+        def has_room() -> bool:
+            return backlog.running(Kind.CHECK, Kind.AUDIT) < (quarter if searching else workers)
 
-        busy = sorted((seat for seat in ready if seat.jobs and has_place(seat)), key=attrgetter("directs"))
-        idle = _machines(seat for seat in ready if not seat.jobs)
-        shared = _machines(seat for seat in busy if seat.jobs.keys() - owners)
-        anywhere = idle | shared | _machines(busy)
+        def is_due(lane: Lane) -> bool:
+            return self._waited(lane.waiting.first) >= (timing.CALM if calm else timing.OVERDUE)
 
-        def may_start(job: AnyJob) -> bool:
-            return self.retries.choose(job.id, anywhere, now, bool(self._fault(job, usable))) is not None
+        def for_head(lane: Lane) -> Iterable[WorkerRecord]:
+            if lane.running or (lane.kind is Kind.RUN and not is_due(lane)):
+                return ()
+            spreads = lane.kind is Kind.RUN or self.retries.has_failed(lane.waiting.first) or has_room()
+            busy = self._workers.having(
+                lambda load: load.jobs and load.others < OTHER_PLACES and (spreads or load.unawaited),
+                lambda load: (not load.unawaited, load.computing < load.jobs, load),
+            )
+            return chain(self._idle(spreads), busy)
 
-        passed = []
-        turns = self._backlog.others(running, len(usable), searching, calm, now, may_start)
-        for turn in turns if anywhere else ():
-            may_spread = turn.has_room or self.retries.has_failed(turn.job.id)
-            places = (anywhere if may_spread else shared) if turn.first else idle
-            if seat := self._hand_out(turn, places, usable, now):
-                for left in idle, shared, anywhere:
-                    left.pop(seat.stamp.worker, None)
+        def up_to(most: int) -> Callable[[Lane], Iterable[WorkerRecord]]:
+            return lambda lane: self._idle(
+                backlog.running(*_SPARE) < most and (lane.kind is not Kind.RUN or is_due(lane))
+            )
+
+        if not self._workers.count(lambda load: load.others < OTHER_PLACES):
+            return
+        yield from self._serve(backlog.lanes(Kind.RUN, Kind.CHECK, Kind.AUDIT), for_head)
+        for kind in (Kind.CHECK, Kind.AUDIT) if has_room() else ():
+            yield from self._serve(backlog.lanes(kind), lambda _: self._idle(has_room()))
+
+        # What nobody waits for: promised live runs, the work of improving the atlas, and polish.
+        runs = backlog.lanes(Kind.RUN)
+        yield from self._serve(
+            runs, up_to((quarter if searching else workers) if calm else max(1, workers // 16))
+        )
+        ahead = sum(len(lane.waiting) for lane in runs if lane.waiting and is_due(lane))
+        if calm:
+            yield from self._serve(backlog.lanes(Kind.ATLAS), up_to(quarter - ahead))
+            ahead += backlog.waiting(Kind.ATLAS)
+        most = (workers + 4) // 8 if searching or not calm else quarter
+        yield from self._serve(backlog.lanes(Kind.POLISH), up_to(most - ahead))
+        if calm and not (searching or backlog.stored):
+            yield from self._serve(
+                backlog.lanes(Kind.IDLE_AUDIT),
+                lambda lane: self._workers.having(lambda load: load.is_free and len(lane.running) < quarter),
+            )
+
+    def _idle(self, has_room: bool) -> Iterable[WorkerRecord]:
+        return self._workers.having(lambda load: not load.jobs) if has_room else ()
+
+    def _waited(self, job_id: str) -> float:
+        return self._workers.now - self._backlog.stored_at[job_id]
+
+    def _serve(self, lanes: list[Lane], places: Callable[[Lane], Iterable[WorkerRecord]]) -> Iterator[None]:
+        """Start the lanes' jobs in turn. `places` gives the workers for a lane's next job, best first."""
+        backlog = self._backlog
+        turns = [(backlog.turn(lane), index) for index, lane in enumerate(lanes) if lane.waiting]
+        heapq.heapify(turns)
+        passed = turns[:0]
+        while turns:
+            turn = heapq.heappop(turns)
+            lane = lanes[index := turn[1]]
+            if (best := next(workers := iter(places(lane)), None)) and (
+                job := backlog.get(lane.waiting.first)
+            ):
+                self._hand_out(job, lane, chain([best], workers))
+                if lane.waiting:
+                    heapq.heappush(turns, (backlog.turn(lane), index))
+                while passed and lane.kind is not Kind.AWAITED:  # They may go beside this job.
+                    heapq.heappush(turns, passed.pop())
+                yield
             else:
-                passed.append(turn.job)
-            if not (idle or turn.first):
-                break
-        for job in passed:
-            self._backlog.give_back(job)
+                passed.append(turn)
 
-    def _fault(self, job: AnyJob, usable: list[Seat]) -> str:
+    def _hand_out(self, job: AnyJob, lane: Lane, places: Iterable[WorkerRecord]) -> None:
+        retries, now, fault = self.retries, self._workers.now, self._fault(job)
+
+        def suits(worker: WorkerRecord) -> bool:
+            young = (other for other in worker.jobs if worker.report(other).computed < APART_SECONDS)
+            is_crowded = retries.is_suspect(job.id) and any(map(retries.is_suspect, young))
+            return job.id not in worker.jobs and not is_crowded
+
+        compared = islice(filter(suits, places), MOST_COMPARED if retries.has_failed(job.id) else 1)
+        name = retries.choose(job.id, {one.name: one.machine for one in compared}, now, bool(fault))
+        if name is None:
+            self._backlog.rest(job.id, now + REST_SECONDS)
+            return
+        worker, is_awaited = self._workers[name], lane.kind is Kind.AWAITED
+        is_urgent = is_awaited or (lane.kind is Kind.RUN and self._waited(job.id) >= timing.OVERDUE)
+        worker.job_at = now if is_awaited else worker.job_at
+        self._give(worker, JobOrder(job, next(self._numbers), fault, is_urgent))
+        self._backlog.start(job.id)
+
+    def _give(self, worker: WorkerRecord, order: JobOrder) -> None:
+        worker.jobs[order.job.id] = order
+        self.holders.setdefault(order.job.id, []).append(worker)
+        self._workers.changed(worker)
+
+    def _fault(self, job: AnyJob) -> str:
         """Live runs, audits and whatever is redone have no result that could say so, and stay queued."""
         may_end = not job.redone if isinstance(job, CheckJob) else isinstance(job, ProblemJob)
-        if not (may_end and self.retries.has_failed(job.id)):
-            return ""
-        return self.retries.fault(job.id, {s.stamp.worker: s.machine for s in usable if not s.trouble})
-
-    def _hand_out(self, turn: Turn, free: dict[str, str], usable: list[Seat], now: float) -> Seat | None:
-        job, retries = turn.job, self.retries
-        fault, is_suspect = self._fault(job, usable), retries.is_suspect(job.id)
-
-        def suits(seat: Seat) -> bool:
-            young = (other for other in seat.jobs if seat.report(other).computed < APART_SECONDS)
-            if is_background(job) and seat.lent_to:  # The next plan would take it away again.
-                return False
-            return job.id not in seat.jobs and not (is_suspect and any(map(retries.is_suspect, young)))
-
-        worker = retries.choose(job.id, free, now, bool(fault))
-        if worker is not None and not suits(self._seats[worker]):
-            suitable = {name: machine for name, machine in free.items() if suits(self._seats[name])}
-            worker = retries.choose(job.id, suitable, now, bool(fault))
-        if worker is None:
-            return None
-        self._backlog.started(job)
-        self._seats[worker].jobs[job.id] = JobOrder(job, next(self._numbers), fault, turn.urgent)
-        return self._seats[worker]
-
-
-def _machines(seats: Iterable[Seat]) -> dict[str, str]:
-    return {seat.stamp.worker: seat.machine for seat in seats}
+        return self.retries.fault(job.id, self._workers.fit) if may_end else ""

@@ -1,13 +1,14 @@
 """The search of one problem on a network, and the phase of each request that waits for it. Pure.
 
 Alike origins share it, within a request and across requests. Plans are known by their `Order`, which holds no
-name, so requests whose nodes have other names share it too.
+name, so requests whose nodes have other names share it too. A request's best plans are starts for its other
+origins. The search ends with its last request: idle workers do not go on with it.
 """
 
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from enum import Enum, auto
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -17,33 +18,32 @@ from rbfoundry.catalog.plans import is_beaten, rank
 from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     Aim,
-    NetworkJob,
+    AnyJob,
     Order,
     Origin,
     PlanJob,
     PriceJob,
-    RequestRecord,
-    SearchRecord,
+    ProblemJob,
     aim_of,
     text_digest,
 )
-from rbfoundry.coordinator.staffing import Staffed
+from rbfoundry.coordinator import stretches
+from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request, Search, Waiter
+from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Find, JobReport, PlanAdvice
+from rbfoundry.net.messages import Find, JobReport, PlanAdvice, SearchOrder, Work
 
 MOST_CANDIDATES = MOST_AIMS = MOST_REJECTED = 64
+MOST_SEEDS = 24
+GAIN = 0.01
+"""A price must fall by this share for the search to count as gaining."""
+LEAST_GAIN = 0.15
+"""However near its bound a plan is, its search counts for this much of one that has no plan."""
 
 Spelling = tuple[str, Order]
 """A plan's text and ranks."""
-
-
-class Phase(Enum):
-    SEARCHING = auto()
-    PROVING = auto()
-    """Its search is over. It waits for what was found in time, for its installed plans, and for pricing."""
-    READY = auto()
 
 
 @dataclass(slots=True)
@@ -60,45 +60,40 @@ class Candidate:
     """The version of the catalog that shows what came of its job."""
 
 
-@dataclass(slots=True)
-class PlanWaiter:
-    """An open request, with those of its origins that have this problem."""
-
-    record: RequestRecord
+@dataclass(slots=True, eq=False)
+class PlanWaiter(Waiter):
+    request: Request
     origins: list[Origin]
-    began: Effort
+    """Those of the request that have this problem."""
+    limits: Limits
     pricing: PriceJob | None
     installed: list[Candidate] = field(default_factory=list)
-    phase: Phase = Phase.PROVING
-    searched: bool = False
     finds_until: float | None = None
     """Once its search is over, the time of the last find that it waits for."""
 
     @property
-    def limits(self) -> Limits:
-        return self.record.question.limits
-
-    @property
     def within(self) -> Limits:
         """The best plan is saved even if it is over the budget, since its search is not repeated."""
-        return self.limits._replace(budget=None)
+        return Limits(None, *self.limits[1:])
 
 
-class PlanSearch(Staffed):
+class PlanSearch(Search[PlanWaiter]):
     def __init__(self, problem_id: ProblemId) -> None:
         super().__init__(problem_id)
         self.problem: Problem | None = None
         """In canonical order, with the names of the first request. A worker's finds may come before any."""
         self.opened_by, self.floor = "", 0
-        self.record, self.unsaved, self.saved_turn = SearchRecord(), False, 0
         self.front: list[tuple[Charges, Spelling]] | None = None
         """None until the ledger has told of it. Nothing is decided before."""
-        self.waiters: dict[str, PlanWaiter] = {}
+        self.best: list[tuple[Charges, Spelling]] = []
+        """The front, cheapest first, if every checked candidate is proved."""
         self.rejected: list[Spelling] = []
-        self.advice, self.advised_at = PlanAdvice(problem_id), -math.inf
+        self._advice = PlanAdvice(problem_id)
         self._candidates: dict[Spelling, Candidate] = {}
-        self._proved_at = self._reviewed_at = -math.inf
-        self._is_known = False
+        self._prices: dict[int, int] = {}
+        """By aim, the price at its last gain."""
+        self._proved_at = Effort()
+        self._is_known = self._has_begun = False
 
     @property
     def title(self) -> str:
@@ -108,19 +103,18 @@ class PlanSearch(Staffed):
         )
 
     @property
-    def is_wanted(self) -> bool:
-        return bool(self.searching())
+    def is_timed(self) -> bool:
+        return self.running or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
 
     def searching(self) -> list[PlanWaiter]:
         return [waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING]
 
     # What goes in
 
-    def join(
-        self, record: RequestRecord, origins: list[Origin], nodes: tuple[str, ...], inherited: bool
-    ) -> None:
-        """`nodes` are in the order of the request's file."""
-        question = record.question
+    def join(self, request: Request) -> None:
+        record, question, inherited = request.record, request.record.question, request.inherited
+        each, nodes = (record.origins.each, record.origins.nodes) if record.origins else ((), ())
+        origins = [origin for origin in each if origin.problem_id == self.id]
         own = Problem(question.n, question.faults, question.network or "", origins[0].nodes)
         if self.problem is None:
             self.problem, self.opened_by = own, record.id
@@ -132,20 +126,21 @@ class PlanSearch(Staffed):
         )
         pricing = PriceJob(f"price/{record.id}/{self.id[-16:]}", self.id, own, question.limits, rotations)
         began = self.record.effort if self._is_known and not inherited else origins[0].began
-        waiter = self.waiters[record.id] = PlanWaiter(record, origins, began, pricing, searched=inherited)
+        waiter = PlanWaiter(record, began, inherited, request, origins, question.limits, pricing)
+        self.waiters[record.id] = waiter
         sources = {plan.ranks[0]: plan.source for plan in question.installed or ()}
         waiter.installed = [Candidate(sources[o.name], o.installed[1], None) for o in origins if o.installed]
 
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         self.record = current(self.record if self._is_known else state.record, generation)
-        self._is_known, self._reviewed_at = True, -math.inf
+        self._is_known = True
 
     def doubt(self) -> None:
         """Any of its plans may have gone, and a proof may have been turned down only for its build."""
-        self.front, self.rejected = None, []
+        self.front, self.best, self.rejected, self._prices = None, [], [], {}
         for waiter in self.waiters.values():
-            waiter.phase = Phase.PROVING
+            waiter.phase = Phase.LOADING
         for one in self._all_candidates():
             one.saved_at = None
 
@@ -153,20 +148,18 @@ class PlanSearch(Staffed):
         if self.front is None:
             return
         aims = dict(self.record.aims)
-        for name, waiter in {aim_of(waiter.record.question): waiter for waiter in self.searching()}.items():
+        for name in {aim_of(waiter.record.question) for waiter in self.searching()}:
             aim = aims.pop(name, Aim())
-            if aim.found_at is None and any(waiter.within.admit(charges) for charges, _ in self.best()):
-                aim = replace(aim, found_at=aim.seconds)
             seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
             aims[name] = replace(aim, seconds=seconds, cpu_seconds=cpu)
         latest = dict(list(aims.items())[-max(MOST_AIMS, len(self.waiters)) :])
-        self.record, self.unsaved = (
-            replace(self.record, effort=self.record.effort + effort, aims=latest),
-            True,
-        )
+        self.change(effort=self.record.effort + effort, aims=latest)
 
-    def add(self, find: Find, now: float) -> bool:
-        """Returns whether it is news."""
+    def heard(self, worker: str, work: Work, clock: float) -> bool:
+        self.spend(work.effort)
+        return sum(self._add(find, clock) for find in work.finds) > 0
+
+    def _add(self, find: Find, now: float) -> bool:
         spelling = find.source, find.order
         if find.charges is None or spelling in self.rejected:
             return False
@@ -186,25 +179,27 @@ class PlanSearch(Staffed):
                 del self._candidates[worst.source, worst.order]
         return True
 
-    def finished(self, job: NetworkJob, report: JobReport) -> None:
+    def reported(self, job: ProblemJob, report: JobReport) -> None:
+        if not report.done:
+            return
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
             waiter.pricing = None
             for find in report.finds:
-                self.add(find, -math.inf)
+                self._add(find, -math.inf)
         for one in (one for one in self._all_candidates() if one.job == job):
             one.saved_at = report.version
 
     # What comes out
 
-    def review(self, now: float, version: int) -> None:
-        """Bring each request's phase up to date, and start the proofs that are due."""
-        is_quiet = not (self.workers or self._candidates) and len(self.searching()) == len(self.waiters)
-        if self.front is None or (is_quiet and now < self._reviewed_at + timing.HOLD):
-            return
-        self._reviewed_at = now
-        self._prune(version)
+    def review(self, moment: Moment) -> float:
+        """The clock runs while it has a worker. For a `--time`, it runs on from the first."""
+        if self.front is None:
+            return math.inf
+        now = moment.clock
+        self._prune(moment.version)
+        self._has_begun |= self.running
         for waiter in self.waiters.values():
-            if self._needs_search(waiter):
+            if self._needs_search(waiter, moment):
                 waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
             elif waiter.finds_until is None:
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
@@ -213,6 +208,11 @@ class PlanSearch(Staffed):
             if waiter.finds_until is not None:
                 waits = is_owed or waiter.pricing or waiter.installed or now < waiter.finds_until
                 waiter.phase = Phase.PROVING if waits else Phase.READY
+        searching = self.searching()
+        is_timed = self.running and any(waiter.record.question.seconds for waiter in searching)
+        self.running = bool(searching and (self.workers or is_timed))
+        ends = ((waiter.finds_until or 0.0) - now for waiter in self.waiters.values())
+        return min((left for left in ends if left > 0), default=math.inf)
 
     def _prove_for(self, waiter: PlanWaiter, now: float) -> bool:
         """Returns whether a candidate might yet improve its answer.
@@ -230,7 +230,9 @@ class PlanSearch(Staffed):
             if one.found_at <= until and all(_rank(one) < rank(charges) for charges in proven)
             if not (has_plan and one.job and not (one.job.local or one.checked))
         ]
-        is_due = waiter.finds_until is not None or not proven or now >= self._proved_at + timing.SAVE
+        since = self.record.effort - self._proved_at
+        is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= timing.SAVE_CPU
+        is_due = waiter.finds_until is not None or not proven or is_worth_saving
         for checked in True, False:
             best = next((one for one in hopeful if one.checked or not checked), None)
             is_busy = any(one.job and one.checked == checked for one in self._candidates.values())
@@ -241,62 +243,99 @@ class PlanSearch(Staffed):
                 and is_due
                 and (waiter.finds_until is not None or not is_busy)
             ):
-                self._proved_at = now
+                self._proved_at = self.record.effort
                 self._start(best, local=has_plan)
         for one in (one for one in waiter.installed if not one.job):
             self._start(one, local=False)
         return bool(hopeful)
 
-    def jobs(self) -> Iterator[tuple[NetworkJob, str]]:
-        """Each with the engineer whose turn it takes."""
+    def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
+        """A search that waits in line is priced when its turn comes. The atlas has more to offer by then."""
         for waiter in self.waiters.values():
-            own = [waiter.pricing, *(one.job for one in waiter.installed if one.saved_at is None)]
-            yield from ((job, waiter.record.engineer) for job in own if job)
-        for one in self._candidates.values():
-            if one.job and one.saved_at is None and self.waiters:
-                yield one.job, next(iter(self.waiters.values())).record.engineer
+            is_due = self._has_begun or waiter.phase is Phase.PROVING or waiter.record.question.first
+            if waiter.pricing and is_due:
+                yield waiter.pricing, True
+        for one in self._all_candidates() if self.waiters else ():
+            if one.job and one.saved_at is None:
+                yield one.job, True
 
-    def best(self) -> list[tuple[Charges, Spelling]]:
-        """The front, cheapest first, if every checked candidate is proved."""
-        checked = [
-            (one.charges, name) for name, one in self._candidates.items() if one.checked and one.charges
-        ]
-        best: list[tuple[Charges, Spelling]] = []
-        for charges, spelling in sorted([*(self.front or ()), *checked], key=lambda plan: rank(plan[0])):
-            if not is_beaten(charges, (other for other, _ in best)):
-                best.append((charges, spelling))
-        return best
+    def claim(self) -> Claim | None:
+        """Default searches stand in line. Most is to be gained with no plan, or one far above the bound."""
+        claim, waiters = super().claim(), self.searching()
+        if claim is None or any(waiter.record.question.seconds for waiter in waiters):
+            return claim
+        prices = [self._price(waiter.limits) for waiter in waiters]
+        gain = max(1.0 if price is None else (1 - self.floor / max(1, price)) / 2 for price in prices)
+        return replace(claim, place=min(w.record.number for w in waiters), gain=max(gain, LEAST_GAIN))
 
-    def unchecked(self, limits: Limits) -> list[Spelling]:
-        """The cheapest candidate, if the search's own check did not decide it. It is a start, but no bar."""
-        return [(one.source, one.order) for one in self._fitting(limits)[:1] if not one.checked]
+    def order(self, now: float) -> SearchOrder | None:
+        """The id names the request that opened the search, so a worker forgets finds that ended unproven."""
+        waiters = self.searching()
+        targets = tuple(dict.fromkeys(waiter.limits for waiter in waiters))
+        if now >= self.advised_at + self.workers / ADVICE_A_SECOND or targets != self._advice.targets:
+            seeds = [*(spelling for _, spelling in self.best), *(s for w in waiters for s in self._seeds(w))]
+            self.advised_at = now
+            self._advice = PlanAdvice(
+                self.id,
+                tuple(charges for charges, _ in self.best),
+                tuple(dict.fromkeys(seeds))[:MOST_SEEDS],
+                targets,
+                tuple(text_digest(source)[:16] for source, _ in self.rejected),
+            )
+        return self._order(self.problem, self._advice, self.opened_by) if self.problem else None
 
-    def used(self, waiter: PlanWaiter) -> float:
-        """The CPU time that has gone into what a request waits for."""
-        if waiter.record.question.seconds is None:
-            return self.record.aims.get(aim_of(waiter.record.question), Aim()).cpu_seconds
-        return max(0.0, self.record.effort.cpu_seconds - waiter.began.cpu_seconds)
+    def _seeds(self, waiter: PlanWaiter) -> Iterator[Spelling]:
+        """Its cheapest find if that is unchecked, the installed plans, and the other origins' best."""
+        nodes, within = waiter.origins[0].nodes, waiter.within
+        yield from ((one.source, one.order) for one in self._fitting(within)[:1] if not one.checked)
+        for plan in waiter.record.question.installed or ():
+            if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
+                yield plan.source, tuple(map(nodes.index, plan.ranks))
+        for other in waiter.request.searches:
+            if other is not self and isinstance(other, PlanSearch):
+                theirs = other.waiters[waiter.record.id].origins[0].nodes
+                for source, order in islice((plan for cost, plan in other.best if within.admit(cost)), 1):
+                    yield source, tuple(nodes.index(theirs[place]) for place in order)
 
-    def _needs_search(self, waiter: PlanWaiter) -> bool:
-        question = waiter.record.question
-        met = any(waiter.limits.admit(charges) for charges, _ in self.best())
+    def _needs_search(self, waiter: PlanWaiter, moment: Moment) -> bool:
+        question, request = waiter.record.question, waiter.request
+        met = any(waiter.limits.admit(charges) for charges, _ in self.best)
         if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
             return False
-        if question.seconds is not None:
-            own = self.record.effort - waiter.began
-            return (
-                own.seconds < question.seconds
-                or own.cpu_seconds < min(question.seconds, 1.0) * timing.TIMED_CPU
+        earlier = self.record.aims.get(name := aim_of(question), Aim())
+        aim = self._with_gain(name, earlier, self._price(waiter.within))
+        if question.seconds is None and met:
+            waited = moment.clock - request.joined_at
+            aim = replace(
+                aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, len(request.searches), waited)
             )
-        aim = self.record.aims.get(aim_of(question), Aim())
-        if not met:
-            return aim.seconds < timing.PATIENCE or aim.cpu_seconds < timing.PATIENCE_CPU
-        stretch = max(timing.STRETCH, timing.PLAN_STRETCH * min(1, question.n / timing.PLAN_NODES) ** 2)
-        is_new = aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH
-        return is_new or min(aim.seconds, aim.cpu_seconds) < stretch
+        elif question.seconds is None and aim.seconds >= timing.PATIENCE:
+            lacking = sum(
+                isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches
+            )
+            aim = replace(aim, spent=aim.spent or stretches.is_spent(aim, lacking, moment.workers))
+        if aim != earlier:
+            self.change(aims=self.record.aims | {name: aim})
+        if question.seconds is not None:
+            return self._time_left(waiter, question.seconds) > 0
+        return not (aim.spent or (met and aim.ripe))
+
+    def _with_gain(self, name: int, aim: Aim, price: int | None) -> Aim:
+        if price is None:
+            return aim
+        if aim.found_at is None:
+            aim = replace(aim, found_at=aim.seconds, gained_at=aim.cpu_seconds)
+        if price < (1 - GAIN) * self._prices.setdefault(name, price):
+            aim, self._prices[name] = replace(aim, gained_at=aim.cpu_seconds), price
+        return aim
+
+    def _price(self, limits: Limits) -> int | None:
+        """The lowest that has been found, proven or not."""
+        known = [*(charges for charges, _ in self.best), *(one.charges for one in self._candidates.values())]
+        return min((charges.price for charges in known if charges and limits.admit(charges)), default=None)
 
     def _is_optimal(self, waiter: PlanWaiter) -> bool:
-        return any(waiter.within.admit(charges) and charges.price <= self.floor for charges, _ in self.best())
+        return any(waiter.within.admit(charges) and charges.price <= self.floor for charges, _ in self.best)
 
     def _fitting(self, limits: Limits) -> list[Candidate]:
         """Cheapest first."""
@@ -320,6 +359,13 @@ class PlanSearch(Staffed):
             waiter.installed = [
                 one for one in waiter.installed if one.saved_at is None or one.saved_at > version
             ]
+        checked = [
+            (one.charges, name) for name, one in self._candidates.items() if one.checked and one.charges
+        ]
+        self.best = []
+        for charges, spelling in sorted([*(self.front or ()), *checked], key=lambda plan: rank(plan[0])):
+            if not is_beaten(charges, (other for other, _ in self.best)):
+                self.best.append((charges, spelling))
 
     def _all_candidates(self) -> list[Candidate]:
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]

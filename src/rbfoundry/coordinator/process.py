@@ -17,9 +17,11 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.beacon import Beacon
+from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
-from rbfoundry.coordinator.seat import Seat
+from rbfoundry.coordinator.slices import in_slices, one_slice
 from rbfoundry.coordinator.succession import Succession
+from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.net import messages as m
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
@@ -29,8 +31,9 @@ from rbfoundry.net.tokens import REVOCATION_SECONDS
 from rbfoundry.net.transport import Channel, Peer, Refused, Server, Unreachable
 
 PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
-PLANNING_SHARE = 0.2
-"""The most of its time that a coordinator spends on plans."""
+"""How often the scheduler's timers are looked at. News is planned for at once."""
+LISTED_A_SECOND = 4000
+"""The workers and searches that overviews look at, while nobody asks for a fresh one."""
 POLLS_A_SECOND = 2000
 """Searching workers report their effort as often as this allows."""
 WEIGHTS_A_SECOND = 100
@@ -72,9 +75,12 @@ class Coordinator:
         self._fit = 0
         self._polls: dict[str, asyncio.Future[None]] = {}
         self._peer_of: dict[str, Peer] = {}
+        self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
-        self._plan_at, self._rested_at, self._rest = math.inf, 0.0, 0.0
-        self._overview, self._viewed_at, self._planned_at = m.Overview(), -math.inf, 0.0
+        self._plan_at = math.inf
+        self._overview = m.Overview()
+        self._viewers: list[asyncio.Future[None]] = []
+        self._is_viewed = asyncio.Event()
         self._policy, self._policy_at = m.Policy(), 0.0
         self._learner: tuple[api.LearnerStatus, float] | None = None
 
@@ -83,7 +89,7 @@ class Coordinator:
         await server.start(listener)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for loop in (self._follow, self._take_lead, self._report, self._observe):
+                for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
         finally:
             server.close()
@@ -97,14 +103,35 @@ class Coordinator:
             await self._read.wait()
 
     def overview(self) -> m.Overview:
-        if self.scheduler is None:
+        """The latest that was made, which is at most a moment old."""
+        if self.scheduler is None or self._learner is None:
             return self._overview
-        now, learner = time.monotonic(), None
-        if self._viewed_at < self._planned_at:  # Thousands of calls a second may each want it.
-            self._overview, self._viewed_at = self.scheduler.overview(now), now
-        if self._learner is not None:
-            learner = replace(self._learner[0], silent_seconds=now - self._learner[1])
-        return replace(self._overview, learner=learner)
+        status, heard_at = self._learner
+        return replace(self._overview, learner=replace(status, silent_seconds=time.monotonic() - heard_at))
+
+    async def fresh_overview(self) -> m.Overview:
+        """On the active coordinator, one that was begun after this call."""
+        if self.scheduler is not None:
+            self._viewers.append(made := asyncio.get_running_loop().create_future())
+            self._is_viewed.set()
+            await made
+        return self.overview()
+
+    async def _survey(self) -> None:
+        """Thousands of calls a second may each want the overview, so they share it."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_viewed.wait(), self._survey_seconds())
+            self._is_viewed.clear()
+            viewers, self._viewers = self._viewers, []
+            if scheduler := self.scheduler:
+                self._overview = await in_slices(overview(scheduler, time.monotonic()))
+            for made in viewers:
+                _end(made)
+
+    def _survey_seconds(self) -> float:
+        listed = len(self.scheduler.workers) + len(self.scheduler.searches.active) if self.scheduler else 0
+        return max(PLAN_SECONDS, listed / LISTED_A_SECOND)
 
     # Following the ledger
 
@@ -116,14 +143,14 @@ class Coordinator:
                 _log.info("leading", extra={"epoch": self._won.epoch})
                 self.scheduler = Scheduler(self._won.epoch, time.monotonic())
                 cursor, self._won = None, None
-            asked, families = time.monotonic(), self.scheduler.searches.wanted() if self.scheduler else ()
+            asked = time.monotonic()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
-            on_networks = self.scheduler.searches.networks.wanted() if self.scheduler else ()
+            families, on_networks = self.scheduler.searches.wanted() if self.scheduler else ((), ())
             query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
             changes = await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0)
             now, cursor = time.monotonic(), changes.cursor
             self._succession.saw(changes.leader, asked, now)
-            self._learn(changes, now)
+            await self._learn(changes, now)
             self.read_at = asked
             self._read.set()
             self._read.clear()
@@ -143,18 +170,17 @@ class Coordinator:
             self._due.clear()
             self._tried.set()
 
-    def _learn(self, changes: Changes, now: float) -> None:
+    async def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
         self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
         self._ledger, self._fit = changes.ledger, changes.staff.fit
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):
             self._step_down(self.leader.epoch)
         if self.scheduler is not None:
-            self.scheduler.update(changes, now)
+            await in_slices(self.scheduler.update(changes, now))
+        if self.scheduler is not None:
             self._leading.set()
-            work = changes.requests, changes.jobs, changes.problems, changes.attempts, changes.families
-            if changes.fresh or changes.cancelled or changes.plans or any(work):
-                self._plan_soon()
+            self._plan_soon()
 
     def _hear_of(self, lead: m.Lead) -> None:
         """One that is cut off from the ledger learns that it is deposed from its successor or a worker."""
@@ -191,11 +217,11 @@ class Coordinator:
         """As a standby, copy the active coordinator's overview."""
         while True:
             await asyncio.sleep(timing.HOLD)
-            overview = None
+            copy = None
             if self.scheduler is None and self.leader.number:
-                overview = await self.ask(self.leader.number)
-                self._overview = overview or m.Overview(warnings=("the active coordinator does not answer",))
-            working = overview.fit if overview else frozenset()
+                copy = await self.ask(self.leader.number)
+                self._overview = copy or m.Overview(warnings=("the active coordinator does not answer",))
+            working = copy.fit if copy else frozenset()
             self._succession.observed(None if self.scheduler else working, time.monotonic(), self._fit)
 
     async def ask(self, number: int) -> m.Overview | None:
@@ -208,27 +234,22 @@ class Coordinator:
     # Directing workers
 
     def _plan_soon(self, seconds: float = 0.0) -> None:
-        """A plan for news may be one rest early, which the next plan makes up for."""
-        now = time.monotonic()
-        rested_at = self._rested_at if seconds else self._rested_at - self._rest
-        if (due := max(now + seconds, rested_at)) < self._plan_at:
+        if (due := time.monotonic() + seconds) < self._plan_at:
             if self._planning:
                 self._planning.cancel()
-            self._planning, self._plan_at = asyncio.get_running_loop().call_later(due - now, self._plan), due
+            self._planning, self._plan_at = asyncio.get_running_loop().call_later(seconds, self._plan), due
 
     def _plan(self) -> None:
-        self._plan_at, now, used = math.inf, time.monotonic(), time.thread_time()
+        self._plan_at, now = math.inf, time.monotonic()
         if scheduler := self.scheduler:
             self._beacon.feed(scheduler.lead)
-            try:
-                for seat in scheduler.plan(now):
-                    self._release(seat.stamp.worker)
-                self._planned_at = time.monotonic()
+            self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
+            for worker in scheduler.plan(now, one_slice):
+                self._release(worker.name)
+            if scheduler.is_behind and scheduler.informed:
+                self._plan_soon()
+            if scheduler.has_news(now):
                 self._has_news.set()
-            finally:
-                self._rest = (time.thread_time() - used) / PLANNING_SHARE
-                self._rested_at = max(self._rested_at, now) + self._rest
-                self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
 
     def _release(self, worker: str) -> None:
         if held := self._polls.pop(worker, None):
@@ -244,7 +265,7 @@ class Coordinator:
             self._greeted()
             return None
         if isinstance(message, m.GetOverview):
-            return self.overview()
+            return await self.fresh_overview()
         if isinstance(message, m.AwaitLead):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._leading.wait(), m.AWAIT_LEAD_SECONDS)
@@ -269,7 +290,7 @@ class Coordinator:
             case m.CountHosts():
                 return scheduler.hosts
             case m.Publish():
-                self._publish(message, len(scheduler.seats))
+                self._publish(message, len(scheduler.workers))
         return None
 
     def _is_fit(self, poll: m.Poll) -> bool:
@@ -284,31 +305,33 @@ class Coordinator:
     async def _poll(self, scheduler: Scheduler, poll: m.Poll, peer: Peer) -> m.Polled:
         if poll.deaf:  # Until it hears this, it would hear no orders either, so it counts as silent.
             return m.Polled(poll.seen)
-        seat, replan = scheduler.heard(poll, time.monotonic())
-        if seat is None:
+        record, replan = scheduler.heard(poll, time.monotonic())
+        if record is None:
             return m.Polled(poll.seen, fenced=True)
         worker = poll.stamp.worker
-        self._peer_of[worker] = peer
+        if self._peer_of.get(worker) is not peer:
+            self._peer_of[worker] = peer
+            self._workers_at.setdefault(peer, set()).add(worker)
         self._release(worker)
         if replan:
             self._plan_soon()
-        if not _has_news(seat, poll):
-            busy = min(timing.HOLD, max(timing.SHORTEST_HOLD, len(scheduler.seats) / POLLS_A_SECOND))
-            idle = timing.HOLD if seat.jobs else timing.IDLE_HOLD
+        if not _has_news(record, poll):
+            busy = min(timing.HOLD, max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND))
+            idle = timing.HOLD if record.jobs else timing.IDLE_HOLD
             loop = asyncio.get_running_loop()
             held = self._polls[worker] = loop.create_future()
-            timer = loop.call_later(idle if seat.search is None else busy, _end, held)
+            timer = loop.call_later(idle if record.search is None else busy, _end, held)
             await held
             timer.cancel()
             if self._active() is not scheduler:
                 raise Refused(f"coordinator {self.number} has begun another epoch")
             if self._polls.get(worker, held) is not held:
                 return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
-        seat.answered = time.monotonic()
+        scheduler.answered(record, time.monotonic())
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
-        orders = seat.orders if _has_news(seat, poll) else None
-        workers, replica = len(scheduler.seats), self.catalog.ledger.leader
-        return m.Polled(seat.number, orders, policy, False, workers, replica, scheduler.epoch)
+        orders = record.orders if _has_news(record, poll) else None
+        workers, replica = len(scheduler.workers), self.catalog.ledger.leader
+        return m.Polled(record.number, orders, policy, False, workers, replica, scheduler.epoch)
 
     def _publish(self, message: m.Publish, workers: int) -> None:
         now, first = time.monotonic(), not self._policy.digest
@@ -319,7 +342,7 @@ class Coordinator:
             self._release(worker)
 
     def _disconnected(self, peer: Peer) -> None:
-        for worker in [worker for worker, its_peer in self._peer_of.items() if its_peer is peer]:
+        for worker in [name for name in self._workers_at.pop(peer, ()) if self._peer_of.get(name) is peer]:
             del self._peer_of[worker]
             self._release(worker)
             if self.scheduler is not None:
@@ -333,5 +356,5 @@ def _end(held: "asyncio.Future[None]") -> None:
         held.set_result(None)
 
 
-def _has_news(seat: Seat, poll: m.Poll) -> bool:
-    return seat.number not in (0, poll.seen)
+def _has_news(record: WorkerRecord, poll: m.Poll) -> bool:
+    return record.number not in (0, poll.seen)

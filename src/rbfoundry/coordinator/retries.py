@@ -6,7 +6,7 @@ and deaths that follow the job from worker to worker while no other worker dies.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from rbfoundry.net.messages import Setback
@@ -102,9 +102,9 @@ class Retries:
     def has_failed(self, job: str) -> bool:
         return job in self._jobs
 
-    def keep(self, is_open: Callable[[str], bool]) -> None:
-        self._jobs = {job: history for job, history in self._jobs.items() if is_open(job)}
-        self._most_states = {job: states for job, states in self._most_states.items() if is_open(job)}
+    def forget(self, job: str) -> None:
+        self._jobs.pop(job, None)
+        self._most_states.pop(job, None)
 
     def choose(self, job: str, free: Mapping[str, str], now: float, ending: bool = False) -> str | None:
         """`free` gives each worker's machine, best worker first. One that has not had the job goes before.

@@ -2,19 +2,19 @@
 
 Theory of operation
 
-However many requests a problem has, whatever their budgets, it has one search. Workers report what they find
-and prove nothing unasked.
+An event marks the searches, jobs and workers that it concerns, and a timer marks those that time alone can
+change. `plan` looks only at what is marked:
 
-Each `plan` starts from what is true now, and not from what was ordered before:
+1. A marked search is reviewed (searches.py). That gives each of its requests a phase (search.py), and says
+   which jobs it needs and whether it claims workers. Workers report what they find and prove nothing unasked.
+2. A marked worker or job is looked at. A job that nobody needs any more is taken away, and one that does not
+   advance is queued again (placing.py).
+3. Free workers take the jobs at the heads of the lanes (backlog.py). What requests wait for goes first,
+   engineer by engineer. Checks and audits follow, and what nobody waits for needs a moment of calm.
+4. The other workers are shared among the claims (shares.py, staffing.py). If there is none, and no live run
+   is queued, they improve the open problems of the atlas (atlas.py).
 
-1. Every problem is reviewed (search.py, or plan_search.py on a network), which says what each request
-   still needs: more search, a proof, a protocol carried from another size (family.py), or a live run.
-2. Jobs that nobody needs any more are taken away. That is all it takes to stop the run of a beaten winner.
-3. The proofs and runs that requests wait for go to workers first, engineer by engineer (backlog.py). Checks
-   and audits follow, and what nobody waits for comes last, once there has been a moment of calm. A job that
-   does not advance goes to another worker (placing.py).
-4. The other workers are divided among the problems that need search (shares.py). If none does, and no live
-   run is queued, they improve the open problems of the atlas.
+Each stage can stop after any step, and the next plan goes on from there. So no plan need take long.
 
 `news` then names the requests that need nothing more. The catalog tests that again as it closes them.
 
@@ -23,77 +23,60 @@ so losing it costs time and nothing else. The ledger refuses a deposed one's epo
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
-from itertools import filterfalse, islice
-from operator import attrgetter
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from typing import TypeVar
 
-from msgspec.structs import replace
-
-from rbfoundry.api import WorkerStatus
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import (
-    AnyJob,
-    AuditJob,
-    CheckJob,
-    NetworkJob,
-    ProblemJob,
-    ProveJob,
-    Staff,
-    Stamp,
-    ThresholdJob,
-    is_background,
-)
-from rbfoundry.coordinator.backlog import Backlog
+from rbfoundry.catalog.records import AuditJob, CheckJob, ProblemJob, ProveJob, Staff, Stamp, text_digest
+from rbfoundry.coordinator.backlog import Backlog, Kind
+from rbfoundry.coordinator.family import Member
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.searches import Searches
-from rbfoundry.coordinator.seat import Seat
-from rbfoundry.coordinator.shares import divide
-from rbfoundry.coordinator.staffing import SUSPECT_LOSSES, Staffed
-from rbfoundry.coordinator.tasks import Tasks
-from rbfoundry.core.problem import ProblemId, is_on_network
+from rbfoundry.coordinator.shares import Shares
+from rbfoundry.coordinator.slices import Limit, Steps
+from rbfoundry.coordinator.staffing import Staffing
+from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
-from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Overview, Poll, SearchOrder
+from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll
 
-MEMORY_SECONDS = 4.0
-"""How far back an engineer's recent share of the workers looks."""
-MOST_SHOWN, MOST_WARNINGS = 1000, 5
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
 _SERIAL_BITS = 32
-_NO_WORKER = "no worker can take it: see `rbfoundry status`"
-_BARRED = (
-    "1 worker runs a withdrawn build and gets no work: upgrade it",
-    "{} workers run a withdrawn build and get no work: upgrade them",
-)
+
+T = TypeVar("T")
 
 
 class Scheduler:
     def __init__(self, epoch: int, now: float) -> None:
-        self.epoch = epoch
-        self.seats: dict[str, Seat] = {}
-        self.searches = Searches()
-        self.backlog = Backlog()
+        self.epoch, self._number = epoch, epoch << _SERIAL_BITS
+        self.backlog, self._shares = Backlog(), Shares()
+        self.workers = Workers(self.backlog.owners, now)
+        self.searches = Searches(self.backlog, self._shares)
+        self._staffing = Staffing(self.workers, self.searches, self._shares, self._number)
+        self.placing = Placing(
+            self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
+        )
+        self.loans = Loans(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
-        self._placing = Placing(self.seats, self.backlog, epoch << _SERIAL_BITS)
-        self._loans = Loans(self.seats, lambda job_id: self.backlog.get(job_id) is not None)
-        self._ledger: str | None = None
-        self._strays: dict[str, Seat] = {}
+        self.is_behind = False
+        """Whether the last plan left something for the next."""
+        self.strays: dict[str, WorkerRecord] = {}
         """Workers that use another ledger."""
-        self._outdated: dict[str, Seat] = {}
+        self.outdated: dict[str, WorkerRecord] = {}
         """Workers of an earlier release."""
-        self._withdrawn: frozenset[str] = frozenset()
+        self._ledger: str | None = None
         self._fenced: dict[str, int] = {}
-        self._expired: list[Stamp] = []
-        self._recent: dict[str, float] = {}
-        self._charged: Counter[str] = Counter()
-        self._number = epoch << _SERIAL_BITS
+        self._expired: dict[Stamp, None] = {}
         self._now = self._began = self._pulsed = self._staffed_at = self._pressed_at = now
         self._unspent = 0.0
         self._unsaved_since = math.inf
-        self._inherited: set[str] = set()
+        self._unheard: set[str] = set()
+        self._inherited: list[str] = []
+        """The checks that one of the workers that it has not heard from may be hours into."""
         self._planned = True
 
     @property
@@ -105,155 +88,195 @@ class Scheduler:
 
     # What goes in
 
-    def update(self, changes: Changes, now: float) -> None:
+    def update(self, changes: Changes, now: float) -> Steps[None]:
         self._advance(now)
+        was_informed, self.informed = self.informed, False
         if self._ledger is None:
-            self._loans.review(False, changes.staff.hosts, now)
-        self._ledger, self._withdrawn = changes.ledger, frozenset(changes.withdrawn)
-        self.searches.update(changes)
+            self.loans.review(False, changes.staff.hosts, now)
+        self._ledger = changes.ledger
+        if self.workers.withdrawn != frozenset(changes.withdrawn):
+            self.workers.withdrawn = frozenset(changes.withdrawn)
+            for worker in self.workers.values():
+                self._note(worker)
         self.backlog.update(changes, now)
-        for job_id in (job_id for job_id, job in changes.jobs.items() if job is None):
-            self._loans.end(job_id)
-        for stamp in changes.leases:
-            self.seats.setdefault(stamp.worker, Seat(stamp, now))
+        for job_id, job in changes.jobs.items():
+            if job is None:
+                self.loans.end(job_id)
+            elif isinstance(job, CheckJob) and not was_informed:
+                self._inherited.append(job_id)
+                self.backlog.rest(job_id, math.inf)
+        for stamp in (stamp for stamp in changes.leases if stamp.worker not in self.workers):
+            self.workers[stamp.worker] = WorkerRecord(stamp, now)
+            self.workers.watch(self.workers[stamp.worker])
+            self._unheard.add(stamp.worker)
         for stamp in changes.expired:
             self._fence(stamp)
-        if not self.informed:
-            self._began, self._inherited = now, set(self.backlog.jobs)
+        yield from self.searches.update(changes)
+        self._began = self._began if was_informed else now
         self.informed = changes.cursor.listing is None
 
-    def heard(self, poll: Poll, now: float) -> tuple[Seat | None, bool]:
-        """Returns the worker's seat, or None if it is fenced out, and whether it is worth planning again."""
+    def heard(self, poll: Poll, now: float) -> tuple[WorkerRecord | None, bool]:
+        """Returns the worker's record, or None if it is fenced out, and whether to plan at once."""
         self._advance(now)
-        stamp, seat = poll.stamp, self.seats.get(poll.stamp.worker)
+        stamp, worker = poll.stamp, self.workers.get(poll.stamp.worker)
         if self._ledger not in (None, poll.lead.ledger):  # What it saved would never arrive here.
-            self._strays[stamp.worker] = Seat(stamp, now, poll)
+            self.strays[stamp.worker] = WorkerRecord(stamp, now, poll)
             return None, False
-        if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (seat and stamp.epoch < seat.stamp.epoch):
+        if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (worker and stamp.epoch < worker.stamp.epoch):
             return None, False
-        if seat is None or seat.stamp != stamp:
-            self._strays.pop(stamp.worker, None)
-            self._outdated.pop(stamp.worker, None)
-            self.lose(stamp.worker)
-            born = seat.born if seat else -math.inf
-            if seat and seat.stamp.life != stamp.life:
-                self._note_death(seat)
-                born = now
-            seat = self.seats[stamp.worker] = Seat(stamp, now, born=born)
-        if seat.poll is None:
-            seat.number = 0
-        if seat.brought is None:
-            seat.brought = poll.shard[0]
-        was_ready = seat.is_ready(now)
-        seat.poll, seat.heard, seat.answered = poll, now, math.inf
-        seat.stalled_since = min(seat.stalled_since, now) if poll.stalled else math.inf
-        news = was_ready != seat.is_ready(now)
+        if worker is None or worker.stamp != stamp:
+            worker = self._admit(stamp, worker)
+        if (earlier := worker.poll) is None:
+            worker.number = 0
+            self._unheard.discard(worker.name)
+        if worker.brought is None:
+            worker.brought = poll.shard[0]
+        news = worker.is_ready(now) == bool(poll.stalled)
+        worker.poll, worker.heard, worker.answered = poll, now, math.inf
+        worker.stalled_since = min(worker.stalled_since, now) if poll.stalled else math.inf
         for problem_id, work in poll.work.items():
-            seat.checked += work.effort.checked
-            news |= self.searches.heard(stamp.worker, problem_id, work)
-            has_lasted = problem_id == seat.search and now - seat.since >= timing.STALL
-            if has_lasted and (search := self.searches.get(problem_id)):
-                search.losses = 0
+            worker.checked += work.effort.checked
+            news |= self.searches.heard(worker.name, problem_id, work)
+            if problem_id == worker.search and now - worker.since >= timing.STALL:
+                self.searches.active[problem_id].losses = 0
         for job_id, report in poll.jobs.items():
-            news |= self._hear_of_job(seat, job_id, report)
-        return seat, news
+            news |= self._hear_of_job(worker, job_id, report)
+        is_same = earlier and (earlier.holding, earlier.shard[0]) == (poll.holding, poll.shard[0])
+        if news or worker.jobs or not (is_same and worker.load):
+            self._note(worker)
+        self.workers.watch(worker)
+        return worker, news
+
+    def answered(self, worker: WorkerRecord, now: float) -> None:
+        """Its poll has been answered, so the next should follow at once."""
+        worker.answered = now
+        if self.workers.get(worker.name) is worker:
+            self.workers.to_visit.advance(worker.name, now + timing.LATE)
 
     def heard_outdated(self, stamp: Stamp, now: float) -> None:
-        self._outdated[stamp.worker] = Seat(stamp, now)
+        self.outdated[stamp.worker] = WorkerRecord(stamp, now)
 
-    def _note_death(self, seat: Seat) -> None:
-        if seat.lost_with:
-            self._placing.retries.died(seat.lost_with[1], seat.stamp.worker, seat.lost_with[0], self._now)
-        elif seat.lost_hosting:
-            self._placing.host_died(
-                seat.lost_hosting[1], seat, seat.lost_hosting[0], self._usable(), self._now
-            )
+    def _admit(self, stamp: Stamp, earlier: WorkerRecord | None) -> WorkerRecord:
+        self.strays.pop(stamp.worker, None)
+        self.outdated.pop(stamp.worker, None)
+        self.lose(stamp.worker)
+        born = earlier.born if earlier else -math.inf
+        if earlier and earlier.stamp.life != stamp.life:
+            born = self._now
+            if earlier.lost_with:
+                machine, jobs = earlier.lost_with
+                self.placing.retries.died(jobs, stamp.worker, machine, self._now)
+                for job_id in (job_id for job_id in jobs if self.backlog.get(job_id) is None):
+                    self.placing.retries.forget(job_id)
+            elif earlier.lost_hosting:
+                self.placing.host_died(earlier.lost_hosting[1], earlier, earlier.lost_hosting[0])
+        worker = self.workers[stamp.worker] = WorkerRecord(stamp, self._now, born=born)
+        return worker
 
-    def _hear_of_job(self, seat: Seat, job_id: str, report: JobReport) -> bool:
-        """Returns whether this has freed the seat of it. A stored job ends only when the ledger says so."""
-        if job_id not in seat.jobs or seat.jobs[job_id].handed != report.handed:
+    def _hear_of_job(self, worker: WorkerRecord, job_id: str, report: JobReport) -> bool:
+        """Returns whether this has freed the worker of it. A stored job ends only when the ledger says so."""
+        if job_id not in worker.jobs or worker.jobs[job_id].handed != report.handed:
             return False
-        job = seat.jobs[job_id].job
-        self._placing.retries.grew(job_id, report.progress.get("states", 0))
+        job = worker.jobs[job_id].job
+        if states := report.progress.get("states"):
+            self.placing.retries.grew(job_id, states)
         if report.setback:
-            self._placing.hand_back(seat, job_id, report, self._now)
-        elif not report.done and isinstance(job, ProveJob):
-            self.searches.proving(job, report)
-        elif report.done and isinstance(job, ProblemJob):
-            self.searches.finished(job, report)
-            del seat.jobs[job_id]
-        elif report.done and self.backlog.get(job_id) is None:
-            del seat.jobs[job_id]
-        return job_id not in seat.jobs
+            self.placing.hand_back(worker, job_id, report)
+            return True
+        if isinstance(job, ProblemJob):
+            self.searches.reported(job, report)
+        if report.done and isinstance(job, ProblemJob | AuditJob):
+            if self.backlog.is_open(job):
+                self.backlog.finish(job_id)
+            self.placing.take(worker, job_id)
+        return job_id not in worker.jobs
 
-    def lose(self, worker: str) -> None:
+    def lose(self, name: str) -> None:
         """The worker cannot be reached. Its lease runs on for now, but its work goes to others."""
-        if seat := self.seats.get(worker):
-            if search := self.searches.get(seat.search):
+        if worker := self.workers.get(name):
+            if worker.search and (search := self.searches.active.get(worker.search)):
                 search.losses += 1
-            if seat.poll:
-                hosted, is_large = self._loans.job_on(seat), seat.poll.shard[1] >= LARGE_SHARD_BYTES
-                seat.lost_with = (seat.machine, tuple(seat.jobs)) if hosted is None else None
-                seat.lost_hosting = (seat.machine, hosted) if hosted and is_large else None
-            seat.poll, seat.lent_to = None, None
-            self._take_work(seat)
+                self.searches.stir(search)
+            if worker.poll:
+                hosted, is_large = self.loans.job_on(worker), worker.poll.shard[1] >= LARGE_SHARD_BYTES
+                worker.lost_with = (worker.machine, tuple(worker.jobs)) if hosted is None else None
+                worker.lost_hosting = (worker.machine, hosted) if hosted and is_large else None
+            self._dismiss(worker)
 
     def lend(self, ask: BorrowHosts, now: float) -> list[str]:
         """Reserve hosts for a sharded check, and return their addresses."""
-        job = self.backlog.get(ask.job)
+        job, usable = self.backlog.get(ask.job), list(self.workers.usable.values())
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
-        self._review_loans(now)
+        self.loans.review(bool(self.searches.needed), len(usable), now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
-        hosts = self._loans.lend(ask, engineer, usable := self._usable(), now, spare)
-        if ask.most and not hosts and isinstance(job, ProveJob) and any(seat.lent_to for seat in usable):
-            self.searches.refused_hosts(job)
+        hosts = self.loans.lend(ask, engineer, usable, now, spare)
+        is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
+        if is_refused and isinstance(job, ProveJob) and (search := self._proving(job.id)):
+            search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
         return hosts
+
+    def _proving(self, job_id: str) -> Member | None:
+        """The search that still wants that proof, even if it is put off for now."""
+        search = self.searches.active.get(Member.problem_of_proof(job_id))
+        if isinstance(search, Member) and not search.is_cancelled:
+            return search if job_id in map(search.proof_id, search.candidates) else None
+        return None
 
     @property
     def hosts(self) -> int:
         """The most workers that there have been lately, which a sharded check may hope for. 0 if unknown."""
-        return 0 if self._ledger is None else self._loans.most_workers
-
-    def _review_loans(self, now: float) -> None:
-        searching = any(search.is_wanted for search in self.searches.everything())
-        self._loans.review(searching, len(self._usable()), now)
+        return 0 if self._ledger is None else self.loans.most_workers
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
-        self._expired = [stamp for stamp in self._expired if stamp not in news.expired]
+        for stamp in news.expired:
+            self._expired.pop(stamp, None)
 
     # What comes out
 
-    def plan(self, now: float) -> list[Seat]:
-        """Decide who does what. Returns the seats whose new orders should not wait for a poll to end."""
-        self._settle(now)
+    def plan(self, now: float, limit: Limit = iter) -> list[WorkerRecord]:
+        """Decide who does what. Returns the workers whose new orders should not wait for a poll to end."""
+        self._advance(now)
         if not self.informed:
             return []
-        self._planned = False
-        self._drop_the_absent()
-        self._review_loans(now)
-        usable = self._usable()
-        self._staffed_at = now if usable else self._staffed_at
-        self.searches.review(len(usable))
-        claims = self.searches.claims()
-        self.backlog.derive(self.searches.jobs())
-        for job_id in filterfalse(self.searches.may_prove, self._loans.closed_jobs()):
-            self._loans.end(job_id)
-        if self.backlog.owners or any(claim.used < timing.STRETCH_CPU for claim in claims):
-            self._pressed_at = now
+        searches, workers, placing = self.searches, self.workers, self.placing
+        # Without plans or workers nothing is found, and without the ledger nothing saved.
+        searches.clock += self._unspent if self._planned and self._is_saving and workers.ready else 0.0
+        self._unspent, self._planned, self.is_behind = 0.0, False, False
+
+        def some(steps: Iterable[T]) -> Iterator[T]:
+            end = object()
+            for step in limit(chain(steps, [end])):
+                if step is end:
+                    return
+                yield step
+            self.is_behind = True
+
+        moment = searches.moment(len(workers.usable))
+        for problem_id in chain(some(searches.with_news()), some(searches.due()), some(searches.with_news())):
+            searches.review(problem_id, moment)
+            self._staffing.advise(problem_id)
+        searching = bool(searches.needed)
+        for name in some(workers.to_visit.take(now)):
+            self._visit(workers[name])
+        yielding = self.backlog.lanes(Kind.IDLE_AUDIT) if searching or self.backlog.stored else []
+        for job_id in some(chain(self.backlog.changed.take(), *(list(lane.running) for lane in yielding))):
+            placing.review(job_id, searching, self._is_saving)
+        self._tidy()
+
         calm = now >= self._pressed_at + timing.CALM
-        self._place_jobs(usable, bool(claims), calm)
-        ready = sorted((seat for seat in usable if seat.is_ready(now)), key=attrgetter("since"))
-        size = sum(not (seat.jobs or seat.lent_to) for seat in ready)
-        if claims:  # A worker with a job or a shard searches too, if that is needed to keep half searching.
-            size = max(size, (len(ready) + (not self._placing.puts_search_off(now))) // 2)
-        has_runs = not all(map(self._placing.retries.has_failed, self.backlog.runs()))
-        improving = self.searches.improve(now) if calm and not has_runs else []
-        wanted, self._charged = divide(claims or improving, size, self._recent)
-        self._place_searches(ready, size, wanted)
-        orders: dict[ProblemId, SearchOrder | None] = {}
-        reordered = [seat for seat in self.seats.values() if seat.poll and self._reorder(seat, orders)]
-        self._planned = True
+        for steps in self.backlog.wake(now), placing.place_awaited(), placing.place_others(searching, calm):
+            deque(some(steps), 0)
+        may_improve = calm and all(map(placing.retries.has_failed, self.backlog.runs))
+        for search in chain.from_iterable(some(searches.atlas.survey(now, moment))) if may_improve else ():
+            searches.stir(search)
+        searches.improve(searches.atlas.improving() if may_improve and not searching else ())
+        deque(some(self._shares.balance(self._searchers(), now)), 0)
+        self._staffing.follow_shares()
+
+        ordered = filter(None, map(workers.get, some(workers.to_order.take())))
+        reordered = [worker for worker in ordered if self._reorder(worker)]
+        self._planned, self.is_behind = True, self.is_behind or searches.has_news
         return reordered
 
     @property
@@ -269,243 +292,98 @@ class Scheduler:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
         records, decided = self.searches.news(now)
-        staff = None if self._ledger is None else Staff(self.hosts, len(self._fit()))
+        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit))
         return Report(
             self.epoch, tuple(self._expired), records, tuple(decided), all_answers=True, staff=staff
         )
 
-    def overview(self, now: float) -> Overview:
-        present, searches = [seat for seat in self.seats.values() if seat.poll], self.searches.active.values()
-        barred, delays = len(present) - len(self._usable()), self._placing.delays(now)
-        warnings = [_BARRED[barred > 1].format(barred)] if barred else []
-        if not present:
-            warnings.append("no worker is connected, so requests queue: start one with `rbfoundry worker`")
-        warnings += self._worker_warnings(now)
-        warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
-        warnings += [
-            f"{search.losses} workers in a row died searching {_subject(search)}, so it gets only one"
-            for search in self.searches.everything()
-            if search.losses >= SUSPECT_LOSSES and search.workers
-        ]
-        listed = [
-            *((s, _doing(s, self.searches.get(s.search))) for s in present),
-            *((s, "wrong ledger") for s in self._strays.values()),
-        ]
-        listed += [(seat, "old release") for seat in self._outdated.values()]
-        networks = self.searches.networks
-        closing = [waiter.record.id for search in searches for waiter in search.needs.closing]
-        closing += [name for name in networks.requests if networks.is_closing(name)]
-        staff: dict[str, int] = {search.id: search.workers for search in searches if search.workers}
-        for name, own in networks.requests.items():
-            staff |= {f"request/{name}": count} if (count := sum(one.workers for one in own)) else {}
-        tasks = Tasks(present, self.searches, self.backlog, self._loans)
-        audits = (
-            job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job)
-        )
-        asked = {*self.backlog.jobs, *self.backlog.owners, *audits}
-        searched = [search for search in self.searches.everything() if search.is_wanted or search.workers]
-        return Overview(
-            searching=staff,
-            confirming=frozenset(islice(closing, MOST_SHOWN)),
-            running={job_id: seat.report(job_id).shown() for seat in present for job_id in seat.jobs},
-            workers=tuple(
-                WorkerStatus(s.stamp.worker, doing, s.stamp.epoch, now - s.heard, s.checked, s.address)
-                for s, doing in listed
-            ),
-            searches=len(searched),
-            jobs=len(asked | tasks.jobs.keys()),
-            barred=0 < barred == len(present),
-            warnings=tuple(warnings),
-            delays=dict(islice(self._by_problem(delays).items(), MOST_SHOWN)),
-            fit=self._fit(),
-            background=len(tasks.jobs.keys() - asked) + sum(not search.is_wanted for search in searched),
-            tasks=tasks.listed(),
-            on_shards=tasks.on_shards(),
-            subjects=tasks.subjects,
-            proving=tasks.proving(),
-        )
+    def _searchers(self) -> int:
+        """A worker with a job or a shard searches too, if that is needed to keep half of them searching."""
+        free = self.workers.count(lambda load: load.is_free)
+        if not self.searches.needed:
+            return free
+        return max(free, (self.workers.ready + (not self.placing.puts_search_off())) // 2)
 
-    def _worker_warnings(self, now: float) -> Iterator[str]:
-        if self._strays:
-            yield f"{_some(self._strays)} use another ledger and get no work: correct their --replicas"
-        if self._outdated:
-            yield f"{_some(self._outdated)} run an earlier release and get no work: upgrade them"
-        troubled: defaultdict[str, list[str]] = defaultdict(list)
-        for name, seat in self.seats.items():
-            if seat.trouble and now >= seat.stalled_since + timing.OVERDUE_POLL:
-                troubled[seat.trouble].append(name)
-        for trouble, names in troubled.items():
-            yield f"{_some(names)} get no work. Each says that {trouble}"
-
-    def _by_problem(self, delays: dict[str, str]) -> dict[str, str]:
-        """Adds the reasons for which the requests of problems are held up."""
-        staffed = bool(self._fit())
-        by_problem: dict[str, str] = {
-            search.id: f"a find of {entry.messages:,} messages is being proved, which takes long"
-            for search in self.searches.active.values()
-            if search.needs.closing and (entry := search.long_proof())
-        }
-        for job_id, why in delays.items():
-            if isinstance(job := self.backlog.get(job_id), ThresholdJob) and job_id in self.backlog.owners:
-                by_problem[job.problem.id] = f"{_named(job_id)} is held up: {why}"
-        for search in self.searches.active.values():
-            for job_id in search.needs.live.keys() & delays.keys():
-                by_problem[search.id] = f"{_named(job_id)} is held up: {delays[job_id]}"
-            if not staffed:
-                by_problem[search.id] = _NO_WORKER
-        for job_id, why in delays.items():
-            if isinstance(job := self.backlog.get(job_id), NetworkJob):
-                held = self.searches.networks.active.get(job.problem_id)
-                for name in held.waiters if held else ():
-                    by_problem[f"request/{name}"] = f"{_named(job_id)} is held up: {why}"
-        for name in () if staffed else self.searches.networks.requests:
-            by_problem[f"request/{name}"] = _NO_WORKER
-        return by_problem | delays
+    def _reorder(self, worker: WorkerRecord) -> bool:
+        """A worker that has just arrived gets no orders until a plan has seen what it arrived with."""
+        if not worker.is_seen:
+            return False
+        dropped = worker.shard * (worker.shard in self.loans.unwanted)
+        orders = Orders(self._staffing.order(worker), tuple(worker.jobs.values()), dropped)
+        if orders == worker.orders and worker.number:
+            return False
+        self._number += 1
+        worker.orders, worker.number = orders, self._number
+        return True
 
     # Time and absence
 
     def _advance(self, now: float) -> None:
         elapsed, self._now = now - self._now, now
+        self.workers.now = self.searches.now = now
         if elapsed > timing.STALL:
-            for seat in self.seats.values():
-                seat.heard += elapsed
-                seat.answered += elapsed
+            for worker in self.workers.values():
+                worker.heard += elapsed
+                worker.answered += elapsed
         else:
             self._unspent += elapsed
-
-    def _settle(self, now: float) -> None:
-        """Charge the time since the last plan to the problems and their engineers."""
-        self._advance(now)
-        seconds, self._unspent = self._unspent, 0.0
-        # Without plans or workers nothing is found, and without the ledger nothing saved.
-        if self._planned and self._is_saving and any(s.is_ready(now) for s in self._usable()):
-            self.searches.spend(seconds)
-        kept = math.exp(-seconds / MEMORY_SECONDS)
-        recent = {name: share * kept for name, share in self._recent.items() if share * kept > 1e-3}
-        for name, workers in self._charged.items():
-            recent[name] = recent.get(name, 0.0) + workers * (1 - kept)
-        self._recent = recent
 
     @property
     def _is_saving(self) -> bool:
         return self._now - self._unsaved_since < timing.STALL
 
-    def _drop_the_absent(self) -> None:
-        self._strays, self._outdated = (
-            {name: seat for name, seat in seats.items() if self._now < seat.heard + timing.SILENT}
-            for seats in (self._strays, self._outdated)
+    def _note(self, worker: WorkerRecord) -> None:
+        self.workers.changed(worker)
+        self.workers.stir(worker)
+
+    def _visit(self, worker: WorkerRecord) -> None:
+        if worker.poll and self._now > worker.heard + timing.SILENT:
+            self.lose(worker.name)
+        if self._now > worker.heard + timing.LEASE:
+            self._fence(worker.stamp)
+            self._expired[worker.stamp] = None
+            return
+        if worker.name not in self.workers.usable:
+            self._take_work(worker)
+        elif not worker.is_seen:
+            self.placing.adopt(worker)
+        worker.is_seen = worker.poll is not None
+        self.workers.changed(worker)
+        for job_id in list(worker.jobs):
+            self.placing.review(job_id, bool(self.searches.needed), self._is_saving)
+        self._staffing.review(worker)
+        self.workers.watch(worker)
+
+    def _tidy(self) -> None:
+        now = self._now
+        self.strays, self.outdated = (
+            {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
+            for workers in (self.strays, self.outdated)
         )
-        for seat in list(self.seats.values()):
-            if seat.poll and self._now - seat.heard > timing.SILENT:
-                self.lose(seat.stamp.worker)
-            if self._now - seat.heard > timing.LEASE:
-                self._fence(seat.stamp)
-                self._expired.append(seat.stamp)
-            elif seat.poll and not self._withdrawn.isdisjoint(seat.poll.builds):
-                self._take_work(seat)
+        self.loans.review(bool(self.searches.needed), len(self.workers.usable), now)
+        for job_id in self.loans.closed_jobs():
+            if not self._proving(job_id):
+                self.loans.end(job_id)
+        while self._inherited and (not self._unheard or now >= self._began + timing.SILENT):
+            self.backlog.rest(self._inherited.pop(), now)
+        self._staffed_at = now if self.workers.usable else self._staffed_at
+        self._pressed_at = now if self.backlog.owners or self._shares.young else self._pressed_at
 
     def _fence(self, stamp: Stamp) -> None:
         """Its next poll tells the worker that it needs a new lease, before it works in vain."""
         self._fenced[stamp.worker] = max(stamp.epoch, self._fenced.get(stamp.worker, 0))
-        if (seat := self.seats.get(stamp.worker)) and seat.stamp.epoch <= stamp.epoch:
-            self._take_work(seat)
-            del self.seats[stamp.worker]
+        if (worker := self.workers.get(stamp.worker)) and worker.stamp.epoch <= stamp.epoch:
+            self._dismiss(worker)
+            self._unheard.discard(worker.name)
+            self.workers.to_visit.discard(worker.name)
+            del self.workers[worker.name]
 
-    def _usable(self) -> list[Seat]:
-        return [s for s in self.seats.values() if s.poll and self._withdrawn.isdisjoint(s.poll.builds)]
+    def _dismiss(self, worker: WorkerRecord) -> None:
+        worker.poll, worker.lent_to, worker.is_seen = None, None, False
+        self.workers.changed(worker)
+        self._take_work(worker)
 
-    def _fit(self) -> frozenset[str]:
-        return frozenset(seat.stamp.worker for seat in self._usable() if not seat.trouble)
-
-    # Jobs
-
-    def _take_work(self, seat: Seat) -> None:
-        seat.search = None
-        for job_id in list(seat.jobs):
-            self._placing.take(seat, job_id)
-
-    def _place_jobs(self, usable: list[Seat], searching: bool, calm: bool) -> None:
-        running: dict[str, AnyJob] = self._placing.running(usable, searching, self._is_saving, self._now)
-        if self._now < self._began + timing.SILENT and not all(seat.poll for seat in self.seats.values()):
-            # A worker that has not found this coordinator yet may be hours into one of them.
-            inherited = (self.backlog.jobs.get(job_id) for job_id in self._inherited)
-            running |= {job.id: job for job in inherited if isinstance(job, CheckJob)}
-        self._placing.place(usable, running, searching, calm, self._now)
-
-    # Searches
-
-    def _place_searches(self, ready: list[Seat], size: int, wanted: Counter[ProblemId]) -> None:
-        """Of the seats, eldest first, `size` search. Each stays where it is, or returns to a search it holds.
-
-        A search that moves starts again from its best protocol, so its eldest goes on even beside a job.
-        """
-        searches = {search.id: search for search in self.searches.everything()}
-        eldest = {seat.search: seat for seat in reversed(ready)}
-
-        def rank(seat: Seat) -> tuple[bool, bool, bool]:
-            stays = seat.search is not None and wanted[seat.search] > 0
-            return not (stays and eldest[seat.search] is seat), bool(seat.jobs or seat.lent_to), not stays
-
-        ready = sorted(ready, key=rank)
-        for search in searches.values():
-            search.workers = wanted[search.id]
-            search.running |= search.workers > 0
-        for index, seat in enumerate(ready):
-            if index < size and seat.search is not None and wanted[seat.search] > 0:
-                wanted[seat.search] -= 1
-            else:
-                seat.search = None
-
-        def assign(seat: Seat, problem_id: ProblemId) -> None:
-            wanted[problem_id] -= 1
-            seat.search, seat.since = problem_id, self._now
-            seat.stream = (self.epoch << _SERIAL_BITS) + searches[problem_id].streams
-            searches[problem_id].streams += 1
-
-        free = [seat for seat in ready[:size] if seat.search is None] if wanted.total() else []
-        for seat in free:
-            if held := next((s for s in (seat.poll.holding if seat.poll else ()) if wanted[s] > 0), None):
-                assign(seat, held)
-        for seat, problem_id in zip(
-            [s for s in free if s.search is None], list(wanted.elements()), strict=False
-        ):
-            assign(seat, problem_id)
-
-    def _reorder(self, seat: Seat, shared: dict[ProblemId, SearchOrder | None]) -> bool:
-        order = None
-        if self.searches.get(seat.search) is None:
-            seat.search = None
-        if seat.search is not None:
-            if seat.search not in shared:
-                shared[seat.search] = self.searches.order(seat.search, self._now)
-            if common := shared[seat.search]:
-                order = replace(common, stream=seat.stream)
-        orders = Orders(order, tuple(seat.jobs.values()), seat.shard * (seat.shard in self._loans.unwanted))
-        if orders == seat.orders and seat.number:
-            return False
-        self._number += 1
-        seat.orders, seat.number = orders, self._number
-        return True
-
-
-def _some(workers: Collection[str]) -> str:
-    more = f" and {len(workers) - 3} more" if len(workers) > 3 else ""
-    return f"the workers {', '.join(sorted(workers)[:3])}{more}"
-
-
-def _named(job_id: str) -> str:
-    kind, _, rest = job_id.partition("/")
-    if not rest:
-        return f"check {job_id}"
-    return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
-
-
-def _subject(search: Staffed) -> str:
-    return search.title if is_on_network(search.id) else search.id
-
-
-def _doing(seat: Seat, search: Staffed | None) -> str:
-    tasks = [f"search {search.title}"] if search else []
-    tasks += [type(order.job).__name__.removesuffix("Job").lower() for order in seat.jobs.values()]
-    tasks += ["shard"] if seat.lent_to else []
-    return ", ".join(tasks) or "idle"
+    def _take_work(self, worker: WorkerRecord) -> None:
+        self._staffing.release(worker)
+        for job_id in list(worker.jobs):
+            self.placing.take(worker, job_id)

@@ -1,470 +1,185 @@
-"""The search of one problem, and what each of its requests still waits for. Pure; knows no worker.
+"""What every search has, whether its problem is a size or a network, and the phases of a request. Pure.
 
-A request waits for four things in turn, and `review` finds out where each stands:
-
-1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
-2. The proofs of the candidates that it is owed. It waits however long they take for one that would be its
-   only protocol, or that fits, was found in its time and needs no shards. Any other is allowed so much
-   computing, and time in the queue for a worker is none.
-3. The protocols of other sizes that might do better, each resized and proved.
-4. The live run of its winner.
+However many requests a problem has, whatever their budgets, it has one search. A request waits for one search
+for each distinct problem among its origins, and has a phase in each. Its own phase is the earliest of those.
 """
 
+import hashlib
 import math
-from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property
+from enum import IntEnum, auto
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.carrying import Carry, bounds, is_beaten
-from rbfoundry.catalog.commands import Proven
-from rbfoundry.catalog.problems import current
-from rbfoundry.catalog.records import (
-    MOST_STEPS,
-    Aim,
-    AnyJob,
-    Indexed,
-    LiveJob,
-    PolishJob,
-    ProveJob,
-    RequestRecord,
-    ResizeJob,
-    SearchRecord,
-    aim_of,
-    other_sizes,
-)
-from rbfoundry.catalog.requests import needs_live_run
-from rbfoundry.catalog.runs import live_job_id
-from rbfoundry.coordinator import stretches
-from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
-from rbfoundry.coordinator.staffing import Staffed
+from rbfoundry.api import Effort
+from rbfoundry.catalog.records import AnyJob, ProblemJob, RequestRecord, SearchRecord, aim_of, encode
+from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find
+from rbfoundry.net.messages import Advice, JobReport, PlanAdvice, SearchOrder, Work
 
-SLIGHT_GAIN = 0.05
-FAILURES_SHOWN = 5
-SHORT_LINES = 12
-"""A text that is no longer than this needs no polish, and is likely to be proved in a few milliseconds."""
+SUSPECT_LOSSES = 8
+"""A search that has lost this many workers in a row may be what kills them."""
+ADVICE_A_SECOND = 1000
+"""How many workers of one problem are told of its new finds, at most."""
 
 
-@dataclass(slots=True)
+class Phase(IntEnum):
+    LOADING = auto()
+    """The ledger has yet to say what it holds for the problem."""
+    SEARCHING = auto()
+    PROVING = auto()
+    """Its search is over. It waits for proofs, and for what other sizes or tariffs have to offer."""
+    CONFIRMING = auto()
+    """It waits only for the live run of its answer."""
+    READY = auto()
+    """The ledger is asked to close it, and tests that again."""
+
+
+class Moment(NamedTuple):
+    """What a review goes by. `attempts` says which keys need a live run.
+
+    On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
+    """
+
+    clock: float
+    version: int
+    attempts: Mapping[str, int]
+    workers: int
+    roomy: bool
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    """An open request. One whose plans the ledger has fixed waits for no search, but only for their `run`."""
+
+    record: RequestRecord
+    inherited: bool
+    """It was open before this coordinator led."""
+    joined_at: float
+    searches: list["Search[Any]"] = field(default_factory=list)
+    run: AnyJob | None = None
+
+    @property
+    def phase(self) -> Phase:
+        phases: list[Phase] = [search.waiters[self.record.id].phase for search in self.searches]
+        return min(phases, default=Phase.CONFIRMING if self.run else Phase.READY)
+
+
+@dataclass(slots=True, eq=False)
 class Waiter:
-    """An open request."""
+    """A request's part in one search."""
 
     record: RequestRecord
     began: Effort
     """The problem's effort when its own search began."""
-    searched: bool = False
+    searched: bool
     """It has needed some search, or may have under an earlier coordinator."""
-    decided_at: float | None = None
-    """When it stopped needing any."""
-    in_time: dict[Indexed, dict[int, float]] = field(default_factory=dict)
-    """The candidates that there were then, with the computing that each try of their proofs had had."""
+    phase: Phase = field(default=Phase.LOADING, kw_only=True)
 
 
-@dataclass(slots=True)
-class Carrying:
-    """Protocols of other sizes on their way here: first the job resizes them, then its texts are proved."""
-
-    job: ResizeJob
-    names: list[str]
-    digests: set[str] | None = None
-    """Of those texts, once there are any."""
+W = TypeVar("W", bound=Waiter)
 
 
-@dataclass(slots=True)
-class Kin:
-    """What the searches of a family's smaller sizes do for a problem, by limit on steps."""
-
-    covered: set[int] = field(default_factory=set)
-    """One of them has had its stretch, and this problem is as near its bound as that one."""
-    leads: dict[int, ProblemId] = field(default_factory=dict)
-    """The one that is searched in this problem's place."""
-
-
-@dataclass(slots=True)
-class Needs:
-    """What a problem's requests need now."""
-
-    searching: list[Waiter] = field(default_factory=list)
-    aims: set[int] = field(default_factory=set)
-    """Theirs."""
-    following: list[tuple[Waiter, ProblemId]] = field(default_factory=list)
-    """Those that wait for the search of another size, with its id."""
-    closing: list[Waiter] = field(default_factory=list)
-    """Those that need no more search, among them the ones that are `ready` to close."""
-    ready: list[Waiter] = field(default_factory=list)
-    closing_since: float = math.inf
-    """When the search ended for the earliest of those that are not ready."""
-    awaited: dict[str, float] = field(default_factory=dict)
-    """By digest, since when a candidate's proof has been awaited. For ever, under `--first` or `--time`."""
-    sole: set[str] = field(default_factory=set)
-    """The digests of those that would be some request's only protocol."""
-    ending: bool = False
-    """Some request is closing, or about to."""
-    live: dict[str, LiveJob] = field(default_factory=dict)
-
-
-class Search(Staffed):
-    def __init__(self, problem: Problem) -> None:
-        super().__init__(problem.id)
-        self.problem, self.family = problem, problem.family
+class Search(ABC, Generic[W]):
+    def __init__(self, problem_id: ProblemId) -> None:
+        self.id = problem_id
         self.record, self.unsaved = SearchRecord(), False
-        self.front: tuple[Proven, ...] = ()
-        self.entries: list[Indexed] = []
-        self.reserve: tuple[Indexed, ...] = ()
-        self.candidates = Candidates()
-        self._lost: dict[tuple[int, int], float] = {}
-        """The costs of finds that an earlier coordinator had, each with the seconds of search then."""
-        self.waiters: dict[str, Waiter] = {}
-        self.needs = Needs()
-        self.carrying: list[Carrying] = []
-        self.deferred: set[str] = set()
-        """The names of carries whose proofs need shards. They are left untried until a request waits."""
-        self.depths: dict[str, float] = {}
-        """The CPU time that each worker has given it, while it is active."""
-        self.polished: Counter[tuple[int, int]] = Counter()
-        """By cost, the tries that have been made at shortening its text."""
-        self.advice, self.advised_at = Advice(), -math.inf
-        self.flushed_at, self.reviewed_at = 0.0, -math.inf
-        self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
-        self.roomy = False
-        self._best: list[tuple[int, int]] = []
+        self.waiters: dict[str, W] = {}
+        self.workers = self.streams = self.losses = 0
+        self.running = False
+        """Whether its clock runs."""
+        self.advised_at = self.stirred_at = self._settled_at = -math.inf
 
     @property
-    def title(self) -> str:
-        return f"{self.family} at n={self.problem.n}"
+    @abstractmethod
+    def title(self) -> str: ...
+
+    @abstractmethod
+    def join(self, request: Request) -> None: ...
+
+    @abstractmethod
+    def searching(self) -> list[W]:
+        """The requests that need it searched."""
+
+    @abstractmethod
+    def spend(self, effort: Effort) -> None: ...
+
+    @abstractmethod
+    def heard(self, worker: str, work: Work, clock: float) -> bool:
+        """Returns whether any of the finds is news."""
+
+    @abstractmethod
+    def reported(self, job: ProblemJob, report: JobReport) -> None:
+        """One of its jobs has advanced, or is done."""
+
+    @abstractmethod
+    def review(self, moment: Moment) -> float:
+        """Bring each request's phase up to date.
+
+        Returns the seconds until the next deadline that it knows of, or infinity.
+        """
+
+    @abstractmethod
+    def jobs(self, moment: Moment) -> Iterable[tuple[AnyJob, bool]]:
+        """Each with whether its requests wait for it."""
+
+    @abstractmethod
+    def order(self, now: float) -> SearchOrder | None:
+        """For any of its workers, but for the stream."""
 
     @property
-    def is_wanted(self) -> bool:
-        return bool(self.needs.searching)
+    @abstractmethod
+    def is_timed(self) -> bool:
+        """Whether time or effort alone may change what it needs. Otherwise only news can."""
 
-    def learn(self, front: tuple[Proven, ...], record: SearchRecord | None, generation: int) -> None:
-        """`record` is the ledger's, for a problem that this coordinator has not yet worked on."""
-        self.front, self.entries = front, [proven.entry for proven in front]
-        self.record = current(record or self.record, generation)
-        if record is not None:
-            self._best = self.best()
-            self._lost = dict.fromkeys(record.unproven, record.effort.seconds)
+    @property
+    def is_over(self) -> bool:
+        return not self.waiters
+
+    def affected(self) -> Iterable["Search[Any]"]:
+        """The other searches for which it has had news since this was last called."""
+        return ()
+
+    def claim(self) -> Claim | None:
+        """A suspect search pays for its lost workers, or it would stay young and go first for ever."""
+        if not (waiters := self.searching()):
+            return None
+        used, suspect = min(map(self._used, waiters)), self.losses >= SUSPECT_LOSSES
+        engineers = frozenset(waiter.record.engineer for waiter in waiters)
+        return Claim(self.id, engineers, used + self.losses * suspect, suspect)
 
     def change(self, **fields: object) -> None:
         self.record, self.unsaved = replace(self.record, **fields), True
 
-    def spend(self, effort: Effort, failure: str = "") -> None:
-        """Idle workers search for the whole front, so their effort counts for every aim."""
-        aims = dict(self.record.aims)
-        for steps in self.needs.aims or set(aims):
-            aim = aims.get(steps, Aim())
-            seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
-            aims[steps] = replace(aim, seconds=seconds, cpu_seconds=cpu)
-        failures = (*self.record.failures, failure)[-FAILURES_SHOWN:] if failure else self.record.failures
-        self.change(effort=self.record.effort + effort, aims=aims, failures=failures)
+    def settle(self, clock: float) -> None:
+        """Count the time since this was last called. That must be done before `running` changes."""
+        if self.running and clock > self._settled_at:
+            self.spend(Effort(clock - self._settled_at))
+        self._settled_at = clock
 
-    def best_texts(self) -> list[tuple[Indexed, str]]:
-        """The front, cheapest first, if every checked candidate is proved."""
-        best: list[tuple[Indexed, str]] = []
-        texts = [(proven.entry, proven.source) for proven in self.front]
-        texts += [(one.entry, one.source) for one in self.candidates if one.checked]
-        for entry, source in sorted(texts, key=lambda text: (text[0].messages, text[0].steps, text[0].lines)):
-            if not best or entry.steps < best[-1][0].steps:
-                best.append((entry, source))
-        return best
-
-    def best(self) -> list[tuple[int, int]]:
-        return [(entry.messages, entry.steps) for entry, _ in self.best_texts()]
-
-    def source_of(self, digest: str) -> str | None:
-        """None for a text of the reserve."""
-        texts: list[Proven | Candidate] = [*self.front, *self.candidates]
-        return next((text.source for text in texts if text.entry.digest == digest), None)
-
-    @cached_property
-    def _bounds(self) -> list[tuple[int, int]]:
-        return bounds(self.problem.thresholds)
-
-    @property
-    def is_optimal(self) -> bool:
-        return all(is_beaten(*corner, self.entries) for corner in self._bounds)
-
-    @property
-    def subject(self) -> str:
-        """What its background work is cancelled with."""
-        return self.id if self.record.aims else other_sizes(self.family)
-
-    @property
-    def barren_seconds(self) -> float:
-        return self.record.effort.seconds - self.record.gained_at
-
-    def gap(self, steps: int, proven: bool = False) -> int | None:
-        """How far the cheapest protocol within that many steps is above the lower bound."""
-        front = [(entry.messages, entry.steps) for entry in self.entries] if proven else self.best()
-        best, least = _cheapest(front, steps), _cheapest(self._bounds, steps)
-        return best[0] - least[0] if best and least else None
-
-    def asked_aims(self) -> set[int]:
-        return {aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0}
-
-    def review(
-        self, now: float, untried: Sequence[Carry], kin: Kin, attempts: Mapping[str, int], roomy: bool
-    ) -> None:
-        """`untried` might still be carried here, and `attempts` says which keys need a live run.
-
-        On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
-        """
-        self.roomy = roomy
-        self._mature(kin.covered)
-        self._note_unproven()
-        self.candidates.owe(lambda *cost: cost in self._bounds)
-        needs = self.needs = Needs()
-        for waiter in self.waiters.values():
-            question = waiter.record.question
-            admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
-            winner = admitted[0] if admitted else None
-            carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
-            if (left := max(self._search_left(waiter), again := self._search_again(question, winner))) > 0:
-                self._keep_searching(waiter, left, None if again else kin.leads.get(aim_of(question)))
-            else:
-                needs.closing.append(waiter)
-            needs.ending |= left <= timing.HEAD_START
-            proofs = [] if left > 0 else self._proofs_awaited(waiter, winner, now)
-            self._note_awaited(waiter, winner, proofs, now)
-            runs = list(self.runs(winner, attempts)) if winner and needs_live_run(question) else []
-            if winner and runs and left <= roomy * timing.HEAD_START:
-                coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
-                if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
-                    coming = []  # They may not come in time, and then this run is the one that counts.
-                rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
-                own = winner.entry.messages, winner.entry.steps
-                if not any(rival < own and question.in_time(rival[1]) for rival in rivals):
-                    needs.live |= {job.id: job for job in runs}
-            if left <= 0 and not (proofs or carries or runs):
-                needs.ready.append(waiter)
-            elif waiter.decided_at is not None:
-                needs.closing_since = min(needs.closing_since, waiter.decided_at)
-
-    def _note_unproven(self) -> None:
-        """The effort that led to a find is saved, so the find's cost is too, in case the text is lost."""
-        known = [*self.entries, *(one.entry for one in self.candidates)]
-        longest = max([timing.PATIENCE, *(w.record.question.seconds or 0 for w in self.waiters.values())])
-        self._lost = {
-            cost: lost_at
-            for cost, lost_at in self._lost.items()
-            if self.record.effort.seconds < lost_at + longest and not is_beaten(*cost, known)
-        }
-        costs = {*self._lost, *((one.entry.messages, one.entry.steps) for one in self.candidates)}
-        unproven = tuple(cost for cost in sorted(costs) if not is_beaten(*cost, self.entries))
-        if unproven != self.record.unproven:
-            self.change(unproven=unproven)
-
-    def _search_again(self, question: Question, winner: Proven | None) -> float:
-        """The seconds left in which to find again what was lost with a coordinator and a worker."""
-        if question.seconds == 0 or not any(question.admits(*cost) for cost in self._lost):
-            return 0.0
-        if winner is None:
-            return math.inf
-        lost_at = max(at for cost, at in self._lost.items() if question.admits(*cost))
-        again = 0.0 if question.first else question.seconds or timing.LONG_STRETCH
-        return max(0.0, lost_at + again - self.record.effort.seconds)
-
-    def _keep_searching(self, waiter: Waiter, left: float, lead: ProblemId | None) -> None:
-        needs, question = self.needs, waiter.record.question
-        waiter.searched, waiter.decided_at = True, None
-        if lead and question.seconds is None and left < math.inf:
-            needs.following.append((waiter, lead))
-            return
-        needs.searching.append(waiter)
-        needs.aims.add(aim_of(question))
-        if question.first or left == math.inf or left <= self.roomy * timing.HEAD_START:
-            self.candidates.owe(question.admits)
-
-    def _note_awaited(self, waiter: Waiter, winner: Proven | None, proofs: list[Indexed], now: float) -> None:
-        needs, question = self.needs, waiter.record.question
-        since = now if waiter.decided_at is None else waiter.decided_at
-        fitting = (
-            one.entry for one in self.candidates if question.admits(one.entry.messages, one.entry.steps)
-        )
-        sole = [entry.digest for entry in fitting] if winner is None else []
-        needs.sole.update(sole)
-        since = -math.inf if question.first or question.seconds is not None else since
-        for digest in (*sole, *(entry.digest for entry in proofs)):
-            needs.awaited[digest] = min(needs.awaited.get(digest, math.inf), since)
-
-    def hold_back(self, closing_since: float, now: float) -> None:
-        """Put off the proofs that would keep the family's earliest closing request from closing.
-
-        A gain at any size must be carried to it, proved there and run, and on many workers the next gain
-        comes sooner than that. A held find is not in the ledger, so no answer is dearer than the ledger's.
-        """
-        needs = self.needs
-        for one in self.candidates:
-            entry, since = one.entry, needs.awaited.get(one.entry.digest, math.inf)
-            slight = bool(self.entries) and entry.messages >= (1 - SLIGHT_GAIN) * self.entries[0].messages
-            goes_on = (
-                closing_since == math.inf
-                or not one.owed
-                or one.carried
-                or one.saved_at is not None
-                or (entry.messages, entry.steps) in self._bounds
-                or since <= closing_since + timing.TOGETHER
-                or (since < math.inf and not slight)
-                or (one.started and entry.digest in needs.sole)
-            )
-            if one.held_since is None and not goes_on:
-                one.held_since = now
-            one.held = not goes_on and one.held_since is not None and now < one.held_since + timing.HELD
-            one.started &= not one.held
-
-    def _search_left(self, waiter: Waiter) -> float:
-        """The seconds for which it should still be searched: 0 for none, and infinite if nobody can tell."""
+    def _used(self, waiter: W) -> float:
+        """The CPU time that has gone into what a request waits for."""
         question = waiter.record.question
-        met = any(question.admits(*point) for point in self._best)
-        if question.seconds == 0 or (met and (question.first or self._is_optimal_for(question))):
-            return 0.0
-        if question.seconds is not None:
-            own = self.record.effort - waiter.began
-            tried = own.cpu_seconds >= min(question.seconds, 1.0) * timing.TIMED_CPU
-            return max(question.seconds - own.seconds, 0.0 if tried else timing.PULSE)
-        aim = self.record.aims.get(steps := aim_of(question), Aim())
-        if aim.is_over(question.most_messages, met):
-            return 0.0
-        if met and (cheapest := _cheapest(self._best, steps)):
-            # A first protocol may only just meet a loose budget, and starved workers stand at it for long.
-            deep = replace(aim, seconds=min(aim.seconds, max(self.depths.values(), default=0.0)))
-            tight = stretches.left(deep, stretches.for_budget(cheapest[0], question.most_messages))
-            return min(stretches.left(aim, self._stretch(steps, aim)), tight)
-        return math.inf
+        if question.seconds is None and (aim := self.record.aims.get(aim_of(question))):
+            return aim.cpu_seconds
+        return max(0.0, self.record.effort.cpu_seconds - waiter.began.cpu_seconds)
 
-    def _stretch(self, steps: int, aim: Aim) -> float:
-        best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
-        return stretches.for_problem(aim, best[0], least[0], self.roomy) if best and least else math.inf
+    def _time_left(self, waiter: W, seconds: float) -> float:
+        """Of the time that a request has asked for."""
+        own = self.record.effort - waiter.began
+        tried = own.cpu_seconds >= min(seconds, 1.0) * timing.TIMED_CPU
+        return max(seconds - own.seconds, 0.0 if tried else timing.PULSE)
 
-    def _is_optimal_for(self, question: Question) -> bool:
-        return all(corner in self._best for corner in self._bounds if question.admits(*corner))
+    def _order(self, problem: Problem, advice: Advice | PlanAdvice, *name: str) -> SearchOrder:
+        """The id outlasts a coordinator, so workers keep their progress.
 
-    def _proofs_awaited(self, waiter: Waiter, winner: Proven | None, now: float) -> list[Indexed]:
-        question = waiter.record.question
-        if question.seconds == 0 or (question.first and winner):
-            return []
-        if waiter.decided_at is None:
-            waiter.decided_at, waiter.in_time = now, {one.entry: dict(one.tries) for one in self.candidates}
-            if waiter.searched and not question.first:
-                self.candidates.owe()
-        if not self.candidates:
-            return []
-        if winner is None:
-            self.candidates.owe(question.admits)
-        present = {one.entry for one in self.candidates}
-        replaced = [
-            entry
-            for entry in waiter.in_time.keys() - present
-            if entry.digest not in self.candidates.rejected
-            and not is_beaten(entry.messages, entry.steps, self.entries)
-        ]
-        in_line = {one.entry for one in self.candidates.in_line(self.roomy)}
-        waited = now - waiter.decided_at
-
-        def is_awaited(one: Candidate) -> bool:
-            entry = one.entry
-            fits = question.admits(entry.messages, entry.steps)
-            if winner is None and fits:
-                waiter.in_time.setdefault(entry, dict(one.tries))
-                return True
-            grace = self._grace(question, entry, winner)
-            if entry not in waiter.in_time and not any(
-                is_beaten(old.messages, old.steps, [entry]) for old in replaced
-            ):  # It came after the request's time was up.
-                slight = winner is not None and _gain(entry, winner) <= SLIGHT_GAIN
-                return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
-            has_turn = one.checked or one.carried or one.held or entry in in_line
-            is_due = fits and waiter.searched and not one.large
-            return has_turn and (is_due or one.computed_since(waiter.in_time.get(entry, {})) < grace)
-
-        return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
-
-    def _grace(self, question: Question, entry: Indexed, winner: Proven | None) -> float:
-        """The computing that a proof is allowed, if the request does not wait for its end."""
-        if winner is None:
-            return timing.SLIGHT_GRACE
-        if not question.admits(entry.messages, entry.steps):
-            return 0.0
-        if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
-            return timing.GAIN_GRACE
-        return min(timing.SLIGHT_GRACE * max(1.0, _gain(entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE)
-
-    def proof_id(self, find: Candidate) -> str:
-        return f"prove/{self.id}/{find.entry.digest}"
-
-    def is_passed_over(self, job: AnyJob) -> bool:
-        """Whether it is a proof that has had its allowance. It must not use up its engineer's turns."""
-        if not (self.needs.closing and isinstance(job, ProveJob)) or job.local:
-            return False
-        slow = (one for one in self.candidates if one.computed >= SLOW_SECONDS)
-        return any(one.source == job.source and one.entry.digest not in self.needs.awaited for one in slow)
-
-    def long_proof(self) -> Indexed | None:
-        """A candidate whose proof keeps requests waiting for longer than is usual."""
-        awaited = (one for one in self.candidates if one.carried or one.entry.digest in self.needs.awaited)
-        return next((one.entry for one in awaited if one.computed > timing.GAIN_GRACE), None)
-
-    def to_polish(self) -> Iterator[PolishJob]:
-        """Nobody waits for these. They stop before an answer, since a new text would need a new live run."""
-        wanted = self.record.aims and self.roomy and not self.needs.ending
-        texts = self.best_texts() if wanted else []
-        if self.waiters:  # The search needs the workers, so only what would win now is worth one.
-            questions = [waiter.record.question for waiter in self.waiters.values()]
-            winners = {next((point for point in self._best if one.admits(*point)), None) for one in questions}
-            texts = [text for text in texts if (text[0].messages, text[0].steps) in winners]
-        for entry, source in texts:
-            tries = self.polished[entry.messages, entry.steps]
-            if entry.lines > SHORT_LINES and tries < len(timing.POLISH):
-                job_id = f"polish/{self.id}/{entry.digest}/{tries}"
-                yield PolishJob(job_id, source, self.problem, timing.POLISH[tries])
-
-    def finish_polish(self, job: PolishJob, finds: Sequence[Find]) -> None:
-        for entry in [entry for entry, source in self.best_texts() if source == job.source]:
-            cost = entry.messages, entry.steps
-            self.polished[cost] += 1
-            for find in finds:
-                grown = entry.grown and (find.messages, find.steps) == cost
-                self.candidates.add(replace(find, grown=grown), self.entries)
-
-    def runs(self, winner: Proven, attempts: Mapping[str, int]) -> Iterator[LiveJob]:
-        for key, model in zip(winner.keys, self.problem.thresholds, strict=True):
-            if attempt := attempts.get(key, 1):
-                yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
-
-    def _mature(self, covered: set[int]) -> None:
-        """Note any gain, and which aims have had enough."""
-        before, self._best = self._best, self.best()
-        if gains := [point for point in self._best if not any(_beats(old, point) for old in before)]:
-            self.change(gained_at=self.record.effort.seconds)
-            self.rest_until, self.round_end = -math.inf, timing.FIRST_ROUND
-        aims = dict(self.record.aims)
-        for steps in {*aims, *self.asked_aims()}:
-            aim = aims.get(steps, Aim())
-            cheapest = _cheapest(self._best, steps)
-            if cheapest in gains:
-                aim = replace(aim, gained_at=aim.cpu_seconds)
-            if cheapest and aim.found_at is None:
-                aim = replace(aim, found_at=aim.seconds)
-            optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
-            improved = steps in covered or not stretches.left(aim, self._stretch(steps, aim))
-            aims[steps] = stretches.matured(aim, cheapest and cheapest[0], optimal, improved)
-        if aims != self.record.aims:
-            self.change(aims=aims)
-
-
-def _gain(entry: Indexed, winner: Proven) -> float:
-    return 1 - entry.messages / max(1, winner.entry.messages)
-
-
-def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:
-    return next((point for point in front if steps == MOST_STEPS or point[1] <= steps), None)
-
-
-def _beats(one: tuple[int, int], other: tuple[int, int]) -> bool:
-    return one[0] <= other[0] and one[1] <= other[1]
+        It changes with the generation, so that they forget what they built on a doubted protocol.
+        """
+        seeds = (waiter.record.question.seed for waiter in self.searching())
+        seed = next((seed for seed in seeds if seed is not None), None)
+        identity = encode((self.id, *name, seed, self.record.generation))
+        return SearchOrder(int.from_bytes(hashlib.sha256(identity).digest()[:7]), problem, seed, 0, advice)

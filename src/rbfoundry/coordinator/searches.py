@@ -1,393 +1,309 @@
-"""This coordinator's searches: of the problems with open requests, and of the families lately asked for.
+"""This coordinator's open requests and searches, and which of them must be looked at. Pure; knows no worker.
 
-Pure; knows no worker. It turns the catalog's changes and the workers' finds into claims for workers, jobs to
-be done, and news for the ledger. Its clock stands still while nothing could be found or saved.
+A search is reviewed when it has news, and now and then while time or effort can change what it needs. One
+that only waits in line costs nothing. A review turns its needs into jobs and a claim for workers.
+The clock of searches stands still while nothing could be found or saved.
 """
 
-import hashlib
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import chain, filterfalse, islice
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import Any
 
-from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.problems import RECENT_FAMILIES
-from rbfoundry.catalog.records import (
-    AnyJob,
-    NetworkJob,
-    PolishJob,
-    ProblemJob,
-    ProveJob,
-    RequestRecord,
-    ResizeJob,
-    SearchRecord,
-    aim_of,
-    encode,
-    task_id,
-    text_digest,
-)
-from rbfoundry.coordinator.family import Family
-from rbfoundry.coordinator.networks import Networks
-from rbfoundry.coordinator.search import Needs, Search, Waiter
-from rbfoundry.coordinator.shares import Claim
-from rbfoundry.coordinator.staffing import Staffed
+from rbfoundry.catalog.records import NetworkJob, ProblemJob, RequestRecord, SearchRecord
+from rbfoundry.catalog.runs import live_job_id
+from rbfoundry.coordinator.atlas import Atlas
+from rbfoundry.coordinator.backlog import Backlog, Want
+from rbfoundry.coordinator.plan_search import PlanSearch
+from rbfoundry.coordinator.queues import KeyedQueue
+from rbfoundry.coordinator.search import SUSPECT_LOSSES, Moment, Phase, Request, Search
+from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.coordinator.slices import Steps
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
-"""Problems, and requests to close, in one command."""
-MOST_ON_NETWORKS = 4
-"""Requests on networks to close in one command. Each may have 16 problems."""
+"""Problems in one command, each counted once for every request that it is to close."""
 MOST_WANTED = 64
-MOST_IMPROVED = 16
-"""Problems that idle workers search at a time."""
-MOST_REVIEWED = 128
-"""Problems in one plan, besides those that have workers."""
 ROOMY_WORKERS = 8
 """With fewer for each problem, longer searches and early live runs would hold up the runs that count."""
-_IDLE = frozenset([""])
+SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8
+"""Without news, searches are reviewed at this rate in all. One that has lately had news pauses for no more
+than this share of the time since."""
+IDLE_CPU = 1e3
+"""What a search that nobody waits for counts as having used."""
 
 
 class Searches:
-    def __init__(self) -> None:
-        self.clock = 0.0
-        self.version = self._generation = 0
-        self.attempts: dict[str, int] = {}
-        self.active: dict[ProblemId, Search] = {}
-        """The threshold searches that have requests, workers or candidates."""
-        self.networks = Networks()
-        self.effort_is_due = self._listing = False
+    def __init__(self, backlog: Backlog, shares: Shares) -> None:
+        self.now = self.clock = 0.0
+        self.atlas = Atlas()
+        self.requests: dict[str, Request] = {}
+        self.active: dict[ProblemId, Search[Any]] = {}
+        """Those that have requests, workers, candidates or jobs."""
+        self.needed: set[ProblemId] = set()
+        """Those that a request needs searched."""
+        self.effort_is_due = False
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
-        self._families: dict[FamilyId, Family] = {}
-        self._recent: dict[FamilyId, None] = {}
-        self._search_of: dict[str, Search] = {}
-        self._unsaved: dict[ProblemId, Search] = {}
-        self._named: dict[str, float] = {}
-        """For a request that the ledger was told to close, when it may be told again."""
-        self._cancelled: set[str] = set()
-        """The ids of background work that is not to be done."""
-        self._improving: list[Search] = []
-        self._improved_at = -math.inf
+        self._backlog, self._shares = backlog, shares
+        self._version = self._generation = 0
+        self._is_listing = False
+        self._attempts: dict[str, int] = {}
+        self._awaited: set[ProblemId] = set()
+        self._improving: list[ProblemId] = []
+        self._unloaded: dict[ProblemId, None] = {}
+        self._unsaved: dict[ProblemId, Search[Any]] = {}
+        self._confirming: dict[str, set[str]] = {}
+        """By the id of a live run, the requests whose plans are in it."""
+        self._load: Counter[str] = Counter()
+        self._loading: dict[ProblemId, set[str]] = {}
+        """How many searches with jobs each engineer waits for, and the engineers of each of those."""
+        self._stirred, self._timers = KeyedQueue[ProblemId](), KeyedQueue[ProblemId]()
+        self._ready = KeyedQueue[str]()
+        """For a request that needs nothing more, when the ledger is next asked to close it."""
+        self._stirs: dict[str, int] = {}
+        """Each engineer's last place among the searches that have news."""
 
     # What goes in
 
-    def update(self, changes: Changes) -> None:
-        self.version = changes.cursor.version
-        if changes.fresh:
-            for request_id in list(self._search_of):
-                self._leave(request_id)
-            self._cancelled.clear()
-            self._recent = dict.fromkeys(reversed(changes.recent)) | self._recent
-            self._families |= {name: Family(name) for name in self._recent.keys() - self._families.keys()}
-        if changes.fresh or changes.generation != self._generation:
-            self._generation = changes.generation
-            self._families = {name: self._reloaded(family) for name, family in self._families.items()}
-        self.attempts |= changes.attempts
-        for name, is_cancelled in changes.cancelled.items():
-            (self._cancelled.add if is_cancelled else self._cancelled.discard)(name)
-            self._improved_at = -math.inf
-        inherited, self._listing = changes.fresh or self._listing, changes.cursor.listing is not None
-        self.networks.update(changes, inherited)
+    def update(self, changes: Changes) -> Steps[None]:
+        """The backlog must have had these changes. No review may come between the steps."""
+        self._version = changes.cursor.version
+        for request_id in list(self.requests) if changes.fresh else ():
+            self._leave(request_id)
+            yield
+        is_doubted = changes.fresh or changes.generation != self._generation
+        self._generation = changes.generation
+        self.atlas.update(changes, is_doubted)
+        for search in self.active.values() if is_doubted or changes.cancelled else ():
+            if is_doubted and isinstance(search, PlanSearch):
+                search.doubt()
+                self._unloaded[search.id] = None
+            if is_doubted or not search.waiters:
+                self.stir(search)
+        inherited, self._is_listing = changes.fresh or self._is_listing, changes.cursor.listing is not None
         for record in changes.requests.values():
-            if record.closed:
+            if record.id in self.requests and record != self.requests[record.id].record:
                 self._leave(record.id)
-            elif not record.origins:
-                self._join(record, inherited)
-        for problem_id, state in changes.problems.items():
-            family = self._families.get((problem := Problem.named(problem_id)).family)
-            if family and (family.loaded or family.name in changes.families):
-                search = family.search(problem)
-                known = search.unsaved or search.record.effort.seconds > state.record.effort.seconds
-                search.learn(state.front, None if family.loaded or known else state.record, self._generation)
-                search.reserve = state.reserve
-                family.front_changed()
-                self._stir(family)
-        for family in filter(None, map(self._families.get, changes.families)):
-            family.loaded = True
-            self._stir(family)
-        for search in self.active.values() if changes.attempts else ():
-            search.reviewed_at = -math.inf if search.needs.live else search.reviewed_at
+            if not (record.closed or record.id in self.requests):
+                self._join(Request(record, inherited, self.clock))
+            yield
+        for searches in self.atlas.learn(changes):
+            self._stir_active(search.id for search in searches)
+            yield
+        for problem_id, state in changes.plans.items():
+            if isinstance(known := self.active.get(problem_id), PlanSearch):
+                known.learn(state, self._generation)
+                self._unloaded.pop(problem_id, None)
+                self.stir(known)
+        for key, attempt in changes.attempts.items():
+            if self._attempts.get(key, 1) != attempt:
+                self._attempts[key] = attempt
+                self._stir_active(map(ProblemId, self._backlog.sources(live_job_id(key))))
+        for job_id in changes.jobs.keys() & self._confirming.keys():
+            for request_id in sorted(self._confirming[job_id]):
+                self._await_run(self.requests[request_id], job_id)
 
-    def _reloaded(self, family: Family) -> Family:
-        """Any of its protocols may have gone."""
-        family.loaded = False
-        for search in family.searches.values():
-            search.learn((), None, self._generation)
-            search.candidates.reconsider()
-            search.needs, search.carrying, search.reserve = Needs(), [], ()
-        family.front_changed()
-        return family
-
-    def _join(self, record: RequestRecord, inherited: bool) -> None:
-        if record.id in self._search_of:
+    def _join(self, request: Request) -> None:
+        record = request.record
+        self.requests[record.id] = request
+        if run := _run_of(record):
+            self._confirming.setdefault(run, set()).add(record.id)
+            self._await_run(request, run)
             return
-        family = self._family_of(problem := record.question.problem())
-        self._recent.pop(family.name, None)
-        self._recent[family.name] = None
-        if len(self._recent) > RECENT_FAMILIES:
-            self._forget(next(iter(self._recent)))
-        search = self._search_of[record.id] = self.active[problem.id] = family.search(problem)
-        # The ledger's copy of the effort is a pulse old, which must not shorten a request's own time.
-        began = record.searched if inherited or not family.loaded else search.record.effort
-        search.waiters[record.id] = Waiter(record, began - record.effort, searched=inherited)
-        search.reviewed_at, search.rest_until = -math.inf, -math.inf
-        search.flushed_at = search.flushed_at if search.running else self.clock
+        for problem_id in record.origins.by_problem() if record.origins else [record.question.problem().id]:
+            request.searches.append(search := self._search(problem_id))
+            search.settle(self.clock)
+            search.join(request)
+            self._awaited.add(problem_id)
+            self.stir(search)
+        if not record.origins:
+            self.atlas.note_asked(record.question.problem().family, self.active)
 
-    def _family_of(self, problem: Problem) -> Family:
-        if (name := problem.family) not in self._families:
-            self._families[name] = Family(name)
-        return self._families[name]
+    def _await_run(self, request: Request, job_id: str) -> None:
+        request.run, record = self._backlog.stored.get(job_id), request.record
+        self._backlog.want(
+            f"request/{record.id}", [Want(request.run, record.engineer, True)] if request.run else ()
+        )
+        if request.run is None:
+            self._ready.put(record.id, self.now)
 
     def _leave(self, request_id: str) -> None:
-        self._named.pop(request_id, None)
-        if search := self._search_of.pop(request_id, None):
+        request = self.requests.pop(request_id)
+        self._ready.discard(request_id)
+        if run := _run_of(request.record):
+            self._backlog.want(f"request/{request_id}", ())
+            self._confirming[run].remove(request_id)
+            if not self._confirming[run]:
+                del self._confirming[run]
+        for search in request.searches:
+            search.settle(self.clock)
             del search.waiters[request_id]
-            search.reviewed_at = -math.inf
+            self.stir(search)
+            if not search.waiters:
+                self._awaited.remove(search.id)
 
-    def _forget(self, name: FamilyId) -> None:
-        self._recent.pop(name, None)
-        if (family := self._families.get(name)) and not any(
-            c.id in self.active for c in family.searches.values()
-        ):
-            del self._families[name]
+    def _search(self, problem_id: ProblemId) -> Search[Any]:
+        if problem_id not in self.active:
+            if is_on_network(problem_id):
+                self._unloaded[problem_id] = None
+                self.stir(PlanSearch(problem_id))
+            else:
+                self.stir(self.atlas.search(Problem.named(problem_id)))
+        return self.active[problem_id]
 
-    def _stir(self, family: Family) -> None:
-        for search in family.searches.values():
-            search.reviewed_at = -math.inf
-        self._improved_at = -math.inf
+    def stir(self, search: Search[Any]) -> None:
+        """It has news. Engineers take turns, so nobody waits for the review of another's flood."""
+        self.active[search.id], search.stirred_at = search, self.now
+        if search.id not in self._stirred.ranks:
+            if not self._stirred:
+                self._stirs.clear()
+            name = next((waiter.record.engineer for waiter in reversed(search.waiters.values())), "")
+            self._stirs[name] = max(
+                self._stirs.get(name, 0) + 1, self._stirred.lowest if self._stirred else 0
+            )
+            self._stirred.put(search.id, self._stirs[name])
+
+    def _stir_active(self, problem_ids: Iterable[ProblemId]) -> None:
+        for search in filter(None, map(self.active.get, problem_ids)):
+            self.stir(search)
 
     def heard(self, worker: str, problem_id: ProblemId, work: Work) -> bool:
         """Returns whether a worker has brought news.
 
         It says nothing twice, so its finds are kept even before the ledger has told of their problem.
         """
-        if is_on_network(problem_id):
-            return self.networks.heard(problem_id, work, self.clock)
-        family = self._family_of(problem := Problem.named(problem_id))
-        search = self.active[problem_id] = family.search(problem)
-        search.depths[worker] = search.depths.get(worker, 0.0) + work.effort.cpu_seconds
-        if family.loaded:
-            search.spend(work.effort, work.last_failure)
-        news = sum(search.candidates.add(find, search.entries) for find in work.finds)
-        search.reviewed_at = -math.inf if news else search.reviewed_at
-        self.effort_is_due |= news > 0 and any(w.record.question.first for w in search.needs.searching)
-        return news > 0
+        search = self._search(problem_id)
+        if is_news := search.heard(worker, work, self.clock):
+            self.stir(search)
+            self.effort_is_due |= any(waiter.record.question.first for waiter in search.searching())
+        else:
+            self._review_soon(search)
+        return is_news
 
-    def proving(self, job: ProveJob, report: JobReport) -> None:
-        if search := self.active.get(job.problem.id):
-            search.candidates.advance(
-                text_digest(job.source), report.computed, report.handed, report.phase == "sharded"
-            )
-
-    def refused_hosts(self, job: ProveJob) -> None:
-        if search := self.active.get(job.problem.id):
-            search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
-
-    def finished(self, job: ProblemJob, report: JobReport) -> None:
-        if isinstance(job, NetworkJob):
-            self.networks.finished(job, report)
-        elif search := self.active.get(job.problem.id):
-            search.reviewed_at = -math.inf
-            if isinstance(job, ResizeJob):
-                self._families[search.family].resized(search, job, report.finds)
-                self._improved_at = -math.inf  # More may be waiting than one job takes.
-            elif isinstance(job, PolishJob):
-                search.finish_polish(job, report.finds)
-            elif job.local and report.undecided:
-                self._families[search.family].too_large(search, text_digest(job.source))
+    def reported(self, job: ProblemJob, report: JobReport) -> None:
+        if search := self.active.get(job.problem_id if isinstance(job, NetworkJob) else job.problem.id):
+            search.reported(job, report)
+            if report.done:
+                self.stir(search)
             else:
-                search.candidates.saved(text_digest(job.source), report.version)
+                self._review_soon(search)
 
-    def spend(self, seconds: float) -> None:
-        self.clock += seconds
-        self.networks.spend(seconds)
-        for search in self.active.values():
-            if search.running:
-                search.spend(Effort(seconds))
+    def staff(self, problem_id: ProblemId, workers: int) -> None:
+        if (search := self.active.get(problem_id)) and search.workers != workers:
+            search.settle(self.clock)
+            if not search.running:
+                self.stir(search)
+            search.workers, search.running = workers, search.running or workers > 0
+            self._review_soon(search)
+
+    def improve(self, searches: Iterable[Search[Any]]) -> None:
+        """Claim workers for these in place of the last ones, although no request needs them."""
+        chosen = {search.id: search for search in searches}
+        earlier, self._improving = self._improving, list(chosen)
+        for problem_id in (one for one in earlier if one not in chosen and one not in self.needed):
+            self._shares.put(problem_id, None)
+            self._stir_active([problem_id])
+        for search in (search for search in chosen.values() if search.id not in earlier):
+            self.stir(search)
+            self._claim(search)
+
+    # Reviews
+
+    @property
+    def has_news(self) -> bool:
+        return bool(self._stirred) or (bool(self._timers) and self._timers.lowest <= self.now)
+
+    def with_news(self) -> Iterator[ProblemId]:
+        return self._stirred.take()
+
+    def due(self) -> Iterator[ProblemId]:
+        return self._timers.take(self.now)
+
+    def moment(self, workers: int) -> Moment:
+        roomy = ROOMY_WORKERS * (len(self._awaited) - 1) < workers
+        return Moment(self.clock, self._version, self._attempts, workers, roomy)
+
+    def review(self, problem_id: ProblemId, moment: Moment) -> None:
+        search = self.active[problem_id]
+        self._timers.put(problem_id, self.now + timing.STALL)  # In case this raises.
+        search.settle(self.clock)
+        left, wants = search.review(moment), self._wants(search, moment)
+        self._backlog.want(problem_id, wants)
+        self._claim(search)
+        self._stir_active(other.id for other in search.affected())
+        for request_id, waiter in search.waiters.items():
+            is_new = waiter.phase is Phase.READY and request_id not in self._ready.ranks
+            if is_new and self.requests[request_id].phase is Phase.READY:
+                self._ready.put(request_id, self.now)
+        if search.unsaved:
+            self._unsaved[problem_id] = search
+        self._timers.discard(problem_id)
+        if search.is_over and not wants and problem_id not in self._improving:
+            del self.active[problem_id]
+            self._unloaded.pop(problem_id, None)
+            self._stirred.discard(problem_id)
+            self.atlas.note_over(search, self.active)
+        elif search.is_timed:
+            self._review_soon(search, left)
+
+    def _review_soon(self, search: Search[Any], left: float = math.inf) -> None:
+        pause = min(left, len(self._timers) / REVIEWS_A_SECOND, (self.now - search.stirred_at) * PAUSE_SHARE)
+        pause = max(pause, SHORTEST_PAUSE, len(search.waiters) / REVIEWS_A_SECOND)
+        self._timers.advance(search.id, self.now + pause)
+
+    def _wants(self, search: Search[Any], moment: Moment) -> list[Want]:
+        """Its jobs take the turns of that one of its engineers who waits for the fewest others."""
+        jobs, waiters = list(search.jobs(moment)), search.waiters.values()
+        for name in self._loading.pop(search.id, ()):
+            self._load[name] -= 1
+        if not (jobs and waiters):
+            return [Want(job) for job, _ in jobs]
+        engineers = self._loading[search.id] = {waiter.record.engineer for waiter in waiters}
+        self._load.update(engineers)
+        owner = min(engineers, key=lambda name: (self._load[name], name))
+        closing = any(waiter.phase > Phase.SEARCHING for waiter in waiters)
+        return [Want(job, owner, closing) if is_awaited else Want(job) for job, is_awaited in jobs]
+
+    def _claim(self, search: Search[Any]) -> None:
+        claim = search.claim()
+        (self.needed.add if claim else self.needed.discard)(search.id)
+        if claim is None and search.id in self._improving:
+            claim = Claim(search.id, frozenset([""]), IDLE_CPU, search.losses >= SUSPECT_LOSSES)
+        self._shares.put(search.id, claim)
 
     # What comes out
 
-    def get(self, problem_id: ProblemId | None) -> Staffed | None:
-        return (
-            None
-            if problem_id is None
-            else self.active.get(problem_id) or self.networks.active.get(problem_id)
-        )
+    def wanted(self) -> tuple[tuple[FamilyId, ...], tuple[ProblemId, ...]]:
+        """The families, and the problems on networks, to ask the ledger about. The latest go first."""
+        families, problems = reversed(self.atlas.unloaded), reversed(self._unloaded)
+        return tuple(islice(families, MOST_WANTED)), tuple(islice(problems, MOST_WANTED))
 
-    def everything(self) -> list[Staffed]:
-        return [*self.active.values(), *self.networks.active.values()]
+    def order(self, problem_id: ProblemId) -> SearchOrder | None:
+        return self.active[problem_id].order(self.now) if problem_id in self.active else None
 
-    def wanted(self) -> tuple[FamilyId, ...]:
-        """The families to ask the ledger about, latest first."""
-        missing = (name for name in reversed(self._families) if not self._families[name].loaded)
-        return tuple(islice(missing, MOST_WANTED))
-
-    def review(self, workers: int) -> None:
-        """Bring the problems' needs up to date.
-
-        With thousands open, those with news go first, the newest of them before the rest.
-        """
-        self.networks.review(self.clock, self.version)
-        waited_for = len(self.networks.active) + sum(bool(c.waiters) for c in self.active.values())
-        roomy = ROOMY_WORKERS * (waited_for - 1) < workers
-        resting = sorted(
-            (c for c in reversed(self.active.values()) if not c.workers), key=lambda c: c.reviewed_at
-        )
-        for search in [*(c for c in self.active.values() if c.workers), *resting[:MOST_REVIEWED]]:
-            search.reviewed_at, family = self.clock, self._families[search.family]
-            if not family.loaded:
-                continue
-            search.learn(search.front, None, self._generation)
-            family.review(search, self.clock, self.version, self.attempts, roomy)
-            # A default search that is taken up again has had a worker, so its wait for the next one counts.
-            resumed = search.record.effort.cpu_seconds > 0 and all(
-                waiter.record.question.seconds is None for waiter in search.needs.searching
-            )
-            search.running = bool(search.workers or ((search.running or resumed) and search.needs.searching))
-            if search.unsaved:
-                self._unsaved[search.id] = search
-            if not (
-                search.waiters
-                or search.workers
-                or search.candidates
-                or search.carrying
-                or self._spare_jobs(search)
-            ):
-                del self.active[search.id]
-                search.depths.clear()
-                if family.name not in self._recent:
-                    self._forget(family.name)
-
-    def jobs(self) -> Iterator[tuple[AnyJob, str | None]]:
-        """Each with the engineer whose turn it takes, or None if nobody waits for it."""
-        searches = [c for c in self.active.values() if c.candidates or c.carrying or c.needs.live]
-        waiting = {c.id: {w.record.engineer for w in c.waiters.values()} for c in searches}
-        load = Counter(name for names in waiting.values() for name in names)
-        for search in sorted(searches, key=lambda search: not search.needs.closing):
-            owner = min(waiting[search.id], key=lambda name: (load[name], name), default=None)
-            if (family := self._families[search.family]).loaded and not self._is_cancelled(search):
-                jobs = family.jobs(search, self.clock)
-                yield from ((job, None if search.is_passed_over(job) else owner) for job in jobs)
-        yield from self.networks.jobs()
-        yield from ((job, None) for search in self.active.values() for job in self._spare_jobs(search))
-
-    def _spare_jobs(self, search: Search) -> list[AnyJob]:
-        """If engineers have asked about it: the runs that the next would wait for, and polish."""
-        at_rest = (
-            search.front
-            and search.record.aims
-            and not (search.waiters or search.candidates or search.carrying)
-        )
-        runs = search.runs(search.front[0], self.attempts) if at_rest else ()
-        wanted = (run for run in runs if task_id(run.id) not in self._cancelled)
-        return [] if self._is_cancelled(search) else [*wanted, *search.to_polish()]
-
-    def subjects(self) -> Iterator[str]:
-        """Of all background work that is under way or may yet be taken up, whether or not it has a worker."""
-        for family in self._families.values():
-            for search in family.searches.values():
-                if search.id in self.active or not search.is_optimal:
-                    yield search.subject
-
-    def may_prove(self, job_id: str) -> bool:
-        """Whether that proof is still wanted, even if it is put off for now."""
-        searches = filterfalse(self._is_cancelled, self.active.values())
-        return any(search.proof_id(one) == job_id for search in searches for one in search.candidates)
-
-    def _is_cancelled(self, search: Search) -> bool:
-        """It keeps its finds for the next request, since a worker reports none twice."""
-        return bool(self._cancelled) and not search.waiters and task_id(search.subject) in self._cancelled
-
-    def claims(self) -> list[Claim]:
-        """Those of the problems that requests need searched, for themselves or for another size."""
-        followers: defaultdict[ProblemId, list[Waiter]] = defaultdict(list)
-        for search in self.active.values():
-            for waiter, lead in search.needs.following:
-                followers[lead].append(waiter)
-        return self.networks.claims() + [
-            search.claim(
-                frozenset(w.record.engineer for w in (*waiters, *followers[search.id])),
-                min(_used(search, w) for w in waiters),
-            )
-            for search in self.active.values()
-            if (waiters := search.needs.searching)
-        ]
-
-    def improve(self, now: float) -> list[Claim]:
-        """Nobody waits: carry protocols to other sizes, and claim workers for open problems not at rest."""
-        if now >= self._improved_at + timing.CALM:
-            self._improved_at, searches = now, []
-            for family in (self._families[name] for name in self._recent if self._families[name].loaded):
-                asked = [c for c in family.searches.values() if c.record.aims and not self._is_cancelled(c)]
-                searches += [search for search in asked if not search.is_optimal and _is_awake(search, now)]
-                for search in [*asked, *filterfalse(self._is_cancelled, family.larger())]:
-                    family.carry_unasked(search)
-                    self.active |= {search.id: search} if search.carrying or self._spare_jobs(search) else {}
-            searches.sort(key=lambda search: (not search.workers, search.barren_seconds))
-            self._improving = searches[:MOST_IMPROVED]
-        self._improving = [search for search in self._improving if self._families.get(search.family)]
-        self.active |= {search.id: search for search in self._improving}
-        return self.networks.claims() + [
-            search.claim(_IDLE, search.record.effort.cpu_seconds, idle=True) for search in self._improving
-        ]
-
-    def order(self, problem_id: ProblemId, now: float) -> SearchOrder | None:
-        """For any worker of a problem, but for its stream.
-
-        The id outlasts a coordinator, so workers keep their progress. It changes with the generation, so
-        that they forget what they built on a protocol that is now in doubt.
-        """
-        if is_on_network(problem_id):
-            return self.networks.order(problem_id, now)
-        search = self.active[problem_id]
-        seeds = (waiter.record.question.seed for waiter in search.needs.searching)
-        seed = next((seed for seed in seeds if seed is not None), None)
-        identity = encode((problem_id, seed, self._generation))
-        search_id = int.from_bytes(hashlib.sha256(identity).digest()[:7])
-        return SearchOrder(
-            search_id, search.problem, seed, 0, self._families[search.family].advise(search, now)
-        )
+    def has_ready(self, now: float) -> bool:
+        while self._ready and self.requests[self._ready.first].phase is not Phase.READY:
+            self._ready.discard(self._ready.first)
+        return bool(self._ready) and self._ready.lowest <= now
 
     def news(self, now: float) -> tuple[dict[ProblemId, SearchRecord], list[str]]:
         """The records to save, and the requests to close."""
-        records, decided, self.effort_is_due = {}, list[str](), False
-        for search in self.active.values():
-            names = (w.record.id for w in search.needs.ready if w.record.id in search.waiters)
-            due = (name for name in names if self._named.get(name, -math.inf) <= now)
-            if named := list(islice(due, MOST_REPORTED - len(decided))):
-                decided += named
-                records[search.id] = search
-        due = (name for name in self.networks.ready() if self._named.get(name, -math.inf) <= now)
-        decided += (on_networks := list(islice(due, MOST_ON_NETWORKS)))
-        self._named |= dict.fromkeys(decided, now + timing.PULSE)
-        return self._take_unsaved(records) | self.networks.take_unsaved(on_networks), decided
-
-    def _take_unsaved(self, searches: dict[ProblemId, Search]) -> dict[ProblemId, SearchRecord]:
-        searches |= islice(self._unsaved.items(), MOST_REPORTED - len(searches))
-        for problem_id, search in searches.items():
+        chosen, decided, self.effort_is_due = list[Search[Any]](), list[str](), False
+        while len(chosen) < MOST_REPORTED > len(decided) and self.has_ready(now):
+            decided.append(request_id := self._ready.first)
+            chosen += self.requests[request_id].searches
+            self._ready.put(request_id, now + timing.PULSE)
+        chosen[:0] = islice(self._unsaved.values(), max(0, MOST_REPORTED - len(chosen)))
+        for search in chosen:
+            search.settle(self.clock)
             search.unsaved = False
-            self._unsaved.pop(problem_id, None)
-        return {problem_id: search.record for problem_id, search in searches.items()}
-
-    def has_ready(self, now: float) -> bool:
-        ready = (w.record.id for search in self.active.values() for w in search.needs.ready)
-        names = chain((name for name in ready if name in self._search_of), self.networks.ready())
-        return any(self._named.get(name, -math.inf) <= now for name in names)
+            self._unsaved.pop(search.id, None)
+        return {search.id: search.record for search in chosen}, decided
 
 
-def _used(search: Search, waiter: Waiter) -> float:
-    """The CPU time that has gone into what a request waits for."""
-    question = waiter.record.question
-    if question.seconds is None and (aim := search.record.aims.get(aim_of(question))):
-        return aim.cpu_seconds
-    return max(0.0, search.record.effort.cpu_seconds - waiter.began.cpu_seconds)
-
-
-def _is_awake(search: Search, now: float) -> bool:
-    """Ends a round of idle search that has brought nothing."""
-    if (barren := search.barren_seconds) >= search.round_end:
-        rest = timing.FIRST_REST * (barren / timing.FIRST_ROUND) ** 2
-        search.rest_until, search.round_end = now + min(rest, timing.LONGEST_REST), 2 * barren
-    return now >= search.rest_until
+def _run_of(record: RequestRecord) -> str | None:
+    return record.origins.run if record.origins and record.state == "confirming" else None

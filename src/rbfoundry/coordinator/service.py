@@ -207,7 +207,7 @@ class Service:
 
     async def cancel_task(self, engineer: api.Engineer, name: str) -> api.Cancellation:
         coordinator = self._coordinator
-        overview = coordinator.overview()
+        overview = await coordinator.fresh_overview()
         if name not in overview.subjects and coordinator.scheduler is None:  # A standby's copy may be old.
             overview = await coordinator.ask(coordinator.leader.number) or overview
         return await self._call(c.CancelTask(name, engineer, overview.subjects.get(name, "")))

@@ -1,16 +1,23 @@
-"""How many workers each search gets. Pure arithmetic: it knows no worker by name and no clock.
+"""How many workers each search gets. Pure arithmetic: it knows no worker by name.
 
 Nobody knows in advance which request is hopeless, but one that has already had much CPU probably is. So a
 search's weight falls with the CPU it has had. An engineer has one weight however many searches they have
 open, and engineers of equal weight get equal shares over time.
+
+A free worker goes to the engineer who has had least for their weight, and there to the search that has had
+least. A worker is taken from the opposite end. Both ends are kept in queues, so each move costs a logarithm.
 """
 
-import heapq
+import math
+from bisect import bisect_right
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec import Struct
 
+from rbfoundry.coordinator.queues import K, KeyedQueue
 from rbfoundry.core.problem import ProblemId
 from rbfoundry.net import timing
 
@@ -24,89 +31,216 @@ SLICE_SECONDS = 2.0
 """The most CPU-seconds by which one search may lead another of the same engineer before they swap."""
 STAYING = 0.04
 """The lead in recent workers that one engineer may have over another before a worker moves between them."""
+MEMORY_SECONDS, REFRESH_SECONDS = 4.0, 0.05
+"""How far back an engineer's recent share of the workers looks, and how often it is worked out."""
+MOST_REFRESHED = 256
+"""Engineers at a time."""
+TURN_SECONDS = 10.0
+"""The CPU time for which a search that stands in line keeps its first worker, before it goes to the back."""
+LINE_SECONDS = 0.25
+"""The least CPU time that such a search counts as having had, for its engineer's weight."""
 
 
 class Claim(Struct, frozen=True):
-    """A problem that wants workers, with those it has and the CPU it has `used`. `suspect` while they die."""
+    """A problem that wants workers, with the CPU time it has `used`. It is `suspect` while they die.
+
+    Searches that need seconds each would only slow each other by taking short turns. They have a `place` in
+    line, and get one worker each in that order. Further workers go by the `gain` to be expected, at most 1.
+    """
 
     problem_id: ProblemId
     engineers: frozenset[str]
     used: float
-    workers: int = 0
     suspect: bool = False
+    place: int | None = None
+    gain: float = 1.0
+
+    def cost(self, worker: int, staying: bool) -> float:
+        """Of its first, second or later worker. A move leaves progress behind, so `staying` costs less."""
+        length = min(max(self.used, AGES[0]), SLICE_SECONDS)
+        if self.place is None:
+            return self.used + length * (worker - staying / 2)
+        if worker == 1:
+            return TURN_SECONDS * (1 + self.used // TURN_SECONDS) - staying
+        return TURN_SECONDS + (self.used + SLICE_SECONDS * (worker - 0.9 * staying)) / self.gain
 
 
-def divide(
-    claims: Sequence[Claim], workers: int, recent: Mapping[str, float]
-) -> tuple[Counter[ProblemId], Counter[str]]:
-    """Workers for each problem, and the engineers they are charged to.
+@dataclass(slots=True)
+class _Engineer:
+    name: str
+    recent_at: float
+    recent: float = 0.0
+    """How many workers they have had lately. It makes engineers take turns if they outnumber the workers."""
+    workers: int = 0
+    claims: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
+    """Youngest first."""
+    to_give: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
+    to_take: KeyedQueue[ProblemId] = field(default_factory=KeyedQueue)
 
-    Each worker in turn goes to the engineer who has had least for their weight, and there to the problem that
-    has had least. `recent` is how many workers each engineer has had lately, on average. It makes engineers
-    take turns when they outnumber the workers.
-    """
-    owned: dict[str, list[Claim]] = {}
-    for claim in claims:
-        for engineer in claim.engineers:
-            owned.setdefault(engineer, []).append(claim)
-    given: Counter[ProblemId] = Counter()
-    charged: Counter[str] = Counter()
+    def price(self) -> int:
+        """The inverse of their weight.
 
-    def need(claim: Claim) -> tuple[float, int, str]:
-        # Keeping a worker where it is counts for half a slice, since a move leaves its progress behind.
-        staying = given[claim.problem_id] < claim.workers
-        length = min(max(claim.used, AGES[0]), SLICE_SECONDS)
-        return (
-            claim.used + length * (given[claim.problem_id] + 1 - staying / 2),
-            -len(claim.engineers),
-            claim.problem_id,
-        )
+        Their searches age together, so the youngest one's use times their number is what they have had for
+        the work at hand. So a flood ages as fast as one request, and an old request never ages a new one.
+        """
+        used = (self.claims.lowest + AGES[0] / 10) * len(self.claims) if self.claims else 0.0
+        price: int = AGE_FACTOR ** bisect_right(AGES, used)
+        return price
 
-    young = sum(claim.used < timing.STRETCH_CPU for claim in claims)
-    even_share = max(2, workers // max(1, min(young, len(owned))))
 
-    def has_room(claim: Claim) -> bool:
+class Shares:
+    """`given` has each problem's workers, and `changed` the problems whose number is news."""
+
+    def __init__(self) -> None:
+        self.given: Counter[ProblemId] = Counter()
+        self.changed: dict[ProblemId, None] = {}
+        self.claims: dict[ProblemId, Claim] = {}
+        self.total = self.young = 0
+        self._charged: dict[ProblemId, Counter[str]] = {}
+        self._engineers: dict[str, _Engineer] = {}
+        self._claiming: set[str] = set()
+        self._to_give, self._to_take = KeyedQueue[str](), KeyedQueue[str]()
+        self._to_refresh, self._to_sort = KeyedQueue[str](), KeyedQueue[str]()
+        self._spread: set[ProblemId] = set()
+        """The young searches that have several workers."""
+        self._even_share, self._now = 2, 0.0
+
+    def put(self, problem_id: ProblemId, claim: Claim | None) -> None:
+        if (earlier := self.claims.get(problem_id)) == claim:
+            return
+        for name in sorted(earlier.engineers - (claim.engineers if claim else set())) if earlier else ():
+            engineer = self._engineers[name]
+            self._charge(engineer, problem_id, -self._charged[problem_id][name])
+            for queue in engineer.claims, engineer.to_give, engineer.to_take:
+                queue.discard(problem_id)
+            self._rank_engineer(engineer)
+        self.young += _is_young(claim) - _is_young(earlier)
+        if claim is None:
+            del self.claims[problem_id], self._charged[problem_id], self.given[problem_id]
+            self._spread.discard(problem_id)
+            return
+        self.claims[problem_id] = claim
+        if earlier is None:
+            self._charged[problem_id] = Counter()
+        for name in claim.engineers:
+            if name not in self._engineers:
+                self._engineers[name] = _Engineer(name, self._now)
+                self._to_refresh.put(name, self._now)
+            self._engineers[name].claims.put(problem_id, max(claim.used, LINE_SECONDS * bool(claim.place)))
+        self._rank(problem_id)
+
+    def resume(self, problem_id: ProblemId) -> bool:
+        """Count a worker that arrives with that search under way, if there is room for it."""
+        claim = self.claims.get(problem_id)
+        if claim is None or self.given[problem_id] >= self._most(claim):
+            return False
+        self._move(self._engineers[min(claim.engineers)], problem_id, 1)
+        return True
+
+    def shrink(self, workers: int) -> ProblemId | None:
+        """Give up one worker if more than these are shared. Returns the problem that would lose the next."""
+        if self.total > workers:
+            self._take(self._to_take.first)
+        return self._engineers[self._to_take.first].to_take.first if self.total else None
+
+    def balance(self, workers: int, now: float) -> Iterator[None]:
+        """Share that many workers, a step at a time. A later call goes on where this one was left."""
+        self._now, earlier = now, self._even_share
+        self._even_share = max(2, workers // max(1, min(self.young, len(self._claiming))))
+        if earlier != self._even_share:
+            least = min(earlier, self._even_share)
+            for problem_id in sorted(one for one in self._spread if self.given[one] >= least):
+                self._rank(problem_id)
+        for name in islice(self._to_refresh.take(now), MOST_REFRESHED):
+            self._rank_engineer(engineer := self._engineers[name])
+            if engineer.claims or engineer.recent > 1e-3:
+                self._to_refresh.put(name, now + (REFRESH_SECONDS if engineer.claims else MEMORY_SECONDS))
+            else:
+                del self._engineers[name]
+                self._to_sort.discard(name)
+        while self._step(workers):
+            yield
+
+    def _step(self, workers: int) -> bool:
+        if self.total > workers:
+            self._take(self._to_take.first)
+        elif self.total < workers and self._to_give:
+            self._give(self._to_give.first)
+        elif self._to_give and self._to_take and self._to_give.lowest < -self._to_take.lowest:
+            name = self._to_give.first
+            self._take(self._to_take.first)
+            self._give(name)
+        elif self._to_sort:
+            own = self._engineers[name := self._to_sort.first]
+            self._to_sort.discard(name)
+            if own.to_give and own.to_take and own.to_give.lowest[0] < -own.to_take.lowest[0]:
+                self._take(name)
+                self._give(name)
+        else:
+            return False
+        return True
+
+    def _give(self, name: str) -> None:
+        self._move(engineer := self._engineers[name], engineer.to_give.first, 1)
+
+    def _take(self, name: str) -> None:
+        self._move(engineer := self._engineers[name], engineer.to_take.first, -1)
+
+    def _move(self, engineer: _Engineer, problem_id: ProblemId, workers: int) -> None:
+        self._charge(engineer, problem_id, workers)
+        self._rank(problem_id)
+
+    def _charge(self, engineer: _Engineer, problem_id: ProblemId, workers: int) -> None:
+        if workers:
+            self._age(engineer)
+            engineer.workers += workers
+            self._charged[problem_id][engineer.name] += workers
+            self.given[problem_id] += workers
+            self.total += workers
+            self.changed[problem_id] = None
+
+    def _most(self, claim: Claim) -> int:
         most = 1 if claim.suspect else FIRST_WORKERS + int(claim.used * WORKERS_A_SECOND)
         # Each worker starts from the beginning, so a little CPU time is worth more on few of them.
-        return given[claim.problem_id] < (min(most, even_share) if claim.used < timing.STRETCH_CPU else most)
+        return min(most, self._even_share) if _is_young(claim) else most
 
-    queues = {name: sorted((need(claim), claim) for claim in own) for name, own in owned.items()}
+    def _rank(self, problem_id: ProblemId) -> None:
+        claim, charged = self.claims[problem_id], self._charged[problem_id]
+        while (excess := self.given[problem_id] - self._most(claim)) > 0:
+            name, count = charged.most_common(1)[0]
+            self._charge(self._engineers[name], problem_id, -min(excess, count))
+        given, shared, place = self.given[problem_id], len(claim.engineers), claim.place or 0
+        (self._spread.add if given > 1 and _is_young(claim) else self._spread.discard)(problem_id)
+        one_more = (claim.cost(given + 1, False), -shared, place) if excess else None
+        one_less = -claim.cost(given, True), shared, -place
+        for name in claim.engineers:
+            engineer = self._engineers[name]
+            _file(engineer.to_give, problem_id, one_more)
+            _file(engineer.to_take, problem_id, one_less if charged[name] else None)
+            self._rank_engineer(engineer)
+            if engineer.workers:
+                self._to_sort.advance(name, self._now)
 
-    def neediest(queue: list[tuple[tuple[float, int, str], Claim]]) -> Claim | None:
-        """A need only grows as its claim gets workers, so a heap's entries are brought up to date lazily."""
-        while queue:
-            key, claim = queue[0]
-            if not has_room(claim):
-                heapq.heappop(queue)
-            elif key == need(claim):
-                return claim
-            else:
-                heapq.heapreplace(queue, (need(claim), claim))
-        return None
+    def _rank_engineer(self, engineer: _Engineer) -> None:
+        self._age(engineer)
+        had, price = engineer.recent + engineer.workers, engineer.price()
+        _file(self._to_give, engineer.name, (had + 1) * price if engineer.to_give else None)
+        _file(self._to_take, engineer.name, -(had - STAYING) * price if engineer.workers else None)
+        (self._claiming.add if engineer.claims else self._claiming.discard)(engineer.name)
 
-    price = {engineer: _price(own) for engineer, own in owned.items()}
-    turns = [
-        ((recent.get(name, 0.0) + 1 - STAYING * any(claim.workers for claim in own)) * price[name], name)
-        for name, own in owned.items()
-    ]
-    heapq.heapify(turns)
-    free = workers
-    while free > 0 and turns:
-        turn, engineer = heapq.heappop(turns)
-        if chosen := neediest(queues[engineer]):
-            given[chosen.problem_id] += 1
-            charged[engineer] += 1
-            free -= 1
-            heapq.heappush(turns, (turn + price[engineer], engineer))
-    return given, charged
+    def _age(self, engineer: _Engineer) -> None:
+        if engineer.recent_at != self._now:
+            kept = math.exp((engineer.recent_at - self._now) / MEMORY_SECONDS)
+            engineer.recent = engineer.recent * kept + engineer.workers * (1 - kept)
+            engineer.recent_at = self._now
 
 
-def _price(claims: Sequence[Claim]) -> int:
-    """The inverse of an engineer's weight.
+def _is_young(claim: Claim | None) -> bool:
+    return claim is not None and claim.used < timing.STRETCH_CPU
 
-    Their searches age together, so the youngest one's use times their number is what they have had for the
-    work at hand. A flood of requests thus ages as fast as one, and an old request never ages a new one.
-    """
-    used = (min(claim.used for claim in claims) + AGES[0] / 10) * len(claims)
-    price: int = AGE_FACTOR ** sum(used >= age for age in AGES)
-    return price
+
+def _file(queue: KeyedQueue[K], key: K, rank: object) -> None:
+    if rank is None:
+        queue.discard(key)
+    else:
+        queue.put(key, rank)

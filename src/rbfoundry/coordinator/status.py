@@ -24,7 +24,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
     )
     totals = await counting if health.leader is not None or health.available else None
     counting.cancel()
-    overview = overview or coordinator.overview()
+    overview = overview or await coordinator.fresh_overview()
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()
     warnings += overview.warnings
     warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]

@@ -2,6 +2,9 @@
 
 A request that has a protocol waits for a better one in proportion to what it could still gain, which is its
 stretch. One that has none waits while the search is young or gaining, and longer if it is nearly met.
+
+On a network, a request's time runs from its arrival, but each origin is also owed CPU time. So a lone request
+ends by the clock, and one that has stood in line gets the same least effort however long it stood.
 """
 
 import math
@@ -13,6 +16,10 @@ from rbfoundry.net import timing
 
 NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
+LEEWAY = 1.5
+"""An origin is owed twice the CPU time of its last gain, within this factor of the usual."""
+STALLED = 4
+"""Its search may end early once it has had this many times the CPU time of its last gain."""
 
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
@@ -45,3 +52,21 @@ def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Ai
         spent=aim.spent or optimal or tired or exhausted,
         hopeless_below=max(aim.hopeless_below, near),
     )
+
+
+def is_ripe(aim: Aim, nodes: int, problems: int, waited: float) -> bool:
+    """Whether an origin with a plan has had enough. Its request has `waited`, and has so many `problems`."""
+    size = min(1, nodes / timing.PLAN_NODES) ** 2
+    stretch = max(timing.STRETCH, timing.PLAN_STRETCH * size)
+    usual = min(stretch, timing.PLAN_CPU * size / problems)
+    owed = min(max(2 * aim.gained_at, usual / LEEWAY), usual * LEEWAY)
+    if aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH or aim.cpu_seconds < owed:
+        return False
+    is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size)
+    return is_stalled or max(aim.seconds, waited) >= stretch
+
+
+def is_spent(aim: Aim, lacking: int, workers: int) -> bool:
+    """Whether an origin with no plan has had the CPU time that it would get if its request were alone."""
+    alone = min(timing.PATIENCE_CPU * workers, timing.YOUNG_CPU) / max(1, lacking)
+    return aim.cpu_seconds >= max(timing.PATIENCE_CPU, alone)

@@ -63,16 +63,17 @@ NEAR_CPU = 750.0
 """The same CPU time for a budget that is nearly met."""
 HEAD_START = 0.5
 """The best protocol so far is proved and run this long before a request's search ends."""
-SAVE = 1.0
-"""How often a search's best candidates are proved while nobody needs them yet."""
+SAVE, SAVE_CPU = 1.0, 4.0
+"""How often a search's best candidates are proved while nobody needs them yet. Plans also go by CPU time."""
 SLIGHT_GRACE, GAIN_GRACE = 1.0, 10.0
 """How much computing of a proof is awaited, where its end is not: for each 5% saved, and at most."""
 SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_STRETCH, PLAN_NODES = 8.0, 12
-"""How long each origin is searched, in seconds and CPU-seconds. With fewer nodes, it goes by their square."""
+PLAN_STRETCH, PLAN_CPU, STALLED_CPU, PLAN_NODES = 6.0, 48.0, 60.0, 12
+"""How long a request on a network is searched, the CPU time that its origins usually share under a backlog,
+and the least after which one origin's search may end early. With fewer nodes, all go by their square."""
 FLUSH = 0.4
 """Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
 

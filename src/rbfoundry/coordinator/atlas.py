@@ -1,0 +1,117 @@
+"""The families of threshold problems that were lately asked for, and what idle workers do for them. Pure."""
+
+import math
+from collections.abc import Container, Iterable, Iterator
+from typing import Any
+
+from rbfoundry.catalog.commands import Changes
+from rbfoundry.catalog.problems import RECENT_FAMILIES
+from rbfoundry.coordinator.family import Family, Member
+from rbfoundry.coordinator.queues import KeyedQueue
+from rbfoundry.coordinator.search import Moment, Search
+from rbfoundry.core.problem import FamilyId, Problem
+from rbfoundry.net import timing
+
+MOST_IMPROVED = 16
+"""Problems that idle workers search at a time."""
+
+
+class Atlas:
+    def __init__(self) -> None:
+        self.families: dict[FamilyId, Family] = {}
+        self.unloaded: dict[FamilyId, None] = {}
+        self._generation = 0
+        self._recent: dict[FamilyId, list[Member]] = {}
+        """The latest last, each with the problems that its last survey found worth improving."""
+        self._cancelled: set[str] = set()
+        """The ids of background work that is not to be done."""
+        self._surveys = KeyedQueue[FamilyId]()
+        self._improving: list[Member] | None = None
+
+    def update(self, changes: Changes, is_doubted: bool) -> None:
+        """Once something `is_doubted`, any protocol may have gone."""
+        self._generation = changes.generation
+        if changes.fresh:
+            self._cancelled.clear()
+            self._recent = {self._family(name).name: [] for name in reversed(changes.recent)} | self._recent
+        for name, is_cancelled in changes.cancelled.items():
+            (self._cancelled.add if is_cancelled else self._cancelled.discard)(name)
+        for family in self.families.values() if is_doubted else ():
+            family.doubt(self._generation)
+            self.unloaded[family.name] = None
+        for name in self._recent if changes.cancelled else ():
+            self._surveys.put(name, -math.inf)
+
+    def learn(self, changes: Changes) -> Iterator[Iterable[Member]]:
+        """Yields, step by step, the searches for which there is news."""
+        changed = dict.fromkeys(changes.families)
+        for problem_id, state in changes.problems.items():
+            family = self.families.get((problem := Problem.named(problem_id)).family)
+            if family and (family.loaded or family.name in changed):
+                search, changed[family.name] = family.search(problem), None
+                known = search.unsaved or search.record.effort.seconds > state.record.effort.seconds
+                search.learn(state.front, None if family.loaded or known else state.record, self._generation)
+                search.reserve = state.reserve
+                yield ()
+        for family in filter(None, map(self.families.get, changed)):
+            family.loaded = True
+            family.front_changed()
+            self.unloaded.pop(family.name, None)
+            self._surveys.put(family.name, -math.inf)
+            yield family.searches.values()
+
+    def search(self, problem: Problem) -> Member:
+        return self._family(problem.family).search(problem)
+
+    def _family(self, name: FamilyId) -> Family:
+        if name not in self.families:
+            self.families[name], self.unloaded[name] = Family(name, self._generation, self._cancelled), None
+        return self.families[name]
+
+    def note_asked(self, name: FamilyId, active: Container[str]) -> None:
+        self._recent[name] = self._recent.pop(name, [])
+        self._surveys.put(name, -math.inf)
+        if len(self._recent) > RECENT_FAMILIES:
+            del self._recent[oldest := next(iter(self._recent))]
+            self._improving = None
+            self._forget(oldest, active)
+
+    def note_over(self, search: Search[Any], active: Container[str]) -> None:
+        if isinstance(search, Member):
+            search.depths.clear()
+            if search.family.name not in self._recent:
+                self._forget(search.family.name, active)
+
+    def _forget(self, name: FamilyId, active: Container[str]) -> None:
+        if not any(search.id in active for search in self.families[name].searches.values()):
+            del self.families[name]
+            self.unloaded.pop(name, None)
+
+    def survey(self, now: float, moment: Moment) -> Iterator[list[Member]]:
+        """Nobody waits, so resize protocols for other sizes. Yields each family's searches that have jobs."""
+        for name in self._surveys.take(now):
+            if name in self._recent and (family := self.families[name]).loaded:
+                self._surveys.put(name, now + timing.CALM)
+                asked = [one for one in family.searches.values() if one.record.aims and not one.is_cancelled]
+                self._recent[name] = [one for one in asked if not one.is_optimal and _is_awake(one, now)]
+                self._improving = None
+                searches = [*asked, *(one for one in family.larger() if not one.is_cancelled)]
+                for search in searches:
+                    family.carry_unasked(search)
+                yield [one for one in searches if one.carrying or one.spare_jobs(moment)]
+
+    def improving(self) -> list[Member]:
+        """The open problems that idle workers should search."""
+        if self._improving is None:
+            searches = [search for own in self._recent.values() for search in own]
+            searches.sort(key=lambda search: (not search.workers, search.barren_seconds))
+            self._improving = searches[:MOST_IMPROVED]
+        return self._improving
+
+
+def _is_awake(search: Member, now: float) -> bool:
+    """Ends a round of idle search that has brought nothing."""
+    if (barren := search.barren_seconds) >= search.round_end:
+        rest = timing.FIRST_REST * (barren / timing.FIRST_ROUND) ** 2
+        search.rest_until, search.round_end = now + min(rest, timing.LONGEST_REST), 2 * barren
+    return now >= search.rest_until

@@ -1,0 +1,151 @@
+"""What the scheduler is doing, for `status`, the console and the progress of requests. Pure.
+
+It looks at every worker and request, so it is made in steps, between which the scheduler goes on.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from itertools import islice
+from typing import Any
+
+from rbfoundry.api import WorkerStatus
+from rbfoundry.catalog.records import AuditJob, is_background
+from rbfoundry.coordinator.family import Member
+from rbfoundry.coordinator.scheduler import Scheduler
+from rbfoundry.coordinator.search import SUSPECT_LOSSES, Phase, Search
+from rbfoundry.coordinator.slices import Steps
+from rbfoundry.coordinator.tasks import Tasks
+from rbfoundry.coordinator.workers import WorkerRecord
+from rbfoundry.core.problem import is_on_network
+from rbfoundry.net import timing
+from rbfoundry.net.messages import Overview
+
+MOST_SHOWN, MOST_WARNINGS = 1000, 5
+_NO_WORKER = "no worker can take it: see `rbfoundry status`"
+_BARRED = (
+    "1 worker runs a withdrawn build and gets no work: upgrade it",
+    "{} workers run a withdrawn build and get no work: upgrade them",
+)
+
+
+def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
+    searches, backlog = scheduler.searches, scheduler.backlog
+    present = [worker for worker in scheduler.workers.values() if worker.poll]
+    barred, tasks = len(present) - len(scheduler.workers.usable), Tasks(searches, backlog, scheduler.loans)
+    listed, running, staffed = list[WorkerStatus](), dict[str, dict[str, Any]](), dict[str, Search[Any]]()
+    for worker in present:
+        if search := searches.active.get(worker.search) if worker.search else None:
+            staffed[search.id] = search
+        listed.append(_status(worker, _doing(worker, search), now))
+        running |= {job_id: worker.report(job_id).shown() for job_id in worker.jobs}
+        tasks.add(worker)
+        yield
+    listed += [_status(worker, "wrong ledger", now) for worker in scheduler.strays.values()]
+    listed += [_status(worker, "old release", now) for worker in scheduler.outdated.values()]
+    yield from tasks.add_background()
+
+    delays = scheduler.placing.delays(now)
+    warnings = [_BARRED[barred > 1].format(barred)] if barred else []
+    warnings += _worker_warnings(scheduler, present, now)
+    warnings += [f"{_named(job)} is held up: {why}" for job, why in islice(delays.items(), MOST_WARNINGS)]
+    warnings += [
+        f"{search.losses} workers in a row died searching {_subject(search)}, so it gets only one"
+        for search in staffed.values()
+        if search.losses >= SUSPECT_LOSSES
+    ]
+    staff = {name: search.workers for name, search in staffed.items() if search.workers}
+    closing, held_up = yield from _of_requests(scheduler, delays, staff)
+    shown = yield from tasks.listed()
+    audits = (job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job))
+    asked, improved = {*backlog.stored, *backlog.owners, *audits}, len(staffed.keys() - searches.needed)
+    return Overview(
+        searching=staff,
+        confirming=frozenset(closing[:MOST_SHOWN]),
+        running=running,
+        workers=tuple(listed),
+        searches=len(searches.needed) + improved,
+        jobs=len(asked | tasks.jobs.keys()),
+        barred=0 < barred == len(present),
+        warnings=tuple(warnings),
+        delays=dict(islice((held_up | delays).items(), MOST_SHOWN)),
+        fit=frozenset(scheduler.workers.fit),
+        background=len(tasks.jobs.keys() - asked) + improved,
+        tasks=shown,
+        on_shards=tasks.on_shards(),
+        subjects=tasks.subjects,
+        proving=tasks.proving,
+    )
+
+
+def _of_requests(
+    scheduler: Scheduler, delays: dict[str, str], staff: dict[str, int]
+) -> Steps[tuple[list[str], dict[str, str]]]:
+    """Those that need no more search, and why any are held up. Adds requests on networks to `staff`."""
+    backlog, closing, held_up = scheduler.backlog, list[str](), dict[str, str]()
+    by_source = {
+        source: f"{_named(job_id)} is held up: {why}"
+        for job_id, why in delays.items()
+        if job_id in backlog.owners
+        for source in backlog.sources(job_id)
+    }
+    for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
+        own, is_closing = request.searches, request.phase > Phase.SEARCHING
+        name = f"request/{request.record.id}" if request.record.origins else own[0].id
+        if request.record.origins and (workers := sum(search.workers for search in own)):
+            staff[name] = workers
+        if is_closing:
+            closing.append(request.record.id)
+            if own and isinstance(own[0], Member) and (entry := own[0].long_proof()):
+                held_up[name] = f"a find of {entry.messages:,} messages is being proved, which takes long"
+        for source in by_source.keys() & {name, *(search.id for search in own)} if by_source else ():
+            held_up[name] = by_source[source]
+        if not scheduler.workers.fit:
+            held_up[name] = _NO_WORKER
+        yield
+    return closing, held_up
+
+
+def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: float) -> Iterator[str]:
+    if not present:
+        yield "no worker is connected, so requests queue: start one with `rbfoundry worker`"
+    if scheduler.strays:
+        yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
+    if scheduler.outdated:
+        yield f"{_some(scheduler.outdated)} run an earlier release and get no work: upgrade them"
+    troubled: defaultdict[str, list[str]] = defaultdict(list)
+    for worker in present:
+        if now >= worker.stalled_since + timing.OVERDUE_POLL and worker.trouble:
+            troubled[worker.trouble].append(worker.name)
+    for trouble, names in troubled.items():
+        yield f"{_some(names)} get no work. Each says that {trouble}"
+
+
+def _status(worker: WorkerRecord, doing: str, now: float) -> WorkerStatus:
+    silent = max(0.0, now - worker.heard)
+    return WorkerStatus(worker.name, doing, worker.stamp.epoch, silent, worker.checked, worker.address)
+
+
+def _some(workers: Collection[str]) -> str:
+    more = f" and {len(workers) - 3} more" if len(workers) > 3 else ""
+    return f"the workers {', '.join(sorted(workers)[:3])}{more}"
+
+
+def _named(job_id: str) -> str:
+    kind, _, rest = job_id.partition("/")
+    if not rest:
+        return f"check {job_id}"
+    return f"the live run of {rest[:12]}" if kind == "live" else f"the job {job_id[:80]}"
+
+
+def _subject(search: Search[Any]) -> str:
+    return search.title if is_on_network(search.id) else search.id
+
+
+def _doing(worker: WorkerRecord, search: Search[Any] | None) -> str:
+    tasks = [f"search {search.title}"] if search else []
+    tasks += [
+        type(order.job).__name__.removesuffix("Job").removeprefix("Plans").lower()
+        for order in worker.jobs.values()
+    ]
+    tasks += ["shard"] if worker.lent_to else []
+    return ", ".join(tasks) or "idle"

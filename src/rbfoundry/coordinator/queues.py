@@ -1,0 +1,55 @@
+"""The priority queue that lets the scheduler look only at what is next. Pure."""
+
+import heapq
+from collections.abc import Iterator
+from typing import Any, Generic, TypeVar
+
+K = TypeVar("K", bound=str)
+
+
+class KeyedQueue(Generic[K]):
+    """Holds each key once, lowest rank first. A key can be moved or removed in logarithmic time."""
+
+    __slots__ = "_heap", "ranks"
+
+    def __init__(self) -> None:
+        self.ranks: dict[K, Any] = {}
+        self._heap: list[tuple[Any, K]] = []
+        """Also holds outdated entries, which are skipped when they come to the top."""
+
+    def __len__(self) -> int:
+        return len(self.ranks)
+
+    def put(self, key: K, rank: Any) -> None:
+        if self.ranks.get(key) == rank:
+            return
+        self.ranks[key] = rank
+        heapq.heappush(self._heap, (rank, key))
+        if len(self._heap) > 3 * len(self.ranks) + 32:
+            self._heap = list(zip(self.ranks.values(), self.ranks, strict=True))
+            heapq.heapify(self._heap)
+
+    def advance(self, key: K, rank: Any) -> None:
+        """Like `put`, but never moves a key back."""
+        self.put(key, min(rank, self.ranks.get(key, rank)))
+
+    def discard(self, key: K) -> None:
+        if self.ranks.pop(key, None) is not None and not self.ranks:
+            self._heap.clear()
+
+    @property
+    def first(self) -> K:
+        """Raises IndexError if it is empty."""
+        while self.ranks.get(self._heap[0][1]) != self._heap[0][0]:
+            heapq.heappop(self._heap)
+        return self._heap[0][1]
+
+    @property
+    def lowest(self) -> Any:
+        return self.ranks[self.first]
+
+    def take(self, until: Any = None) -> Iterator[K]:
+        """Remove and yield the keys up to that rank, for as long as the caller asks for more."""
+        while self.ranks and (until is None or self.lowest <= until):
+            self.discard(key := self.first)
+            yield key
