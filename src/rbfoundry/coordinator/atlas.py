@@ -40,7 +40,7 @@ class Atlas:
             family.doubt(self._generation)
             self.unloaded[family.name] = None
         for name in self._recent if changes.cancelled else ():
-            self._surveys.put(name, -math.inf)
+            self.survey_soon(name)
 
     def learn(self, changes: Changes) -> Iterator[Iterable[Member]]:
         """Yields, step by step, the searches for which there is news."""
@@ -57,7 +57,7 @@ class Atlas:
             family.loaded = True
             family.front_changed()
             self.unloaded.pop(family.name, None)
-            self._surveys.put(family.name, -math.inf)
+            self.survey_soon(family.name)
             yield family.searches.values()
 
     def search(self, problem: Problem) -> Member:
@@ -70,7 +70,7 @@ class Atlas:
 
     def note_asked(self, name: FamilyId, active: Container[str]) -> None:
         self._recent[name] = self._recent.pop(name, [])
-        self._surveys.put(name, -math.inf)
+        self.survey_soon(name)
         if len(self._recent) > RECENT_FAMILIES:
             del self._recent[oldest := next(iter(self._recent))]
             self._improving = None
@@ -86,6 +86,10 @@ class Atlas:
         if not any(search.id in active for search in self.families[name].searches.values()):
             del self.families[name]
             self.unloaded.pop(name, None)
+
+    def survey_soon(self, name: FamilyId) -> None:
+        if name in self._recent:
+            self._surveys.put(name, -math.inf)
 
     def survey(self, now: float, moment: Moment) -> Iterator[list[Member]]:
         """Nobody waits, so resize protocols for other sizes. Yields each family's searches that have jobs."""

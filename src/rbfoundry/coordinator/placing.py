@@ -162,7 +162,7 @@ class Placing:
     def place_others(self, searching: bool, calm: bool) -> Iterator[None]:
         """The first job of a lane goes beside whatever a worker holds. Only the others need an idle one."""
         backlog, workers = self._backlog, len(self._workers.usable)
-        quarter = max(1, workers // 4)
+        quarter, began = max(1, workers // 4), next(self._numbers)
 
         def has_room() -> bool:
             return backlog.running(Kind.CHECK, Kind.AUDIT) < (quarter if searching else workers)
@@ -178,7 +178,9 @@ class Placing:
                 lambda load: load.jobs and load.others < OTHER_PLACES and (spreads or load.unawaited),
                 lambda load: (not load.unawaited, load.computing < load.jobs, load),
             )
-            return chain(self._idle(spreads), busy)
+            # One each in a plan, so that the jobs of a worker do not all end together.
+            unserved = (one for one in busy if all(order.handed < began for order in one.jobs.values()))
+            return chain(self._idle(spreads), unserved)
 
         def up_to(most: int) -> Callable[[Lane], Iterable[WorkerRecord]]:
             return lambda lane: self._idle(
@@ -219,21 +221,15 @@ class Placing:
         backlog = self._backlog
         turns = [(backlog.turn(lane), index) for index, lane in enumerate(lanes) if lane.waiting]
         heapq.heapify(turns)
-        passed = turns[:0]
         while turns:
-            turn = heapq.heappop(turns)
-            lane = lanes[index := turn[1]]
+            lane = lanes[index := heapq.heappop(turns)[1]]
             if (best := next(workers := iter(places(lane)), None)) and (
                 job := backlog.get(lane.waiting.first)
             ):
                 self._hand_out(job, lane, chain([best], workers))
                 if lane.waiting:
                     heapq.heappush(turns, (backlog.turn(lane), index))
-                while passed and lane.kind is not Kind.AWAITED:  # They may go beside this job.
-                    heapq.heappush(turns, passed.pop())
                 yield
-            else:
-                passed.append(turn)
 
     def _hand_out(self, job: AnyJob, lane: Lane, places: Iterable[WorkerRecord]) -> None:
         retries, now, fault = self.retries, self._workers.now, self._fault(job)

@@ -12,7 +12,7 @@ from itertools import islice
 from typing import Any
 
 from rbfoundry.catalog.commands import Changes
-from rbfoundry.catalog.records import NetworkJob, ProblemJob, RequestRecord, SearchRecord
+from rbfoundry.catalog.records import NetworkJob, ProblemJob, RequestRecord, ResizeJob, SearchRecord
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
@@ -150,9 +150,9 @@ class Searches:
         if problem_id not in self.active:
             if is_on_network(problem_id):
                 self._unloaded[problem_id] = None
-                self.stir(PlanSearch(problem_id))
+                self.active[problem_id] = PlanSearch(problem_id)
             else:
-                self.stir(self.atlas.search(Problem.named(problem_id)))
+                self.active[problem_id] = self.atlas.search(Problem.named(problem_id))
         return self.active[problem_id]
 
     def stir(self, search: Search[Any]) -> None:
@@ -187,6 +187,8 @@ class Searches:
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if search := self.active.get(job.problem_id if isinstance(job, NetworkJob) else job.problem.id):
             search.reported(job, report)
+            if report.done and isinstance(job, ResizeJob):  # More may be waiting than one job takes.
+                self.atlas.survey_soon(job.problem.family)
             if report.done:
                 self.stir(search)
             else:
