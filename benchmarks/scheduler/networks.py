@@ -120,7 +120,9 @@ def fleet(groups: int, workers: int | None, first: int, others: bool, strike: bo
 
         calls = [pool.submit(_ask, own, question) for question in asked]
         visits, questions, busy, memory = [], _visits(bench, 40 * first), [], 0
-        for second in itertools.takewhile(lambda _: not all(call.done() for call in calls), itertools.count(1)):
+        for second in itertools.takewhile(
+            lambda _: not all(call.done() for call in calls), itertools.count(1)
+        ):
             time.sleep(1)
             status, memory = own.status(), max(memory, _largest_worker(cluster))
             if status.workers and status.searches + status.jobs - status.background > len(status.workers):

@@ -18,6 +18,7 @@ import resource
 import secrets
 import signal
 import socket
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -30,13 +31,13 @@ import uvloop
 
 from benchmarks.mixes import Cluster, command
 from rbfoundry import api
+from rbfoundry.__main__ import main as rbfoundry
 from rbfoundry.catalog.commands import GetChanges, Join
 from rbfoundry.coordinator.process import Coordinator
-from rbfoundry.launch.roles import run_coordinator
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
-from rbfoundry.net.layout import Address, Layout, listen_as
+from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.messages import JobReport, Lead, Orders, Poll, Polled, Work
 from rbfoundry.net.transport import Unreachable
 
@@ -54,7 +55,9 @@ def questions(searches: int) -> Iterator[api.Question]:
     yield from distinct
     for number in range(-((len(distinct) - searches) // 8)):
         pairs = itertools.combinations(range(8), 2)
-        links = (f'{{ between = ["s{a}", "s{b}"], price = {number + 8 * a + b}, delay = 5 }}' for a, b in pairs)
+        links = (
+            f'{{ between = ["s{a}", "s{b}"], price = {number + 8 * a + b}, delay = 5 }}' for a, b in pairs
+        )
         sites = "".join(f's{site} = ["n{site}"]\n' for site in range(8))
         network = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{', '.join(links)}]\n[sites]\n{sites}"
         yield api.Question(faults=("byzantine:1",), network=network, seconds=3600)
@@ -73,8 +76,10 @@ def coordinate(number: int, layout: Layout, port: int, turns) -> None:
         return run(self, listener)
 
     Coordinator.run = counted
-    site = socket.create_server(("127.0.0.1", port), backlog=1024)
-    run_coordinator(number, layout, listen_as(layout.coordinators[number - 1]), site)
+    replicas, coordinators = (",".join(map(str, some)) for some in (layout.replicas, layout.coordinators))
+    sys.argv[1:] = ["coordinator", str(number), f"--replicas={replicas}", f"--coordinators={coordinators}"]
+    sys.argv += [f"--credentials={layout.credentials}", f"--web=127.0.0.1:{port}"]
+    rbfoundry()
 
 
 async def stand_in(number: int, layout: Layout, credentials: Credentials, epochs, searching) -> None:
@@ -131,7 +136,8 @@ def phase(name: str, pid: int, turns) -> Iterator[None]:
     lengths = [ms + 1 for ms, count in enumerate(list(turns)) for _ in range(count - before[ms])]
     click.echo(
         f"| {name} | {time.monotonic() - began:.1f} | {lengths[len(lengths) * 99 // 100]} | {lengths[-1]} "
-        f"| {sum(ms > 20 for ms in lengths)} | {process.cpu_percent():.0f} | {process.memory_info().rss >> 20} |"
+        f"| {sum(ms > 20 for ms in lengths)} | {process.cpu_percent():.0f} "
+        f"| {process.memory_info().rss >> 20} |"
     )
 
 
@@ -178,7 +184,9 @@ def main(workers: int, searches: int, seconds: float) -> None:
             raise click.ClickException("the coordinator lost the lead with no fault")
         with phase("Takeover", pids[1 - active], turns[1 - active]):
             os.kill(pids[active], signal.SIGKILL)
-            seconds_until(lambda: sum(itertools.compress(searching, (e > epoch for e in epochs))) >= 0.99 * workers)
+            seconds_until(
+                lambda: sum(itertools.compress(searching, (e > epoch for e in epochs))) >= 0.99 * workers
+            )
         with phase("Afterwards", pids[1 - active], turns[1 - active]):
             time.sleep(seconds)
         click.echo(summary)

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import socket
 import time
 
@@ -17,6 +18,7 @@ from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.beacon import Beacon
+from rbfoundry.coordinator.garbage import sweep
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import in_slices, one_slice
@@ -34,6 +36,8 @@ PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
 LISTED_A_SECOND = 4000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
+LARGE = 500
+"""With more workers and searches than this, a coordinator collects its garbage in small steps."""
 POLLS_A_SECOND = 2000
 """Searching workers report their effort as often as this allows."""
 WEIGHTS_A_SECOND = 100
@@ -91,6 +95,7 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
+                tasks.create_task(sweep(lambda: self._size() > LARGE))
         finally:
             server.close()
             self.catalog.ledger.close()
@@ -121,7 +126,9 @@ class Coordinator:
         """Thousands of calls a second may each want the overview, so they share it."""
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._is_viewed.wait(), self._survey_seconds())
+                await asyncio.wait_for(
+                    self._is_viewed.wait(), max(PLAN_SECONDS, self._size() / LISTED_A_SECOND)
+                )
             self._is_viewed.clear()
             viewers, self._viewers = self._viewers, []
             if scheduler := self.scheduler:
@@ -129,9 +136,10 @@ class Coordinator:
             for made in viewers:
                 _end(made)
 
-    def _survey_seconds(self) -> float:
-        listed = len(self.scheduler.workers) + len(self.scheduler.searches.active) if self.scheduler else 0
-        return max(PLAN_SECONDS, listed / LISTED_A_SECOND)
+    def _size(self) -> int:
+        return (
+            len(self.scheduler.workers) + len(self.scheduler.searches.active) if self.scheduler else self._fit
+        )
 
     # Following the ledger
 
@@ -320,7 +328,9 @@ class Coordinator:
             idle = timing.HOLD if record.jobs else timing.IDLE_HOLD
             loop = asyncio.get_running_loop()
             held = self._polls[worker] = loop.create_future()
-            timer = loop.call_later(idle if record.search is None else busy, _end, held)
+            # Workers that were given orders together must not poll together ever after.
+            hold = (idle if record.search is None else busy) * random.uniform(0.7, 1)
+            timer = loop.call_later(hold, _end, held)
             await held
             timer.cancel()
             if self._active() is not scheduler:

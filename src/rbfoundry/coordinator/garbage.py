@@ -1,0 +1,35 @@
+"""Keeps Python's search for reference cycles from stopping a busy coordinator.
+
+With 2,000 workers, a search of all objects takes half a second, which is long enough to lose the lead.
+Nearly all garbage is freed by its reference count or dies young, so young objects are searched often, and
+the rest only when memory has grown.
+"""
+
+import asyncio
+import gc
+import mmap
+from collections.abc import Callable
+from pathlib import Path
+
+SWEEP_SECONDS = 0.025
+LEAST_LIMIT_BYTES, GROWTH = 400 << 20, 1.25
+
+
+async def sweep(is_busy: Callable[[], bool]) -> None:
+    """While it is not busy, Python's own schedule will do."""
+    limit = LEAST_LIMIT_BYTES
+    while True:
+        await asyncio.sleep(10 * SWEEP_SECONDS)
+        while is_busy():
+            gc.collect(1)
+            if _resident_bytes() > limit:
+                gc.collect()
+                limit = max(LEAST_LIMIT_BYTES, int(_resident_bytes() * GROWTH))
+            await asyncio.sleep(SWEEP_SECONDS)
+
+
+def _resident_bytes() -> int:
+    try:
+        return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+    except OSError:  # It may have no file to spare.
+        return 0
