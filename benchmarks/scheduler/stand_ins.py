@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import logging
 import multiprocessing
 import os
 import resource
@@ -79,6 +80,7 @@ def coordinate(number: int, layout: Layout, port: int, turns) -> None:
     replicas, coordinators = (",".join(map(str, some)) for some in (layout.replicas, layout.coordinators))
     sys.argv[1:] = ["coordinator", str(number), f"--replicas={replicas}", f"--coordinators={coordinators}"]
     sys.argv += [f"--credentials={layout.credentials}", f"--web=127.0.0.1:{port}"]
+    logging.disable(logging.INFO)
     rbfoundry()
 
 

@@ -206,7 +206,8 @@ class Family:
         size = search.problem.n
         if size not in self._hopeful:
             held = {n: (*other.entries, *other.reserve) for n, other in self.searches.items()}
-            self._hopeful[size] = carries(search.problem.thresholds, search.entries, held)
+            models = search.problem.thresholds
+            self._hopeful[size] = carries(models, search.entries, held) if any(held.values()) else []
         return self._hopeful[size]
 
     def _foreseen_for(self, search: "Member") -> list[Carry]:
@@ -216,8 +217,10 @@ class Family:
             for n, other in self.searches.items()
             if n < search.problem.n and other.candidates
         }
+        if not proving:
+            return []
         known = {one.name for one in self._hopeful_for(search)}
-        own = [entry for entry, _ in search.best_texts()] if proving else []
+        own = [entry for entry, _ in search.best_texts()]
         return untried(carries(search.problem.thresholds, own, proving, regrow=False), known)
 
 

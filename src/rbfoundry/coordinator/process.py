@@ -324,12 +324,12 @@ class Coordinator:
         if replan:
             self._plan_soon()
         if not _has_news(record, poll):
-            busy = min(timing.HOLD, max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND))
+            busy = max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND)
             idle = timing.HOLD if record.jobs else timing.IDLE_HOLD
             loop = asyncio.get_running_loop()
             held = self._polls[worker] = loop.create_future()
             # Workers that were given orders together must not poll together ever after.
-            hold = (idle if record.search is None else busy) * random.uniform(0.7, 1)
+            hold = (idle if record.search is None else min(idle, busy)) * random.uniform(0.75, 1)
             timer = loop.call_later(hold, _end, held)
             await held
             timer.cancel()

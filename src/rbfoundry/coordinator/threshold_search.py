@@ -190,7 +190,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
     def gap(self, steps: int, proven: bool = False) -> int | None:
         """How far the cheapest protocol within that many steps is above the lower bound."""
         front = [(entry.messages, entry.steps) for entry in self.entries] if proven else self.best()
-        best, least = _cheapest(front, steps), _cheapest(self._bounds, steps)
+        least = (best := _cheapest(front, steps)) and _cheapest(self._bounds, steps)
         return best[0] - least[0] if best and least else None
 
     def asked_aims(self) -> set[int]:
@@ -326,7 +326,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         return math.inf
 
     def _stretch(self, steps: int, aim: Aim) -> float:
-        best, least = _cheapest(self._best, steps), _cheapest(self._bounds, steps)
+        least = (best := _cheapest(self._best, steps)) and _cheapest(self._bounds, steps)
         return stretches.for_problem(aim, best[0], least[0], self.roomy) if best and least else math.inf
 
     def _is_optimal_for(self, question: Question) -> bool:
@@ -442,7 +442,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 aim = replace(aim, gained_at=aim.cpu_seconds)
             if cheapest and aim.found_at is None:
                 aim = replace(aim, found_at=aim.seconds)
-            optimal = all(is_beaten(*corner, self.entries) for corner in self._bounds if corner[1] <= steps)
+            corners = (corner for corner in self._bounds if corner[1] <= steps) if self.entries else None
+            optimal = corners is not None and all(is_beaten(*corner, self.entries) for corner in corners)
             improved = steps in covered or not stretches.left(aim, self._stretch(steps, aim))
             aims[steps] = stretches.matured(aim, cheapest and cheapest[0], optimal, improved)
         if aims != self.record.aims:

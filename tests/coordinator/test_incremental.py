@@ -1,0 +1,194 @@
+"""An event costs what it changes, and the indexes that make it so agree with a count from scratch."""
+
+import random
+from collections import Counter
+from itertools import islice
+
+import pytest
+
+from rbfoundry.catalog.records import LiveJob, PriceJob, ProveJob
+from rbfoundry.coordinator.backlog import Kind
+from rbfoundry.coordinator.queues import KeyedQueue
+from rbfoundry.coordinator.search import Phase
+from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.core.model import Model
+from rbfoundry.net import timing
+from tests.catalog.bench import committee
+from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
+from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, Networked, everywhere, price
+from tests.coordinator.test_trouble import die
+from tests.coordinator.world import TICK, World
+
+
+def reviews_of(world):
+    """A list that gains the problem of each review."""
+    searches, reviewed = world.scheduler.searches, []
+    review = searches.review
+    searches.review = lambda problem_id, moment: (reviewed.append(problem_id), review(problem_id, moment))
+    return reviewed
+
+
+def fleet(world, groups):
+    """Returns each group's network by the id of its one problem."""
+    networks = {}
+    for number in range(groups):
+        world.search(f"r{number}", network := PAIR.replace("price = 20", f"price = {20 + number}"))
+        networks[world.scheduler.searches.requests[f"r{number}"].searches[0].id] = network
+    return networks
+
+
+def searched(world):
+    return Counter(orders.search.problem_id for orders in world.orders.values() if orders.search)
+
+
+def test_a_worker_that_ends_a_job_gets_the_next_in_a_plan_that_reviews_only_its_search():
+    world = World(1, quick=())
+    for n in range(8, 32):
+        world.submit(f"other-{n}", faults=("byzantine:2",), budget=999, n=n, seconds=99)
+    world.submit("r", first=True)
+    while 7 not in world.sizes():
+        world.run(TICK)
+    world.find(FAIR)
+    world.quick, reviewed = (ProveJob,), reviews_of(world)
+    assert world.scheduler.heard(world.poll("w0"), world.now)[1]
+    (worker,) = world.scheduler.plan(world.now)
+    assert worker.orders.search and not any(isinstance(order.job, ProveJob) for order in worker.orders.jobs)
+    assert set(reviewed) == {"byzantine:1/07"}
+
+
+def test_a_request_passes_through_its_phases():
+    world, phases = World(2, quick=()), []
+    world.submit("r", seconds=1)
+    world.run(0)
+    world.find(FAIR)
+    for seconds, world.quick in (0, ()), (2, ()), (0, (ProveJob,)):
+        world.run(seconds)
+        phases.append(world.scheduler.searches.requests["r"].phase)
+    assert phases == [Phase.SEARCHING, Phase.PROVING, Phase.CONFIRMING] and world.holders(LiveJob)
+
+
+def test_searches_that_stand_in_line_cost_no_review_and_no_job():
+    world = Networked(2)
+    first_two = set(islice(fleet(world, 12), 2))
+    world.run(TICK)
+    reviewed = reviews_of(world)
+    world.run(3)
+    assert (
+        set(reviewed)
+        == set(searched(world))
+        == {job.problem_id for job in world.finished(PriceJob)}
+        == first_two
+    )
+
+
+def test_a_request_that_has_stood_in_line_is_still_searched_for_its_cpu_time():
+    world, spent = Networked(1), Counter()
+    networks = fleet(world, 16)
+    while world.counts.open_requests:
+        for problem_id in searched(world):
+            spent[problem_id] += TICK
+            if text := {TICK: DEAR, 1.5: GOOD}.get(spent[problem_id]):
+                world.find_plan(text, LOCAL, networks[problem_id])
+        world.run(TICK)
+    assert list(spent) == list(networks) and world.now > timing.PATIENCE
+    assert 1.5 < min(spent.values()) <= max(spent.values()) < timing.PLAN_STRETCH
+    for number, network in enumerate(networks.values()):
+        assert world.prices(f"r{number}") == everywhere(price(GOOD, network=network))
+
+
+def test_no_origin_is_given_up_with_less_cpu_time_than_it_would_get_alone():
+    world = Networked(3)
+    fleet(world, 4)
+    while world.counts.open_requests:
+        world.run(5)
+    assert (
+        min(world.request(f"r{number}").effort.cpu_seconds for number in range(4)) >= 3 * timing.PATIENCE_CPU
+    )
+
+
+def test_a_search_that_has_long_gained_nothing_ends_early():
+    seconds = []
+    for workers in 2, 32:
+        world = Networked(workers)
+        world.search("r")
+        world.find_plan(DEAR)
+        while not world.request("r").closed:
+            world.run(TICK)
+        seconds.append(world.now)
+    assert seconds[1] < seconds[0] - 1
+
+
+def test_an_origin_without_a_plan_gets_more_workers_than_one_with():
+    world, uneven = Networked(12), PAIR.replace('"a4"]', '"a4", "a5"]')
+    world.search("r", uneven, origins=("b1", "a1"))
+    world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
+    world.run(1.5)
+    origins = Counter(orders.search.problem.ranks[0] for orders in world.orders.values() if orders.search)
+    assert origins["b1"] >= 2 * origins["a1"] > 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_keyed_queue_agrees_with_a_dictionary(seed):
+    chance, queue, ranks = random.Random(seed), KeyedQueue(), {}
+    for _ in range(2000):
+        key = str(chance.randrange(12))
+        if chance.random() < 0.8:
+            queue.put(key, rank := chance.randrange(20))
+            ranks[key] = rank
+        else:
+            queue.discard(key)
+            ranks.pop(key, None)
+        assert not ranks or (queue.lowest, queue.first) == min((rank, key) for key, rank in ranks.items())
+    assert sorted(queue.take(10)) == sorted(key for key, rank in ranks.items() if rank <= 10)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_shares_come_to_rest_with_every_worker_given_that_has_room(seed):
+    chance, shares = random.Random(seed), Shares()
+    for step in range(200):
+        name, engineers = str(chance.randrange(12)), frozenset(chance.sample("abcd", chance.randint(1, 2)))
+        used, place = chance.choice([0, 0.3, 2, 15, 400]) * chance.random(), chance.choice([None, step + 1])
+        claim = Claim(name, engineers, used, chance.random() < 0.1, place, chance.uniform(0.1, 1))
+        shares.put(name, claim if chance.random() < 0.8 else None)
+        workers = chance.randrange(30)
+        assert len(list(islice(shares.balance(workers, step / 10), 1000))) < 1000
+        assert shares.total == shares.given.total() <= workers and set(+shares.given) <= set(shares.claims)
+        assert all(shares.given[one.problem_id] <= 1 for one in shares.claims.values() if one.suspect)
+        assert shares.total == workers or all(one.used < 2 or one.suspect for one in shares.claims.values())
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_plans_of_one_step_a_stage_keep_the_indexes_right_and_answer_everything(seed):
+    chance, world = random.Random(seed), World(5, EVERYTHING)
+    world.limit = lambda steps: islice(steps, 1 + seed % 2)
+
+    def some_workers():
+        return set(chance.sample(sorted(world.stamps), chance.randrange(3)))
+
+    steps = [
+        lambda name: world.submit(
+            name, chance.choice("ab"), n=chance.choice([7, 8]), seconds=chance.choice([1, None])
+        ),
+        lambda name: world.check(name),
+        lambda _: world.find(chance.choice([FAIR, TWO_STEP])),
+        lambda _: world.find(committee(8), Model(8, liars=1)),
+        lambda _: setattr(world, "quick", tuple(chance.sample(EVERYTHING, chance.randrange(3)))),
+        lambda _: setattr(world, chance.choice(["stalled", "frozen"]), some_workers()),
+        lambda _: setattr(world, "setbacks", dict.fromkeys(some_workers(), "unable")),
+        lambda _: die(world, chance.choice(sorted(world.stamps))),
+        lambda _: world.fail_over(),
+    ]
+    for number in range(25):
+        chance.choice(steps)(f"id-{number}")
+        world.run(chance.choice([0, TICK, 2]))
+        scheduler, workers = world.scheduler, list(world.scheduler.workers.values())
+        held = Counter(job_id for worker in workers for job_id in worker.jobs)
+        assert held == {job_id: len(holders) for job_id, holders in scheduler.placing.holders.items()}
+        assert {job_id for lane in scheduler.backlog.lanes(*Kind) for job_id in lane.running} <= held.keys()
+        assert scheduler.workers.ready == len(ready := [one for one in workers if one.is_ready(world.now)])
+        staff = {name: search.workers for name, search in scheduler.searches.active.items() if search.workers}
+        assert staff == Counter(worker.orders.search.problem_id for worker in ready if worker.orders.search)
+    world.stalled, world.frozen, world.setbacks, world.quick = set(), set(), {}, EVERYTHING
+    for _ in range(3 * round(timing.PATIENCE)):
+        world.run(1 if world.scheduler.searches.requests else 0)
+    assert not world.scheduler.searches.requests
