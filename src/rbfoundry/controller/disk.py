@@ -17,7 +17,7 @@ import struct
 import threading
 import time
 import zlib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -25,7 +25,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.controller.redo import MARK_BYTES, Redo
+from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
@@ -58,8 +58,10 @@ PRAGMA secure_delete = OFF;
 PRAGMA journal_size_limit = 33554432;
 """
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
+_CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
+_TOO_LONG = bytes(CAPACITY)  # stands for a record that only the database can take, which saves a copy of it
 _ABOVE = b"\xff" * 256  # any key's ending
 
 Rows = dict[bytes, bytes | None]
@@ -100,6 +102,8 @@ class Disk:
         self._fresh: Rows = {}  # not committed
         self._recent: Rows = {}  # committed, and not handed to the database
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
+        self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
+        self._cached: Rows = {}  # read from the database or found absent, and not changed since
         self._commits = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
@@ -195,28 +199,39 @@ class Disk:
         return bool(self._fresh)
 
     def get(self, key: bytes) -> bytes | None:
-        for rows in self._fresh, self._recent, *(rows for rows, _ in reversed(self._handed)):
+        for rows in self._fresh, self._cached, self._recent:
+            if key in rows:
+                return rows[key]
+        for rows, _ in reversed(self._handed):
             if key in rows:
                 return rows[key]
         self._wait_for_database()
         with self._naming_errors():
-            return self._read(key)
+            value = self._read(key)
+        if len(self._cached) >= _CACHED_ROWS:
+            self._cached = {}
+        if value is None or len(value) <= _CACHED_BYTES:
+            self._cached[key] = value
+        return value
 
     def put(self, key: bytes, value: bytes | None) -> None:
-        self._fresh[key] = value
+        self._fresh[key] = self._unseen[key[:1]][key] = value
+        self._cached.pop(key, None)
 
     def scan(self, prefix: bytes, start: bytes = b"", limit: int = -1) -> list[tuple[bytes, bytes]]:
         self._wait_for_database()
         with self._naming_errors():
-            self._write(self._recent | self._fresh)  # SQLite's next commit is after the store's next one
-            self._recent = {}
+            for table in [prefix[:1]] if prefix else list(self._unseen):
+                if unseen := self._unseen.pop(table, None):
+                    self._write(unseen)  # SQLite's next commit is after the store's next one
             rows = self._rows(prefix + start, prefix + _ABOVE, limit)
         return [(key[len(prefix) :], value) for key, value in rows]
 
     def commit(self) -> None:
         if self._unsynced is not None:
             self.sync()
-        self._unsynced = msgspec.msgpack.encode(self._fresh)
+        fits = sum(map(len, filter(None, self._fresh.values()))) < CAPACITY
+        self._unsynced = msgspec.msgpack.encode(self._fresh) if fits else _TOO_LONG
         self._commits += 1
         self._recent |= self._fresh
         self._fresh = {}
@@ -229,6 +244,7 @@ class Disk:
             saving = self._writer.submit(self._save, self._recent, self._commits, before)
             self._handed.append((self._recent, saving))
             self._recent = {}
+            self._unseen.clear()
             self._redo.turn()
             self._needed = before if self._redo.has_room(self._unsynced) else saving
 
