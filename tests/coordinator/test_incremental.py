@@ -160,7 +160,15 @@ def test_shares_come_to_rest_with_every_worker_given_that_has_room(seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_plans_of_one_step_a_stage_keep_the_indexes_right_and_answer_everything(seed):
     chance, world = random.Random(seed), World(5, EVERYTHING)
-    world.limit = lambda steps: islice(steps, 1 + seed % 2)
+
+    def plans():
+        for _ in range(10_000):
+            yield from world.scheduler.plan(world.now, lambda steps: islice(steps, 1))
+            if not world.scheduler.is_behind:
+                return
+        pytest.fail("the plans do not come to an end")
+
+    world.plan = plans
 
     def some_workers():
         return set(chance.sample(sorted(world.stamps), chance.randrange(3)))

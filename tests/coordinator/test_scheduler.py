@@ -350,7 +350,7 @@ def test_live_runs_that_follow_their_answers_take_every_idle_worker_before_the_a
 
 def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood():
     world = World(2)
-    world.limit = lambda steps: islice(steps, 2)
+    world.plan = lambda: world.scheduler.plan(world.now, lambda steps: islice(steps, 2))
     for n in range(8, 33):
         world.submit(f"flood-{n}", "ada", n=n)
     world.submit("lone", "bob")

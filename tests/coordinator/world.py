@@ -37,7 +37,6 @@ class World(Bench):
     """
 
     round_trips = False
-    limit = iter
 
     def __init__(self, workers, quick=(ProveJob, ResizeJob)):
         super().__init__()
@@ -77,7 +76,7 @@ class World(Bench):
             self.cursor = changes.cursor
         for name in sorted(self.stamps.keys() - self.silent, reverse=True):
             self.scheduler.heard(self.poll(name, cpu_seconds), self.now)
-        self.orders |= {worker.name: worker.orders for worker in self.scheduler.plan(self.now, self.limit)}
+        self.orders |= {worker.name: worker.orders for worker in self.plan()}
         if not self.unsaved and self.scheduler.has_news(self.now):
             self.unsaved = self.scheduler.news(self.now)
         if self.unsaved and self.quorum:
@@ -85,6 +84,9 @@ class World(Bench):
             self.scheduler.saved(self.unsaved)
             self.unsaved = None
         return self.scheduler.is_behind or before != (self.cursor, len(self.done), self.orders)
+
+    def plan(self):
+        return self.scheduler.plan(self.now)
 
     def overview(self, later=0):
         return at_once(overview(self.scheduler, self.now + later))

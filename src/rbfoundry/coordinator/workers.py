@@ -168,11 +168,11 @@ class Workers(dict[str, WorkerRecord]):
 
     def stir(self, worker: WorkerRecord) -> None:
         """Have the next plan look at it."""
-        self.to_visit.put(worker.name, -math.inf)
+        self.to_visit.advance(worker.name, self.now)
 
     def watch(self, worker: WorkerRecord) -> None:
         """Have it looked at when the passing of time next changes what it counts for."""
-        if self.to_visit.ranks.get(worker.name) != -math.inf:
+        if self.to_visit.ranks.get(worker.name, math.inf) > self.now:
             moments = (
                 worker.answered + timing.LATE,
                 worker.answered + timing.OVERDUE_POLL,
