@@ -16,6 +16,7 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import click
 import psutil
@@ -33,8 +34,8 @@ Answered = tuple[float, api.Request]
 """With the seconds that it took."""
 
 
-def _bench(workers: int | None) -> Bench:
-    return Bench(1, 0, 0.0, workers, unseen=False, again=False, keep=None, remote=None)
+def _bench(workers: int | None, keep: Path | None) -> Bench:
+    return Bench(1, 0, 0.0, workers, unseen=False, again=False, keep=keep, remote=None)
 
 
 def _question(problem: Problem, **limits: int) -> api.Question:
@@ -87,12 +88,13 @@ def main() -> None:
 @main.command()
 @click.argument("names", nargs=-1)
 @click.option("--workers", type=int, help="[default: one a core]")
-def lone(names: tuple[str, ...], workers: int | None) -> None:
+@click.option("--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here.")
+def lone(names: tuple[str, ...], workers: int | None, keep: Path | None) -> None:
     click.echo("| Network | Seconds | CPU-seconds | Price | Best known | Run live |")
     for name in names or NETWORKS:
         known = json.loads(path.read_text()) if (path := FOLDER / f"{name}.json").exists() else {}
         limits = {"max_delay": known["delay"]} if known else {}
-        with _bench(workers).cluster() as cluster:
+        with _bench(workers, keep).cluster() as cluster:
             seconds, request = _ask(cluster.clients(1)[0], _question(problem_of(name), **limits))
         runs = {plan.proof.live.outcome if plan.proof.live else "no" for plan in request.plans}
         click.echo(
@@ -104,12 +106,13 @@ def lone(names: tuple[str, ...], workers: int | None) -> None:
 @main.command()
 @click.option("--groups", default=400)
 @click.option("--workers", type=int, help="[default: one a core]")
+@click.option("--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here.")
 @click.option("--first", default=5000, help="The number of the first drawn network.")
 @click.option("--others", is_flag=True, help="Other engineers ask new questions meanwhile, and repeat them.")
 @click.option("--strike", is_flag=True, help="Freeze the leader, the coordinator and a fifth of the workers.")
 @click.option("--alone", default=0, help="Then compare this many groups' prices with what each gets alone.")
-def fleet(groups: int, workers: int | None, first: int, others: bool, strike: bool, alone: int) -> None:
-    bench, draw = _bench(workers), random.Random(first)
+def fleet(groups: int, workers: int | None, keep: Path | None, first: int, others: bool, strike: bool, alone: int) -> None:
+    bench, draw = _bench(workers, keep), random.Random(first)
     designs = [number if number % 3 else draw.randrange(COMMON_DESIGNS) for number in range(groups)]
     asked = [_question(drawn_network(first + design)) for design in designs]
     with bench.cluster() as cluster, ThreadPoolExecutor(groups + 64) as pool:
