@@ -88,7 +88,9 @@ def main() -> None:
 @main.command()
 @click.argument("names", nargs=-1)
 @click.option("--workers", type=int, help="[default: one a core]")
-@click.option("--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here.")
+@click.option(
+    "--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here."
+)
 def lone(names: tuple[str, ...], workers: int | None, keep: Path | None) -> None:
     click.echo("| Network | Seconds | CPU-seconds | Price | Best known | Run live |")
     for name in names or NETWORKS:
@@ -106,12 +108,16 @@ def lone(names: tuple[str, ...], workers: int | None, keep: Path | None) -> None
 @main.command()
 @click.option("--groups", default=400)
 @click.option("--workers", type=int, help="[default: one a core]")
-@click.option("--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here.")
+@click.option(
+    "--keep", type=click.Path(path_type=Path, exists=True), help="Leave the clusters' folders here."
+)
 @click.option("--first", default=5000, help="The number of the first drawn network.")
 @click.option("--others", is_flag=True, help="Other engineers ask new questions meanwhile, and repeat them.")
 @click.option("--strike", is_flag=True, help="Freeze the leader, the coordinator and a fifth of the workers.")
 @click.option("--alone", default=0, help="Then compare this many groups' prices with what each gets alone.")
-def fleet(groups: int, workers: int | None, keep: Path | None, first: int, others: bool, strike: bool, alone: int) -> None:
+def fleet(
+    groups: int, workers: int | None, keep: Path | None, first: int, others: bool, strike: bool, alone: int
+) -> None:
     bench, draw = _bench(workers, keep), random.Random(first)
     designs = [number if number % 3 else draw.randrange(COMMON_DESIGNS) for number in range(groups)]
     asked = [_question(drawn_network(first + design)) for design in designs]
