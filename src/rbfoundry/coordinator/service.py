@@ -207,7 +207,7 @@ class Service:
 
     async def cancel_task(self, engineer: api.Engineer, name: str) -> api.Cancellation:
         coordinator = self._coordinator
-        overview = coordinator.overview()
+        overview = await coordinator.fresh_overview()
         if name not in overview.subjects and coordinator.scheduler is None:  # A standby's copy may be old.
             overview = await coordinator.ask(coordinator.leader.number) or overview
         return await self._call(c.CancelTask(name, engineer, overview.subjects.get(name, "")))
@@ -295,7 +295,7 @@ class Service:
             replace(request, delay=overview.delays.get(name)),
             overview.searching.get(name, 0),
         )
-        if request.id in overview.confirming:
+        if request.state == "confirming" or request.id in overview.confirming:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)

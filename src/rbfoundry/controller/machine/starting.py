@@ -138,6 +138,15 @@ class Starting:
                     return False
         return True
 
+    def is_founding(self, lane: Lane) -> bool:
+        """Whether it may sign before the first epoch: at a first start, its key has signed nothing."""
+        context = self._context
+        if not self._readers.first_start or context.chain.latest.number > 1 or lane in self._wants:
+            return False
+        if context.now < self._patient_until:
+            lane.wake(self._patient_until)
+        return context.now >= self._patient_until
+
     def _patience(self, lane: Lane) -> float:
         return max(self._heard_at, lane.progressed_at) + self._context.timing.stall
 
@@ -193,6 +202,8 @@ class Starting:
                 [ref for ref in named if self._handovers.may_follow(ref, named[ref])],
             )
         _, slots, refs = self._goals[lane]
+        if lane.own and any(want.job for want in self._wants.get(lane, {}).values()):
+            return False  # its answers may be waiting behind those of other lanes
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
         if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
