@@ -29,6 +29,7 @@ from rbfoundry.search.plans.searcher import PlanSearcher
 from testbed.networks.known import FIGURES, FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import SHAPES, drawn_network
 
+PROOF_SECONDS = 10
 TURN = 0.25
 """Seconds between exchanges of finds."""
 
@@ -43,6 +44,7 @@ class Result(NamedTuple):
 
     history: list[tuple[float, float]]
     plans: list[Found | None]  # for each distinct origin
+    proofs: list[float]  # the CPU seconds that both checkers took for each
 
     def seconds_to(self, price: float) -> float | None:
         return next((seconds for seconds, reached in self.history if reached <= price), None)
@@ -77,7 +79,7 @@ def solve(problem: Problem, limits: Limits, workers: int, seconds: float, seed: 
         alike.setdefault(origin.digest, []).append(origin)
     origins = [same[0] for same in alike.values()]
     members = [(i % len(origins), origins[i % len(origins)], 1000 * seed + i) for i in range(workers)]
-    result, news = Result([], [None] * len(origins)), []
+    result, news = Result([], [None] * len(origins), []), []
     with ExitStack() as stack:
         context = multiprocessing.get_context("fork")
         hosts = [
@@ -96,7 +98,9 @@ def solve(problem: Problem, limits: Limits, workers: int, seconds: float, seed: 
                 mean = statistics.fmean(prices, [len(same) for same in alike.values()])
                 result.history.append((turn * TURN, mean))
     for plan in filter(None, result.plans):
-        verdict, charges = prove_plan(plan.source, problem.ranked(plan.ranks))
+        began = time.process_time()
+        verdict, charges = prove_plan(plan.source, problem.ranked(plan.ranks), seconds=PROOF_SECONDS)
+        result.proofs.append(time.process_time() - began)
         if verdict.outcome != "verified" or charges != plan.charges or not limits.admit(charges):
             raise click.ClickException(f"a plan was {verdict.outcome}, with {charges}:\n{plan.source}")
     return result
@@ -115,7 +119,9 @@ def _row(results: Sequence[Result], goal: float | None) -> str:
 
     prices = listed(one.history[-1][1] if one.history else None for one in results)
     first = listed(one.history[0][0] if one.history else None for one in results)
-    return f"{prices} | {first}" + (
+    proof = max((seconds for one in results for seconds in one.proofs), default=0)
+    lines = max((plan.source.count("\n") for one in results for plan in one.plans if plan), default=0)
+    return f"{prices} | {first} | {proof:.2f} | {lines}" + (
         f" | {listed(one.seconds_to(1.05 * goal) for one in results)}" if goal else ""
     )
 
@@ -132,8 +138,8 @@ def _save(folder: Path, name: str, problem: Problem, results: Sequence[Result]) 
 
 def team_options(command):
     for option in (
-        click.option("--workers", default=32),
-        click.option("--seconds", default=9.0, help="Of CPU time, for each worker."),
+        click.option("--workers", default=30),
+        click.option("--seconds", default=8.0, help="Of CPU time, for each worker."),
         click.option("--seeds", default=3),
         click.option("--cores", default=os.cpu_count()),
     ):
@@ -153,7 +159,7 @@ def main() -> None:
 @team_options
 def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
     print(
-        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | First plans, s | Within 5%, s |"
+        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | First plans, s | Longest proof, s | Most lines | Within 5%, s |"
     )
     for name, problem, limits, goal in _cases(names):
         limits = Limits() if unlimited else limits
@@ -171,7 +177,7 @@ def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
 @click.argument("last", type=int)
 @team_options
 def drawn(first, last, workers, seconds, seeds, cores) -> None:
-    print("| Network | Sites | Faults | Bound | Prices | Seconds to the first plans |")
+    print("| Network | Sites | Faults | Bound | Prices | First plans, s | Longest proof, s | Most lines |")
     for number in range(first, last + 1):
         problem = drawn_network(number)
         sizes = "+".join(str(site.bit_count()) for site in problem.network.sites.values())

@@ -20,6 +20,7 @@ from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.voting import Voting
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import NETWORKS, known_plans, problem_of
 
@@ -120,7 +121,8 @@ def test_a_built_net_without_flaws_is_right_and_keeps_its_limit(seed):
     while not lowest_price(problem := draw_problem(rng, rng.randint(4, 8), missing=0.2)):
         pass
     limit = rng.choice([None, 3 * floors(problem).slowest.delay])
-    building = Builder(Layout(problem, limit), rng).build(10, hasty=rng.random() < 0.5)
+    layout = Layout(problem, limit)
+    building = Builder(layout, Voting(layout, rng), rng).build(10, hasty=rng.random() < 0.5)
     with pytest.raises(StopIteration) as stop:
         while True:
             next(building)
@@ -138,7 +140,7 @@ def test_what_a_walk_proves_on_a_network_is_verified_at_those_charges(seed):
         pass
     referee, offered = PlanReferee(problem, patient_check), []
     referee.offer = offered.append
-    search = PlanSearch(Layout(problem), Limits(), referee, PlanTactics(), rng)
+    search = PlanSearch(Layout(problem), Limits(), referee, PlanTactics(annealed_share=0), rng)
     for _ in range(150):
         search.step()
     assert offered

@@ -4,7 +4,7 @@
 #define LANES 256
 #define MAX_WIRES 64
 #define MAX_TERMS 64
-#define MAX_COUNTERS 16
+#define MAX_COUNTERS 32
 #define MAX_HELPS 96
 #define DELIVERS MAX_WIRES /* in place of a wire */
 
@@ -16,7 +16,7 @@
 
 typedef uint64_t Lanes __attribute__((vector_size(LANES / 8)));
 typedef uint64_t Wires; /* a wire is one effect that sends, at one node that does not lie */
-typedef uint64_t Extra; /* four bits for each of a node's counters: the faulty messages that it gets */
+typedef unsigned __int128 Extra; /* four bits for each of a node's counters: its faulty messages */
 
 #define EACH_WIRE(wire, set)                                                                                 \
     for (Wires left_ = (set), wire; left_ && (wire = __builtin_ctzll(left_), true); left_ &= left_ - 1)

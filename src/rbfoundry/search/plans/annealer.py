@@ -26,7 +26,7 @@ from rbfoundry.search.plans.terms import Product, products, table_of
 from rbfoundry.search.plans.voting import Vote
 from rbfoundry.search.plans.wirings import KINDS, Wiring
 
-_SLICE = 25_000  # of work, which takes about four milliseconds
+_SLICE = 20_000  # of work, which takes about six milliseconds
 _NO_PRICE = 1 << 30
 
 
@@ -72,7 +72,7 @@ class Annealer:
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
-        cooled, ending = Annealed(start.vote, self._copy(progress.now), energy), 1 + round(cooling.ending * slices)
+        cooled, ending = Annealed(start.vote, self._copy(progress.now), energy), round(cooling.least_ending + cooling.ending * slices)
         is_hopeful = progress.flaws <= cooling.most_flaws and progress.price < bar() * cooling.doubt
         for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
             if done >= ending and progress.best_price <= progress.price + unit:
@@ -82,7 +82,7 @@ class Annealer:
             return cooled
         if progress.best_price < bar() * cooling.doubt:
             self._load(self._best(start.vote))
-            for _ in range(1 + round(cooling.quench * slices)):
+            for _ in range(3 + round(cooling.quench * slices)):
                 yield from self._slice(unit, cooling.quench_heat, cooling.pressure)
         return self._best(start.vote)
 
@@ -164,15 +164,16 @@ class Annealer:
         native.toll, native.flip_toll = cooling.toll * native.heat, cooling.flip_toll * native.heat
         native.weight, native.late_weight = unit * cooling.weight, unit * cooling.late_weight
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
+        native.growth = cooling.growth * pressure
         native.step_toll = cooling.step_toll * native.heat
-        native.starving = unit * cooling.starving
+        native.starving, native.tidying = unit * cooling.starving, heat == cooling.quench_heat
 
 
 def _tactics(cooling: Cooling) -> Any:
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
-    names = ("restraint", "focus", "hope", "audits", "again", "decay", "growth", "promotion", "audit_states", "proof_states")
+    names = ("restraint", "wire", "focus", "hope", "audits", "again", "decay", "promotion", "audit_states", "proof_states")
     return ffi.new("Tactics *", {"edits": edits} | {name: getattr(cooling, name) for name in names})
 
 

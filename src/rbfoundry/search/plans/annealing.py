@@ -42,10 +42,11 @@ class Annealing:
         elif not self._leader or price < self._leader[0]:
             self._leader = price, net
 
-    def run(self, bar: Callable[[], float]) -> Iterator[tuple[Net, Charges | None] | None]:
-        """Yields after each slice, and each circuit that is cheaper than `bar`. One that is right has charges.
+    def run(self, bar: Callable[[], float], offer: Callable[[Net, Charges | None], bool]) -> Iterator[None]:
+        """Yields after each slice, and ends at once if no vote is possible.
 
-        It ends at once if no vote is possible.
+        It offers each circuit that is cheaper than the `bar`, with charges if it is right. The wiring of one
+        that is refused, as too hard to check, is left for others unless it is much cheaper.
         """
         if not self._voting.can_vote((1 << self._layout.n) - 1):
             return
@@ -58,13 +59,12 @@ class Annealing:
             ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
             if LOG: LOG(f"anneal {slices:.0f} w{warmth:.2f} {ended.vote.voters:016b} {len(ended.vote.forgeries)} {before.energy:.0f} -> {ended.energy:.0f} {ended.charges}")
             slices = min(slices * tactics.lengthening, tactics.most_slices)
+            is_news = ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar()
+            if is_news and (net := (yield from annealer.net(ended))) and not offer(net, ended.charges):
+                ended = ended._replace(energy=ended.energy * tactics.cooling.doubt, charges=None)
             lineage.idle = 0 if ended.energy < lineage.best.energy else lineage.idle + 1
             lineage.best = min(ended, lineage.best, key=lambda one: one.energy)
             self._keep(lineage)
-            if ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar() and (
-                net := (yield from annealer.net(ended))
-            ):
-                yield net, ended.charges
 
     def _keep(self, lineage: _Lineage) -> None:
         others = [one for one in self._lineages if one is not lineage]

@@ -5,6 +5,7 @@ proof. So an improvement that nobody awaits is held back, and for longer as the 
 """
 
 import math
+import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial
@@ -13,7 +14,7 @@ from typing import NamedTuple
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
-from rbfoundry.core.verdict import Outcome, Verdict
+from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import lowest_price
@@ -25,8 +26,10 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
 _LEAST_HOLD, _HOLD_SHARE, _MOST_HOLD = 0.03, 0.02, 2.0  # seconds of search, and a share of its age
-_FIRST_CHECK_SECONDS, _CHECK_SECONDS = 0.6, 0.15
-_CHECK_STATES = 2_000_000
+_PLACEMENT_HOLD = 0.0003  # more for each placement, since the check takes that much longer
+_CHECK_SECONDS, _CHECK_STATES = 0.7, 2_000_000
+_MOST_STRETCH = 4  # of that time, on a busy machine
+_MANY_PLACEMENTS = 1000  # with more, even a plain plan may need longer
 
 
 class Candidate(NamedTuple):
@@ -63,7 +66,8 @@ class PlanReferee:
         self.points.pop(source, None)
 
     def offer(self, candidate: Candidate) -> None:
-        hold = min(max(_HOLD_SHARE * self.clock, _LEAST_HOLD), _MOST_HOLD)
+        least = _LEAST_HOLD + _PLACEMENT_HOLD * len(self._problem.adversary.placements)
+        hold = min(max(_HOLD_SHARE * self.clock, least), _MOST_HOLD)
         for limits in self._improved_by(candidate.charges):
             due, rival = self._held.get(limits, (self.clock + hold, candidate))
             if _rank(candidate.charges) <= _rank(rival.charges):
@@ -93,8 +97,8 @@ class PlanReferee:
     ) -> Charges | None:
         """Checks and harvests it if it is an improvement. None if it proves wrong, or cannot be served.
 
-        The first plan for a target must be verified to bar others. A later one is not worth a long check,
-        since the search goes on from it meanwhile, and the cluster proves the last in any case.
+        A plan that the checker cannot verify quickly would hold up the answer, so it is refused. Only a first
+        plan, or one under very many placements, is then handed over as oversized, and a first one bars no other.
         """
         problem = self._problem.ranked(ranks)
         price, _, most_sends = undelayed(protocol, problem.network)
@@ -107,13 +111,15 @@ class PlanReferee:
             return charged
         is_first = any(self.cheapest(limits)[0] == math.inf for limits in improved)
         messages, steps = reckoned = cost(protocol, problem.adversary)
-        seconds = _FIRST_CHECK_SECONDS if is_first else _CHECK_SECONDS
-        verdict = self._check(
-            protocol, problem.adversary, max_states=_CHECK_STATES, seconds=seconds, cost=reckoned
-        )
-        if verdict.outcome is Outcome.FAILED or steps is None:
-            return None
+        check = partial(self._check, protocol, problem.adversary, max_states=_CHECK_STATES, cost=reckoned)
+        began, verdict = time.thread_time(), check(seconds=_CHECK_SECONDS)
+        stretch = _CHECK_SECONDS / max(time.thread_time() - began, _CHECK_SECONDS / _MOST_STRETCH)
+        if verdict.reason is Reason.TIME_LIMIT and stretch > 1.3:  # It had only a part of a core.
+            verdict = check(seconds=_CHECK_SECONDS * stretch)
         is_verified = verdict.outcome is Outcome.VERIFIED
+        may_be_slow = is_first or len(problem.adversary.placements) > _MANY_PLACEMENTS
+        if verdict.outcome is Outcome.FAILED or steps is None or not (is_verified or may_be_slow):
+            return None
         found = Found(source, messages, steps, (verdict.key,), ranks, charged)
         (self.harvest.found if is_verified else self.harvest.oversized).append(found)
         if is_verified or not is_first:

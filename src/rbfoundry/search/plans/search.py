@@ -40,7 +40,8 @@ class PlanSearch:
         self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
         self._slices: Counter[str] = Counter()
         self._annealing = Annealing(layout, limits.max_sends or 0, voting, tactics, random)
-        self._walk_steps, self._annealer_steps = self._run(), self._anneal()
+        self._annealer_steps = self._annealing.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
+        self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
         self._idle = 0  # the annealer's slices since it last gained
         self._walk_leads = False  # the last gain was a walk's
@@ -54,9 +55,9 @@ class PlanSearch:
     def step(self) -> None:
         """One slice of the annealer, of one walk, or of building a start."""
         tactics = self._tactics
-        if self._owed > 0 and next(self._annealer_steps, True) is None:
-            share = tactics.idle_share if self._walk_leads and self._idle > tactics.patience else tactics.annealed_share
-            self._owed -= (1 - share) / share
+        share = tactics.idle_share if self._walk_leads and self._idle > tactics.patience else tactics.annealed_share
+        if share * self._owed > 0 and next(self._annealer_steps, True) is None:
+            self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:
             next(self._walk_steps)
 
@@ -86,16 +87,13 @@ class PlanSearch:
                 bar = self._bar
                 yield from self._follow(min(self._lines, key=lambda line: line.staleness(bar)), _OLD)
 
-    def _anneal(self) -> Iterator[None]:
-        for found in self._annealing.run(lambda: self._referee.cheapest(self._limits)[0]):
-            self._idle += 1
-            if found:
-                net, charges = found
-                self._add_start(net, charges)
-                if charges:
-                    self._idle, self._walk_leads = 0, False
-                    if not self._referee.judge(net): print("REFUTED", charges)
-            yield
+    def _take_annealed(self, net: Net, charges: Charges | None) -> bool:
+        if charges:
+            if not (charges := self._referee.judge(net, quick=True)):
+                return False
+            self._idle, self._walk_leads = 0, False
+        self._add_start(net, charges)
+        return True
 
     def _build(self) -> Generator[None, None, Built]:
         """The first net that has no flaw, or else the best of a few."""

@@ -66,6 +66,7 @@ class EditOdds(Struct, frozen=True):
     change_signal: float = 0.5
     trade_readers: float = 0.4
     reverse_message: float = 0.3
+    forward: float = 1
 
 
 class Cooling(Struct, frozen=True):
@@ -77,7 +78,7 @@ class Cooling(Struct, frozen=True):
     first_heat: float = 0.23
     last_heat: float = 0.035
     toll: float = 1.5  # times the heat, for each message, or cheap ones would crowd in
-    step_toll: float = 0.1
+    step_toll: float = 0.15
     flip_toll: float = 1.8
 
     # native/annealer.h explains these.
@@ -85,21 +86,23 @@ class Cooling(Struct, frozen=True):
     rise: float = 0.045
     late_weight: float = 0.03
     late_rise: float = 0.01
-    growth: float = 0.012
+    growth: float = 0.02
     decay: float = 0.0007
-    starving: float = 0.008
+    starving: float = 0.04
     promotion: float = 0.3
     focus: float = 0.3
-    hope: float = 0.1
+    hope: float = 0.3
     audits: int = 8
+    wire: int = 10
     restraint: float = 0.4
     audit_states: int = 200
     proof_states: int = 10_000
 
     # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
     ending: float = 0.12  # as a share of the cooling
-    overtime: float = 4  # the most endings
-    pressure: float = 5  # by which the weights have grown after one
+    least_ending: float = 5
+    overtime: float = 8  # the most endings
+    pressure: float = 3  # by which the weights have grown after one
     quench: float = 0.05
     quench_heat: float = 0.01
     most_flaws: float = 20
@@ -119,7 +122,7 @@ class PlanTactics(Struct, frozen=True):
     patience: float = 400  # slices
 
     # The annealer's runs grow longer. Each is from a new start, or from one of the best wirings so far.
-    first_slices: float = 50
+    first_slices: float = 55
     lengthening: float = 1.1
     most_slices: float = 600
     votes: int = 2  # new starts, before any other

@@ -44,7 +44,7 @@ class Voting:
     def __init__(self, layout: Layout, random: Random) -> None:
         self._layout, self._random, n = layout, random, layout.n
         liar_sets = layout.adversary.liar_sets
-        self._honest = largest([0, *(liars for liars in liar_sets if not liars & ORIGIN)], n)
+        self._honest = largest((liars & ~ORIGIN for liars in liar_sets), n)
         self._false = largest([liars for liars in liar_sets if liars & ORIGIN], n)
         self._silent = subsets(silent := family_of(layout.silent_sets, n), n)
         self._too_few = subsets(unions(unions(silent, family_of(self._false, n), n), silent, n), n)

@@ -16,7 +16,7 @@
 
 #include "flaws.h"
 
-enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 256, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
+enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 8000, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
 enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
 
 typedef struct {
@@ -30,6 +30,7 @@ typedef struct {
     Block block;
     Lanes broken, trial, unplayed, fired[2][SLOTS];
     float weight[LANES];
+    uint8_t lack[2][LANES];
     Entry entry[LANES];
 } Pool;
 
@@ -47,7 +48,8 @@ struct Annealer {
     int stopper;        /* the lane that stopped the edit on trial */
     int current; /* the side of `fired` that is not for the edit on trial */
     int next_placement, next_clock;
-    int starving, late, trial_starving, trial_late;
+    int late, trial_late; /* as `count_excess` has them */
+    int64_t reweighed; /* the work at which that was last done */
     float late_weight, penalty;
 };
 
@@ -64,6 +66,11 @@ static inline int replay_work(const Annealer *a) {
     return a->network->n / 2 + a->circuit.version.steps / 16;
 }
 
+/* A measure of how long the text and its proofs will be. A locked signal has two rules. */
+static inline int size_of_rules(const Annealer *a, const Version *version) {
+    return version->steps + a->tactics->wire * (size_of(version->sent) + size_of(version->sent & LOCKED));
+}
+
 static int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
     int price = 0;
     EACH (node, nodes)
@@ -76,7 +83,7 @@ static float tolls_at(const Tactics *tactics, const Wiring *wiring, unsigned nod
     float tolls = 0;
     EACH (node, nodes) {
         tolls += tactics->toll * size_of(wiring->heard[node] & ~own(node));
-        EACH (slot, own(node))
+        EACH (slot, own(node) & ~of_kind(HEARD))
             tolls += tactics->flip_toll * size_of(wiring->flipped[slot]);
     }
     return tolls;
@@ -117,57 +124,61 @@ WIDE static int count_excess(Annealer *a) {
     return excess;
 }
 
+/* The votes and deliveries that a run with a correct origin lacks. They show the way to a quorum. */
+static inline int count_lack(const Annealer *a, const Pool *pool, const Lanes *fired, int lane) {
+    Placement placement = pool->entry[lane].scenario.placement;
+    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers);
+    Slots wanted = correct & ~own(0) & (~LOCKED | (slots_of(a->circuit.voters) & of_kind(AUTHENTIC)));
+    if (!(correct & BROADCAST)) return 0;
+    int lack = size_of(wanted);
+    EACH (slot, wanted & a->circuit.version.derived)
+        lack -= has_lane(&fired[slot], lane);
+    return lack;
+}
+
+static inline float weight_of(const Annealer *a, const Pool *pool, int side, int lane) {
+    return pool->weight[lane] + a->tactics->starving * pool->lack[side][lane];
+}
+
 /* The penalty of the edited wiring, or anything over `limit` once that is passed. */
 static float assess(Annealer *a, float limit) {
     float sum = 0;
-    a->trial_starving = 0;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
         Lanes *fired = pool->fired[!a->current];
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
         a->progress->replays++, a->progress->work += replay_work(a);
         EACH_LANE (lane, pool->trial) {
-            pool->entry[lane].useful = a->progress->edits;
-            a->stopper = (pool - a->pools) * LANES + lane;
-            if ((sum += pool->weight[lane]) > limit) return INFINITY;
+            pool->entry[lane].useful = a->progress->edits, a->stopper = (pool - a->pools) * LANES + lane;
+            pool->lack[!a->current][lane] = count_lack(a, pool, fired, lane);
+            if ((sum += weight_of(a, pool, !a->current, lane)) > limit) return INFINITY;
         }
-        Lanes invalid = pool->trial & pool->block.correct[0];
-        if (!any_lane(&invalid)) continue;
-        Slots votes = slots_of(a->circuit.voters) & of_kind(AUTHENTIC);
-        EACH (slot, votes & ~a->circuit.version.derived)
-            fired[slot] = (Lanes){0};
-        EACH (slot, (votes | ~LOCKED) & a->circuit.all & ~own(0))
-            for (int word = 0; word < WORDS; word++)
-                a->trial_starving +=
-                    size_of(invalid[word] & pool->block.correct[slot / KINDS][word] & ~fired[slot][word]);
-        if ((sum += a->trial_starving * a->tactics->starving) > limit) return INFINITY;
     }
     return sum + (a->trial_late = count_excess(a)) * a->late_weight;
 }
 
 static void add_up_penalty(Annealer *a) {
-    a->penalty = a->starving * a->tactics->starving + a->late * a->late_weight, a->progress->flaws = a->late > 0;
+    a->penalty = a->late * a->late_weight, a->progress->flaws = a->late > 0;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         EACH_LANE (lane, pool->broken)
-            a->penalty += pool->weight[lane], a->progress->flaws++;
+            a->penalty += weight_of(a, pool, a->current, lane), a->progress->flaws++;
 }
 
 static void adopt(Annealer *a) {
-    a->starving = a->trial_starving, a->late = a->trial_late, a->current ^= 1;
+    a->late = a->trial_late, a->current ^= 1;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         pool->broken = pool->trial, pool->unplayed = (Lanes){0};
-    add_up_penalty(a);
 }
 
 static inline Entry *entry_at(Annealer *a, int place) {
     return &a->pools[place / LANES].entry[place % LANES];
 }
 
-static void store(Annealer *a, int place, const Entry *entry, float weight, bool is_broken) {
+static void store(Annealer *a, int place, const Entry *entry, float weight, bool is_broken, int lack) {
     Pool *pool = &a->pools[place / LANES];
     int lane = place % LANES;
     store_scenario(&pool->block, lane, a->network->n, &entry->scenario);
     pool->entry[lane] = *entry, pool->weight[lane] = weight, set_lane(&pool->broken, lane, is_broken);
-    set_lane(&pool->unplayed, lane, true), a->progress->work += STORE_WORK;
+    pool->lack[a->current][lane] = lack, set_lane(&pool->unplayed, lane, true), a->progress->work += STORE_WORK;
 }
 
 /* Of a few places below `end`, the one that has made no difference for longest. */
@@ -182,12 +193,12 @@ static int idle_place(Annealer *a, int end) {
 
 static void promote(Annealer *a, int place) {
     Pool *first = a->pools, *pool = &a->pools[place / LANES];
-    int idle = idle_place(a, LANES), lane = place % LANES;
+    int idle = idle_place(a, LANES), lane = place % LANES, lack = first->lack[a->current][idle];
     Entry entry = first->entry[idle];
     float weight = first->weight[idle];
     bool is_broken = has_lane(&first->broken, idle);
-    store(a, idle, &pool->entry[lane], pool->weight[lane], has_lane(&pool->broken, lane));
-    store(a, place, &entry, weight, is_broken);
+    store(a, idle, &pool->entry[lane], pool->weight[lane], has_lane(&pool->broken, lane), pool->lack[a->current][lane]);
+    store(a, place, &entry, weight, is_broken, lack);
 }
 
 static void remember(Annealer *a, int placement) {
@@ -197,7 +208,7 @@ static void remember(Annealer *a, int placement) {
     else
         do place = idle_place(a, a->filled);
         while ((unsigned)(entry_at(a, place)->placement - a->network->hostile) < (unsigned)a->pinned);
-    store(a, place, &(Entry){a->refuter.found, a->progress->edits, placement}, a->tactics->weight, true);
+    store(a, place, &(Entry){a->refuter.found, a->progress->edits, placement}, a->tactics->weight, true, 0);
     a->progress->refutations++, add_up_penalty(a);
 }
 
@@ -258,14 +269,15 @@ static int prove(Annealer *a) {
 static void examine(Annealer *a) {
     Progress *progress = a->progress;
     prepare(&a->refuter);
-    if (progress->flaws || progress->price >= progress->best_price) {
+    bool is_simpler = a->tactics->tidying && size_of_rules(a, &a->circuit.version) < progress->best_steps;
+    if (progress->flaws || progress->price >= progress->best_price + is_simpler) {
         for (int left = a->tactics->audits; a->network->hostile && left-- && audit(a);) continue;
         return;
     }
     int delay = prove(a);
     if (delay < 0) return;
     progress->best = progress->now, progress->best_price = progress->price;
-    progress->best_delay = delay, progress->best_sends = 0;
+    progress->best_delay = delay, progress->best_sends = 0, progress->best_steps = size_of_rules(a, &a->circuit.version);
     for (int node = 0; node < a->network->n; node++)
         progress->best_sends = later(progress->best_sends, sends_of(&progress->now, node));
 }
@@ -321,7 +333,7 @@ static bool try_edit(Annealer *a) {
     progress->derived++, progress->work += DERIVE_WORK;
     a->stopper = 0;
     bool fits = derive(&a->circuit, new, edited);
-    limit -= tactics->step_toll * (a->circuit.version.steps - before.steps);
+    limit -= tactics->step_toll * (size_of_rules(a, &a->circuit.version) - size_of_rules(a, &before));
     if (!fits || limit < 0 || assess(a, limit) > limit) {
         if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
         return a->circuit.version = before, false;
@@ -350,7 +362,8 @@ void annealer_run(Annealer *a, int work) {
     add_up_penalty(a);
     for (int64_t end = progress->work + work; progress->work < end; progress->work += EDIT_WORK) {
         if (!try_edit(a)) copy_nodes(&a->editor.wiring, &progress->now, a->editor.edited);
-        if (++progress->edits % REWEIGH_PERIOD == 0) reweigh(a);
+        progress->edits++;
+        if (progress->work >= a->reweighed + REWEIGH_PERIOD) a->reweighed = progress->work, reweigh(a);
     }
 }
 
@@ -405,7 +418,7 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     if (network->sure_of_itself) a->editor.audible[0] = 0;
     for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
         Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
-        store(a, a->filled++, &entry, 0, false), a->pinned++;
+        store(a, a->filled++, &entry, 0, false, 0), a->pinned++;
     }
     EACH_CLOCK (lane)
         set_clock(network, a->silent, lane, lane);

@@ -3,9 +3,9 @@
    A wiring says only who hears which signal. Node i owns slots 4i to 4i+3, one for each kind of signal, and
    slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears. */
 
-enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 14, TABLE_WORDS = 256, FORGERY_WORDS = 128 };
+enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 15, TABLE_WORDS = 512, FORGERY_WORDS = 128 };
 enum { NEVER = 16000 }; /* ticks, as for the walk */
-enum { EDIT_KINDS = 12, ODDS_TABLE = 256 };
+enum { EDIT_KINDS = 13, ODDS_TABLE = 256 };
 
 /* What the sender knows of the value. The first two take a lock, and are also relayed once it is UNIQUE. */
 enum {
@@ -51,15 +51,15 @@ typedef struct {
     float weight, rise; /* of a scenario: at first, and more for each period in which it wins */
     float late_weight, late_rise; /* the same for each part by which a limit is missed */
     float growth, decay; /* a share of a weight that it gains besides, and its return to the first */
-    float starving; /* for each vote or delivery that a run with a correct origin lacks */
+    float starving; /* more, for each vote or delivery that a correct origin's run lacks */
     float promotion; /* the odds that a scenario which stops an edit moves to the first block */
-    float focus, hope, restraint; int audits;
+    float focus, hope, restraint; int wire; int audits; bool tidying;
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
 } Tactics;
 
 typedef struct {
     Wiring now, best; /* the best is the cheapest that was proved within the limits */
-    int price, best_price, best_delay, best_sends, flaws;
+    int price, best_price, best_delay, best_sends, best_steps, flaws;
     int64_t edits, derived, accepted, proofs, refutations, states, replays, work;
 } Progress;
 

@@ -110,9 +110,21 @@ static bool reverse_message(Editor *e) {
     return add(e, sender, draw_signal(e, sender, own(e->node))) && drop_message(e);
 }
 
+/* A node of the receiver's site passes the sender's word on to it instead. */
+static bool forward(Editor *e) {
+    int mate = draw_mate(e, e->node), signal = KINDS * mate + HEARD;
+    if (mate <= 0 || e->circuit->near[mate] >> e->slot & 1 || !drop_message(e)) return false;
+    Slots *heard = &e->wiring.heard[mate], *flipped = &e->wiring.flipped[signal], sender = own(e->slot / KINDS);
+    if (!(*heard & sender) && !add(e, mate, e->slot)) return false;
+    if (!(e->circuit->version.sent >> signal & 1)) *flipped = *heard & ~e->circuit->near[mate];
+    *flipped &= ~one(draw(e, *heard & sender)), e->edited |= 1 << mate;
+    int old = draw(e, e->wiring.heard[e->node] & own(mate));
+    return !add(e, e->node, signal) || old < 0 || roll_coin(e->dice) || drop(e, e->node, old);
+}
+
 static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
     drop_message,    add_message,    change_sender, change_sender_in_site, change_kind,   rely_on_site,
-    change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message};
+    change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message, forward};
 
 /* One of the nodes hears one of the `wanted` signals, perhaps in place of another, or of another node. */
 static bool mend(Editor *e, unsigned nodes, Slots wanted) {
@@ -145,8 +157,9 @@ static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
         if (!roll_chance(e->dice, tactics->again)) break;
     }
     EACH (node, e->edited) {
+        while (size_of(e->wiring.heard[node]) > MOST_INPUTS)
+            drop(e, node, draw(e, e->wiring.heard[node] & ~own(node)));
         Slots heard = e->wiring.heard[node];
-        if (size_of(heard) > MOST_INPUTS) return false;
         if (node && !listed(network, network->enough, node, owners(heard & ~own(node)))) return false;
     }
     return true;

@@ -104,31 +104,40 @@ static inline Slots reads_of(const Circuit *circuit, const Wiring *wiring, int s
     return wiring->heard[node] & (usual ^ wiring->flipped[slot]) & (kind < UNIQUE ? ~own(node) : ~(Slots)0);
 }
 
+typedef struct {
+    uint64_t word; /* the middle one, which tells most parts apart */
+    int first, value;
+} Part;
+
+/* The parts of a table that have been drawn, by their number of inputs. */
+typedef struct {
+    int count[MOST_INPUTS + 1];
+    Part part[MOST_INPUTS + 1][MOST_STEPS];
+} Drawn;
+
 /* The value for the part of the table from bit `first` that varies with the `inputs`; negative if too large. */
-static int draw_diagram(Rule *rule, uint64_t *parts, Slots inputs, int first) {
-    int count = size_of(inputs), input = 63 - __builtin_clzll(inputs | 1);
-    uint64_t part = 0;
-    if (count <= 6) {
-        uint64_t full = ~(uint64_t)0 >> (64 - (1 << count));
-        part = rule->when.table[first / 64] >> first % 64 & full;
-        if (!part || part == full) return part & 1;
-        for (int step = rule->steps; step--;)
-            if (parts[step] == part && rule->step[step].input == input) return step + 2;
-    }
-    int low = draw_diagram(rule, parts, inputs ^ one(input), first);
-    int high = low == 1 ? 1 : draw_diagram(rule, parts, inputs ^ one(input), first + (1 << (count - 1)));
-    if (low == high || (low | high) < 0) return low | high;
-    for (int step = count > 6 ? rule->steps : 0; step--;)
-        if (!memcmp(&rule->step[step], &(Step){input, low, high}, sizeof(Step))) return step + 2;
-    if (rule->steps == MOST_STEPS) return -1;
-    parts[rule->steps] = part, rule->step[rule->steps] = (Step){input, low, high};
-    return rule->steps++ + 2;
+static int draw_diagram(Rule *rule, Drawn *drawn, Slots inputs, int first) {
+    const uint64_t *table = rule->when.table;
+    int count = size_of(inputs), bits = 1 << count, last = first + bits - 1;
+    if (table[first / 64] >> first % 64 & 1) return 1;
+    if (!(table[last / 64] >> last % 64 & 1)) return 0;
+    uint64_t word = bits < 64 ? table[first / 64] >> first % 64 & (one(bits) - 1) : table[(first + bits / 2) / 64];
+    for (int index = drawn->count[count]; index--;)
+        if (drawn->part[count][index].word == word &&
+            (bits <= 64 || !memcmp(table + first / 64, table + drawn->part[count][index].first / 64, bits / 8)))
+            return drawn->part[count][index].value;
+    int input = 63 - __builtin_clzll(inputs), low = draw_diagram(rule, drawn, inputs ^ one(input), first);
+    int high = low < 0 ? low : draw_diagram(rule, drawn, inputs ^ one(input), first + bits / 2);
+    if (high < 0 || rule->steps == MOST_STEPS) return -1;
+    if (low != high) rule->step[rule->steps] = (Step){input, low, high}, high = rule->steps++ + 2;
+    drawn->part[count][drawn->count[count]++] = (Part){word, first, high};
+    return high;
 }
 
 static bool compile(Rule *rule) {
-    uint64_t parts[MOST_STEPS];
-    rule->steps = 0;
-    return (rule->root = draw_diagram(rule, parts, rule->when.reads, 0)) >= 0;
+    Drawn drawn;
+    memset(drawn.count, 0, sizeof drawn.count), rule->steps = 0;
+    return (rule->root = draw_diagram(rule, &drawn, rule->when.reads, 0)) >= 0;
 }
 
 /* Strikes out this pattern, which the `lanes` forge, and every larger one that any of them forges. */
@@ -145,7 +154,7 @@ static void tabulate_unforged(const Circuit *circuit, Condition *when, int slot,
         uint64_t inputs[MOST_INPUTS], count = 0;
         EACH (input, when->reads) /* the origin has no doubt of its own broadcast */
             inputs[count++] = input || slot >= KINDS ? circuit->forged[circuit->version.forged_side][word][input] : 0;
-        *circuit->work += 1 + strike(when->table, inputs, count, 0, circuit->used[word]) / 8;
+        *circuit->work += 1 + strike(when->table, inputs, count, 0, circuit->used[word]) / 16;
     }
 }
 
@@ -186,7 +195,7 @@ static bool derive_rules(Circuit *circuit, const Wiring *wiring, Slots slots) {
         else if (kind != HEARD)
             tabulate_unforged(circuit, when, slot, kind == UNIQUE ? circuit->words : circuit->honest_words);
         if (!compile(rule)) return false;
-        *circuit->work += table_words(when->reads) * (kind == FINAL ? 2 : 1);
+        *circuit->work += (table_words(when->reads) + rule->steps) / 8;
     }
     return true;
 }
@@ -235,7 +244,7 @@ static bool derive(Circuit *circuit, const Wiring *wiring, unsigned edited) {
     EACH (slot, live & before & slots_of(edited))
         stale |= (Slots)(reads_of(circuit, wiring, slot) != rule_at(circuit, slot)->when.reads) << slot;
     if (stale & LOCKED || !before) {
-        version->forged_side ^= 1, *circuit->work += 3 * circuit->words;
+        version->forged_side ^= 1, *circuit->work += 2 * circuit->words;
         derive_rules(circuit, wiring, stale & of_kind(HEARD));
         changed = forge(circuit, 0, circuit->honest_words, live & of_kind(HEARD));
         stale |= reading(circuit, live & of_kind(AUTHENTIC), changed);
