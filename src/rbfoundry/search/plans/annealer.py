@@ -166,15 +166,15 @@ class Annealer:
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
         native.growth = cooling.growth * pressure
         native.step_toll = cooling.step_toll * native.heat
-        native.starving, native.tidying = unit * cooling.starving, heat == cooling.quench_heat
+        native.tidying = heat == cooling.quench_heat
 
 
 def _tactics(cooling: Cooling) -> Any:
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
-    names = ("restraint", "wire", "focus", "hope", "audits", "again", "decay", "promotion", "audit_states", "proof_states")
-    return ffi.new("Tactics *", {"edits": edits} | {name: getattr(cooling, name) for name in names})
+    names = "again starving decay promotion focus restraint hope audit_states proof_states"
+    return ffi.new("Tactics *", {"edits": edits} | {name: getattr(cooling, name) for name in names.split()})
 
 
 def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:

@@ -46,7 +46,7 @@ class Annealing:
         """Yields after each slice, and ends at once if no vote is possible.
 
         It offers each circuit that is cheaper than the `bar`, with charges if it is right. The wiring of one
-        that is refused, as too hard to check, is left for others unless it is much cheaper.
+        that is refused, as too hard to check, is ranked as if it had not been proved.
         """
         if not self._voting.can_vote((1 << self._layout.n) - 1):
             return

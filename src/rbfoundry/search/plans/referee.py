@@ -97,7 +97,7 @@ class PlanReferee:
     ) -> Charges | None:
         """Checks and harvests it if it is an improvement. None if it proves wrong, or cannot be served.
 
-        A plan that the checker cannot verify quickly would hold up the answer, so it is refused. Only a first
+        A plan that the checker cannot verify quickly would hold up the answer, so it is refused. Only a seed, a first
         plan, or one under very many placements, is then handed over as oversized, and a first one bars no other.
         """
         problem = self._problem.ranked(ranks)
@@ -117,7 +117,7 @@ class PlanReferee:
         if verdict.reason is Reason.TIME_LIMIT and stretch > 1.3:  # It had only a part of a core.
             verdict = check(seconds=_CHECK_SECONDS * stretch)
         is_verified = verdict.outcome is Outcome.VERIFIED
-        may_be_slow = is_first or len(problem.adversary.placements) > _MANY_PLACEMENTS
+        may_be_slow = is_first or not is_new or len(problem.adversary.placements) > _MANY_PLACEMENTS
         if verdict.outcome is Outcome.FAILED or steps is None or not (is_verified or may_be_slow):
             return None
         found = Found(source, messages, steps, (verdict.key,), ranks, charged)

@@ -89,7 +89,7 @@ class PlanSearch:
 
     def _take_annealed(self, net: Net, charges: Charges | None) -> bool:
         if charges:
-            if not (charges := self._referee.judge(net, quick=True)):
+            if not (charges := self._referee.judge(net)):
                 return False
             self._idle, self._walk_leads = 0, False
         self._add_start(net, charges)

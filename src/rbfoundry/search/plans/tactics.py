@@ -77,36 +77,34 @@ class Cooling(Struct, frozen=True):
     spread: float = 0.15  # of a run's unit
     first_heat: float = 0.23
     last_heat: float = 0.035
-    toll: float = 1.5  # times the heat, for each message, or cheap ones would crowd in
-    step_toll: float = 0.15
+    toll: float = 3  # times the heat, for each message, or cheap ones would crowd in
     flip_toll: float = 1.8
+    step_toll: float = 0.3
 
     # native/annealer.h explains these.
     weight: float = 0.35
     rise: float = 0.045
     late_weight: float = 0.03
     late_rise: float = 0.01
-    growth: float = 0.02
+    growth: float = 0.015
     decay: float = 0.0007
-    starving: float = 0.04
+    starving: float = 0.3
     promotion: float = 0.3
-    focus: float = 0.3
-    hope: float = 0.3
-    audits: int = 8
-    wire: int = 10
+    focus: float = 0.15
     restraint: float = 0.4
+    hope: float = 0.3
     audit_states: int = 200
     proof_states: int = 10_000
 
     # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
     ending: float = 0.12  # as a share of the cooling
-    least_ending: float = 5
+    least_ending: float = 5  # slices more
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
     quench: float = 0.05
     quench_heat: float = 0.01
-    most_flaws: float = 20
-    flaw_price: float = 0.5
+    most_flaws: float = 20  # of a wiring that is worth an ending
+    flaw_price: float = 0.5  # where wirings are ranked
     doubt: float = 1.06  # a wiring that was not proved counts as this many times its price
 
 

@@ -65,11 +65,12 @@ class Voting:
             luck[next(site for site in layout.sites if site & ORIGIN)] = math.inf
         dearest = 2 * max(map(max, layout.prices))
 
-        def remoteness(node: int) -> float:
+        def remoteness(node: int) -> tuple[bool, float]:
             site = next(site for site in layout.sites if site >> node & 1)
             distance = sum(layout.prices[node][other] or dearest for other in order)
             crowded: float = crowding ** (self._fellows[node] & mask(order[1:])).bit_count()
-            return distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
+            is_last = luck[site] == math.inf or not layout.linked[0] >> node & 1
+            return is_last, distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
 
         while rest := [node for node in range(layout.n) if node not in order]:
             order.append(min(rest, key=remoteness))

@@ -17,6 +17,7 @@
 #include "flaws.h"
 
 enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 8000, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
+enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */
 enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
 
 typedef struct {
@@ -67,8 +68,8 @@ static inline int replay_work(const Annealer *a) {
 }
 
 /* A measure of how long the text and its proofs will be. A locked signal has two rules. */
-static inline int size_of_rules(const Annealer *a, const Version *version) {
-    return version->steps + a->tactics->wire * (size_of(version->sent) + size_of(version->sent & LOCKED));
+static inline int size_of_rules(const Version *version) {
+    return version->steps + SIGNAL_SIZE * (size_of(version->sent) + size_of(version->sent & LOCKED));
 }
 
 static int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
@@ -137,7 +138,7 @@ static inline int count_lack(const Annealer *a, const Pool *pool, const Lanes *f
 }
 
 static inline float weight_of(const Annealer *a, const Pool *pool, int side, int lane) {
-    return pool->weight[lane] + a->tactics->starving * pool->lack[side][lane];
+    return pool->weight[lane] * (1 + a->tactics->starving * pool->lack[side][lane]);
 }
 
 /* The penalty of the edited wiring, or anything over `limit` once that is passed. */
@@ -167,6 +168,7 @@ static void adopt(Annealer *a) {
     a->late = a->trial_late, a->current ^= 1;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         pool->broken = pool->trial, pool->unplayed = (Lanes){0};
+    add_up_penalty(a);
 }
 
 static inline Entry *entry_at(Annealer *a, int place) {
@@ -222,6 +224,7 @@ static bool passes(Annealer *a, int placement, int states) {
     return !is_refuted && a->refuter.states >= 0;
 }
 
+/* A short search of the next placement, unless that is known to fail. True if it finds a flaw. */
 static bool audit(Annealer *a) {
     int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
@@ -269,15 +272,15 @@ static int prove(Annealer *a) {
 static void examine(Annealer *a) {
     Progress *progress = a->progress;
     prepare(&a->refuter);
-    bool is_simpler = a->tactics->tidying && size_of_rules(a, &a->circuit.version) < progress->best_steps;
+    bool is_simpler = a->tactics->tidying && size_of_rules(&a->circuit.version) < progress->best_size;
     if (progress->flaws || progress->price >= progress->best_price + is_simpler) {
-        for (int left = a->tactics->audits; a->network->hostile && left-- && audit(a);) continue;
+        for (int left = AUDITS; a->network->hostile && left-- && audit(a);) continue;
         return;
     }
     int delay = prove(a);
     if (delay < 0) return;
     progress->best = progress->now, progress->best_price = progress->price;
-    progress->best_delay = delay, progress->best_sends = 0, progress->best_steps = size_of_rules(a, &a->circuit.version);
+    progress->best_delay = delay, progress->best_sends = 0, progress->best_size = size_of_rules(&a->circuit.version);
     for (int node = 0; node < a->network->n; node++)
         progress->best_sends = later(progress->best_sends, sends_of(&progress->now, node));
 }
@@ -333,7 +336,7 @@ static bool try_edit(Annealer *a) {
     progress->derived++, progress->work += DERIVE_WORK;
     a->stopper = 0;
     bool fits = derive(&a->circuit, new, edited);
-    limit -= tactics->step_toll * (size_of_rules(a, &a->circuit.version) - size_of_rules(a, &before));
+    limit -= tactics->step_toll * (size_of_rules(&a->circuit.version) - size_of_rules(&before));
     if (!fits || limit < 0 || assess(a, limit) > limit) {
         if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
         return a->circuit.version = before, false;

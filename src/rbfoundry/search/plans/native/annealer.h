@@ -51,15 +51,17 @@ typedef struct {
     float weight, rise; /* of a scenario: at first, and more for each period in which it wins */
     float late_weight, late_rise; /* the same for each part by which a limit is missed */
     float growth, decay; /* a share of a weight that it gains besides, and its return to the first */
-    float starving; /* more, for each vote or delivery that a correct origin's run lacks */
+    float starving; /* a share more, for each vote or delivery that a correct origin's run lacks */
     float promotion; /* the odds that a scenario which stops an edit moves to the first block */
-    float focus, hope, restraint; int wire; int audits; bool tidying;
+    float focus, restraint; /* the odds that an edit is aimed at a flaw, and then at a node that delivers */
+    float hope; /* the share of the scenarios' weight that any other edit is expected to save, at most */
+    bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
 } Tactics;
 
 typedef struct {
     Wiring now, best; /* the best is the cheapest that was proved within the limits */
-    int price, best_price, best_delay, best_sends, best_steps, flaws;
+    int price, best_price, best_delay, best_sends, best_size, flaws;
     int64_t edits, derived, accepted, proofs, refutations, states, replays, work;
 } Progress;
 
