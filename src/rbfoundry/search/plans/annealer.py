@@ -109,7 +109,7 @@ class Annealer:
     def _terms(self, slot: int, *, relay: bool, thin: bool) -> Generator[None, None, Gate]:
         reads, table = self._condition(slot)
         inputs = list(slots(reads))
-        chosen = list(products(table, table, len(inputs)))
+        chosen = list(products(table, len(inputs)))
         for product in chosen[::-1] if thin and len(chosen) > (slot % KINDS >= lib.UNIQUE) else ():
             fewer = reduce(or_, (table_of(one, len(inputs)) for one in chosen if one != product), 0)
             narrower = ffi.new("Condition *", [reads])

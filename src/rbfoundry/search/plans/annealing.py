@@ -16,7 +16,6 @@ from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
 _KEPT = 8
-LOG=None
 
 
 @dataclass
@@ -55,9 +54,7 @@ class Annealing:
         while True:
             yield from self._take_up_leader(annealer)
             lineage, warmth = yield from self._choose()
-            before=lineage.best
             ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
-            if LOG: LOG(f"anneal {slices:.0f} w{warmth:.2f} {ended.vote.voters:016b} {len(ended.vote.forgeries)} {before.energy:.0f} -> {ended.energy:.0f} {ended.charges}")
             slices = min(slices * tactics.lengthening, tactics.most_slices)
             is_news = ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar()
             if is_news and (net := (yield from annealer.net(ended))) and not offer(net, ended.charges):
@@ -102,7 +99,6 @@ class Annealing:
         for by_units in (False, True):
             vote = yield from self._voting.draw(wiring.likely_voters(), by_units=by_units)
             starts.append(self._start(wiring, vote).best._replace(energy=leader[0]))
-        if LOG: LOG(f"leader {leader[0]} {list(map(annealer.flaws,starts))}")
         if annealer.flaws(start := min(starts, key=annealer.flaws)) <= self._tactics.cooling.most_flaws:
             self._keep(_Lineage(start))
 

@@ -21,17 +21,17 @@ def table_of(product: Product, inputs: int) -> Family:
 
 
 @lru_cache(maxsize=1024)
-def products(needed: Family, allowed: Family, inputs: int) -> tuple[Product, ...]:
-    """A few, of one or two quorums each, that hold on all the `needed` sets and only on `allowed` ones."""
-    least, chosen = needed, list[Product]()
+def products(table: Family, inputs: int) -> tuple[Product, ...]:
+    """A few, of one or two quorums each, of which one holds just where the function does."""
+    least, chosen = table, list[Product]()
     for rank in range(inputs):
-        least &= ~(needed << (1 << rank) & holding(rank, inputs))
+        least &= ~(table << (1 << rank) & holding(rank, inputs))
     while least:
         seed = min(sets_of(least), key=int.bit_count)
         parts = sorted(sets_of(with_any(ONLY_EMPTY, seed, inputs)), key=int.bit_count)
         left, best = least, Product()
         for part in islice(parts, min(len(parts) * 3 // 4, _MOST_SPLITS)):
-            product = _widened([part, seed ^ part] if part else [seed], allowed, inputs)
+            product = _widened([part, seed ^ part] if part else [seed], table, inputs)
             if (rest := least & ~table_of(product, inputs)).bit_count() < left.bit_count():
                 left, best = rest, product
             if not left:

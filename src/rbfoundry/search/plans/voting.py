@@ -24,8 +24,10 @@ from rbfoundry.core.families import (
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.cost import at_least
 from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.plans._native import lib
 
 _UNITS_SHARE = 0.9
+_MOST_FORGERIES = 64 * lib.FORGERY_WORDS
 
 
 class Forgery(NamedTuple):
@@ -100,6 +102,8 @@ class Voting:
         forgeries = [Forgery(liars) for liars in self._honest]
         for index, liars in enumerate(self._false):
             forgeries += [Forgery(liars, voters & ~liars & ~votes) for votes in losing(voters & ~liars)]
+            if len(forgeries) > _MOST_FORGERIES:  # The annealer will refuse it.
+                break
             if index % 4 == 3:
                 yield
         return Vote(voters, tuple(forgeries))
