@@ -1,5 +1,7 @@
 # What 100,000 fresh seeds still find
 
+[A later entry](rare-failures.md) has the cures for the seeds below.
+
 Seeds 1,000,000 to 1,099,999 ran on commit ef08bbd4, and eight failed. Each is an expected failure in `tests/controller/simulation/test_seeds.py`. None of the cures below is in the code.
 "Tried" means that a trial patch made that one seed pass, and that nothing else was run on it.
 

@@ -68,7 +68,7 @@ SCENARIOS = {
     ),
     "fork-fills-early": Scenario((FOUR, FOUR), "x1:1 y1:1", asked=True, alike=("abc",), fills=True),
     "correct": Scenario((FOUR, FOUR), "x1:1 x2:1:x1 x3:2:x2 fake:1", origin="a", alike=("bc",)),
-    "overtaken": Scenario((FOUR, FOUR), "x1:1 x2:1:x1 x3:2:x2", origin="a", alike=("bc",), overtaken=True),
+    "overtaken": Scenario((FOUR, FOUR), "x1:1 x2:2:x1", origin="a", alike=("bc",), overtaken=True),
     "overtaken-closing": Scenario(closing(ONLY_L), "x1:1 x2:1:x1", origin="a", forgets=True, overtaken=True),
     "overtaken-lost": Scenario((PAIR, PAIR), "x1:1 y1:1", origin="a", loser="a", late=True, overtaken=True),
     "removal": Scenario((FOUR, epoch("abce", b=1)), "x1:1 x2:1:x1 y1:1", alike=("abc",)),

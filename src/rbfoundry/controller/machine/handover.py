@@ -324,16 +324,13 @@ class Handovers:
         for owner, wants in by_peer.items():
             self._fetching.pursue(lane, ("handover", *owner), wants)
         if all(want.tried for wants in by_peer.values() for want in wants):
-            self._report(lane)
+            self._report(lane, bool(by_peer or paging))
         unread = False
         for link, readings in self._reading.items():
             if reading := readings.get(lane):
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
-            if lane.state.unsure:
-                lane.state.unsure = False
-                lane.changed()
 
     def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
@@ -347,10 +344,10 @@ class Handovers:
             and not (chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref))
         ]
 
-    def _report(self, lane: Lane) -> None:
+    def _report(self, lane: Lane, busy: bool) -> None:
         """Not while a batch that may bring them as ancestors is on its way to delivery."""
         context = self._context
-        if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane):
+        if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane, busy):
             return
         due = max(min(named.since for named in batches), context.quorum_since) + context.timing.overdue
         highest = max(batches, key=lambda named: named.want.ref)

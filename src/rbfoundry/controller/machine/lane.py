@@ -52,7 +52,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     fork_bytes: int = 0
     forked: bool = False  # its key has signed a fork
     strays: int = 0  # the broadcasts that have been delivered or skipped, beyond `lines`
-    unsure: bool = False  # the folder began after a closing, and has yet to get this lane's closed history
+    unsure: bool = False  # the folder's first handovers named a closed batch here
 
 
 class Lane:

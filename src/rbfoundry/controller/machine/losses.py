@@ -10,7 +10,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link
-from rbfoundry.controller.machine.wire import Loss, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, Loss, Ref
 
 
 class Losses:
@@ -52,7 +52,7 @@ class Losses:
     def count_strays(self, lane: Lane) -> None:
         """Those that it has not skipped get a while to arrive, so that they are not counted twice."""
         context, state = self._context, lane.state
-        if not (heard := self._heard.get(lane)) or not any(state.skipped) or lane.given_up:
+        if not (heard := self._heard.get(lane)) or state.skipped == NOWHERE or lane.given_up:
             return
         if lane in self._owed:
             strays, due = self._owed[lane]
@@ -89,16 +89,18 @@ class Losses:
             lane.state.unsure = True
             lane.changed()
 
-    def may_doubt(self, lane: Lane) -> bool:
-        """Whether there is reason to think that the lane's unconfirmed closed batches will stay so."""
+    def may_doubt(self, lane: Lane, busy: bool) -> bool:
+        """Whether there is reason to think that the lane's unconfirmed closed batches will stay so.
+
+        `busy` says that the member has yet to fetch or read some of what the peers have handed over.
+        """
         epoch, spoken = self._context.running, self.handed_over()
-        if not lane.state.unsure or any(
-            loss.doubted == epoch.id[0] for loss in self._heard.get(lane, {}).values()
-        ):
+        is_new = lane.state.unsure and lane.state.delivered == NOWHERE and not lane.state.doubted
+        if not is_new or any(loss.doubted == epoch.id[0] for loss in self._heard.get(lane, {}).values()):
             return epoch.quorums.is_quorum(spoken)
-        return spoken == epoch.quorums.everyone
+        return spoken == epoch.quorums.everyone and not busy
 
     def doubt(self, lane: Lane, ref: Ref, lines: int) -> None:
-        lane.state.doubted, lane.state.unsure = self._context.running.id[0], False
+        lane.state.doubted = self._context.running.id[0]
         lane.changed()
         self._log.add_missed(lane, lane.lacks(ref, lines))
