@@ -11,9 +11,7 @@ from dataclasses import dataclass, replace
 from random import Random
 
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
-from rbfoundry.core.protocol import MAX_RULES, MAX_TESTS, Protocol
-from rbfoundry.core.trace import Trace
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.canonical import Canonical, canonical
 from rbfoundry.language.cost import cost, floodable
@@ -29,6 +27,7 @@ FAILURE_SECONDS = 60.0
 """One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
+_LONG_HOLD_SECONDS = 0.75  # in place of HOLD_SECONDS after a check that ran out of time
 _CHECK_STATES = 1_000_000
 _SHORT_CHECK_STATES = 20_000
 
@@ -53,23 +52,27 @@ class Referee:
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
-        self._failure_due = 0.0
+        self._failure_due, self._hold = 0.0, HOLD_SECONDS
 
     def reject(self, source: str) -> None:
         self._rejected.add(source)
         self.front.points.pop(source, None)
         self._oversized.pop(source, None)
 
+    def wants(self, messages: int, steps: int) -> bool:
+        """Whether `offer` would keep a candidate of this cost."""
+        if not self.front.wants(messages, steps) or (messages, steps) in self._oversized.values():
+            return False
+        return not any(held.messages <= messages and held.steps <= steps for held in self._held)
+
     def offer(self, candidate: Candidate) -> None:
         """It takes the place of those that it beats, and is due when the first of them was."""
         messages, steps = candidate.messages, candidate.steps
-        if not self.front.wants(messages, steps) or (messages, steps) in self._oversized.values():
-            return
-        if any(held.messages <= messages and held.steps <= steps for held in self._held):
+        if not self.wants(messages, steps):
             return
         beaten = [held for held in self._held if messages <= held.messages and steps <= held.steps]
         due = min(
-            (held.due for held in beaten), default=self.clock + HOLD_SECONDS * self._random.uniform(0.5, 1)
+            (held.due for held in beaten), default=self.clock + self._hold * self._random.uniform(0.5, 1)
         )
         self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
 
@@ -87,16 +90,15 @@ class Referee:
                 if wanted and not self._judge(held):
                     held.refuted()
 
-    def refutation(self, protocol: Protocol) -> tuple[Trace, Model] | None:
-        """What a short check finds against a protocol for a group of any size."""
-        if len(protocol.rules) > MAX_RULES or any(len(rule.tests) > MAX_TESTS for rule in protocol.rules):
-            return None
-        with suppress(InputError):
-            form = canonical(protocol)
-            last = self._verdicts(form, _SHORT_CHECK_STATES)[-1]
-            if last.trace is not None:
-                return form.trace_from_canonical(last.trace), last.model
-        return None
+    @property
+    def wants_a_failure(self) -> bool:
+        return self.is_sampling and self.clock >= self._failure_due
+
+    def examine(self, protocol: Protocol) -> None:
+        """Has the checker find the counterexample to a candidate that a walk refuted, so that it is saved."""
+        with suppress(InputError):  # It is past a limit of the language.
+            self._verdicts(canonical(protocol), _SHORT_CHECK_STATES)
+        self._postpone_failures()
 
     def _judge(self, candidate: Candidate) -> bool:
         """False if it is wrong, or cannot be served."""
@@ -108,9 +110,10 @@ class Referee:
             form = canonical(parse(source, models[0]))
             if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
                 return False
-            outcome = self._verdicts(form, _CHECK_STATES)[-1].outcome
+            outcome = self._verdicts(form)[-1].outcome
         except InputError:  # It is past a limit of the language.
             return False
+        self._hold = _LONG_HOLD_SECONDS if outcome is Outcome.INCONCLUSIVE else HOLD_SECONDS
         if outcome is Outcome.FAILED or not self.front.wants(messages, steps):
             return False
         found = Found(source, messages, steps, tuple(form.key(model) for model in models))
@@ -128,25 +131,21 @@ class Referee:
             return 0
         return min(_POLISH_SHARE * self.clock, _MOST_POLISH_SECONDS)
 
-    def _verdicts(self, form: Canonical, states: int) -> list[Verdict]:
+    def _verdicts(self, form: Canonical, states: int = _CHECK_STATES) -> list[Verdict]:
         """Under each model, up to the first that is not a pass."""
         verdicts = []
-        for model in self._goal.for_group(form.protocol.n).models:
+        for model in self._goal.models:
             key = form.key(model)
             verdicts.append(
                 self._check(form.protocol, model, max_states=states, seconds=_CHECK_SECONDS, key=key)
             )
-            if (
-                verdicts[-1].outcome is Outcome.FAILED
-                and self.is_sampling
-                and self.clock >= self._failure_due
-            ):
-                self._save(form, verdicts[-1])
+            if verdicts[-1].outcome is Outcome.FAILED and self.wants_a_failure:
+                self.harvest.checked.append(Checked(key, model, form.text, verdicts[-1]))
+                self._postpone_failures()
             if verdicts[-1].outcome is not Outcome.VERIFIED:
                 break
         return verdicts
 
-    def _save(self, form: Canonical, verdict: Verdict) -> None:
-        """A young search saves more often, since most searches are short."""
+    def _postpone_failures(self) -> None:
+        """A young search saves them more often, since most searches are short."""
         self._failure_due = self.clock + min(max(self.clock, 1), FAILURE_SECONDS)
-        self.harvest.checked.append(Checked(verdict.key, verdict.model, form.text, verdict))
