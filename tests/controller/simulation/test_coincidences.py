@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
@@ -273,3 +274,13 @@ def test_an_empty_folder_adopts_its_own_chain_though_other_lanes_take_most_of_th
     world.send("b", gap=60)
     assert world.record.programs["b"].sent[-1].line
     assert len(world.record.heads(("b", False))) == 1
+
+
+def test_a_liar_that_makes_just_enough_progress_does_not_keep_one_body_for_long():
+    world = World.running("liar-4", limits=Limits(progress_bytes=200))
+    liar = liar_in(world, "d", quiet=False)
+    batch = liar.sign(size=100_000)
+    liar.vote("a", batch)
+    liar.broadcast("bc", batch)
+    liar.manners.piece_bytes, liar.manners.piece_seconds = 100, 0.3
+    world.run_until(lambda: world.got("a"), 30)

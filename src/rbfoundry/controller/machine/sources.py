@@ -54,8 +54,8 @@ class Search:
 
 
 class _Partial:
-    def __init__(self) -> None:
-        self.data, self.touched = bytearray(), 0.0
+    def __init__(self, now: float) -> None:
+        self.data, self.began, self.touched = bytearray(), now, now
 
 
 class Sources:
@@ -225,6 +225,8 @@ class Sources:
         size = self.take(link.peer, lane, ref, batch) if bodies else LEAST_WEIGHT
         lane.note_progress(size, context.limits.progress_bytes, context.now)
         most = context.now + context.timing.stall
+        if partial := self._partial.get(link.peer, {}).get((lane, ref)):  # no one body earns credit for ever
+            most = min(most, max(partial.began, mine[0].timed[1]) + _PATIENCE * context.timing.stall)
         for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
             search.got += size
             search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
@@ -254,7 +256,7 @@ class Sources:
         if batch.offset + len(batch.data) > batch.length:
             raise Malformed("a piece that lies outside its body")
         bodies = self._partial.setdefault(peer, {})
-        partial = bodies.pop((lane, ref), None) or _Partial()
+        partial = bodies.pop((lane, ref), None) or _Partial(now)
         if self._is_stored(lane, ref):
             return 0
         before = len(partial.data)
