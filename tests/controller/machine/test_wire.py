@@ -51,7 +51,7 @@ def busy_group():
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
         wire.Ask(2, 1),
-        wire.Loss(6, True, 2, 5),
+        wire.Loss(6, True, 5),
         wire.Certified(rig.operator.chain.latest.to_bytes()),
         wire.FetchBundle(rig.bundle.digest, 0),
         wire.BundlePiece(rig.bundle.digest, 9, 0, b"x"),

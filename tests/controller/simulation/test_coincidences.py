@@ -284,3 +284,20 @@ def test_a_liar_that_makes_just_enough_progress_does_not_keep_one_body_for_long(
     liar.broadcast("bc", batch)
     liar.manners.piece_bytes, liar.manners.piece_seconds = 100, 0.3
     world.run_until(lambda: world.got("a"), 30)
+
+
+def test_a_new_member_reports_a_closed_line_in_a_lane_that_the_others_have_given_up():
+    world = short("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    flood(world, liar, "c")
+    liar.broadcast("ab", liar.sign())
+    world.run(1)
+    world.cut("c")
+    world.change(via="a")
+    world.change(close=True, via="a")
+    world.crash("b")
+    world.mend()
+    world.change("liar-4", "abce")
+    world.run(30)
+    assert world.got("a")
+    assert world.missed("e")

@@ -10,7 +10,7 @@ from rbfoundry.controller.machine.context import Epoch
 from rbfoundry.controller.machine.fetching import Want
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Peer
-from rbfoundry.controller.machine.vouching import Tally
+from rbfoundry.controller.machine.tally import Tally
 from rbfoundry.controller.machine.wire import EpochId, Ref, pack
 from rbfoundry.core.protocol import Action, Protocol
 from rbfoundry.core.step import Node, Program

@@ -24,7 +24,7 @@ class Losses:
     def tell(self, lane: Lane) -> None:
         state = lane.state
         if state.strays or state.doubted or lane.given_up:
-            loss = Loss(lane.id, lane.given_up, state.doubted, state.strays)
+            loss = Loss(lane.id, lane.given_up, state.strays)
             if loss != self._said.get(lane):
                 self._said[lane] = loss
                 for link in self._context.common_links():
@@ -96,7 +96,7 @@ class Losses:
         """
         epoch, spoken = self._context.running, self.handed_over()
         is_new = lane.state.unsure and lane.state.delivered == NOWHERE and not lane.state.doubted
-        if not is_new or any(loss.doubted == epoch.id[0] for loss in self._heard.get(lane, {}).values()):
+        if not is_new or self._heard.get(lane):
             return epoch.quorums.is_quorum(spoken)
         return spoken == epoch.quorums.everyone and not busy
 

@@ -7,7 +7,6 @@ further on whether they vouch for it.
 """
 
 import math
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -18,65 +17,11 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import MAX_TIPS, NOWHERE, Covered, Malformed, Probe, Ref, Status, pack
+from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.tally import Saved, Tally
+from rbfoundry.controller.machine.wire import MAX_TIPS, Covered, Malformed, Probe, Ref, Status, pack
 
 _KEPT_PROBES = 4  # for batches that are no longer anybody's tip
-
-
-class _Saved(msgspec.Struct, array_like=True):
-    tips: list[Ref] = []
-    stable: list[Ref] = []  # those of the tips that are
-    stable_slots: int = 0  # one more than the highest stable slot
-    losers: list[Ref] = []  # some of the unsettled batches below that, which no instance remembers
-
-
-class Tally:
-    """One lane in one epoch."""
-
-    def __init__(self, saved: _Saved) -> None:
-        self.saved = saved
-        self.version = 1  # of the tips
-        self.unsettled: dict[Ref, float] = {}  # rule 11: what this member needs to see stable, and since when
-        self.split_at = math.inf  # when it met a branch that only a handover can settle
-        self.blocked_at = math.inf  # since when this member, as origin, has had no place to sign at
-        self.settling: set[Ref] = set()  # stable, and on their way to delivery
-        self.settled_at = -math.inf  # when the highest stable slot last rose
-        self.claims: dict[Peer, list[Ref]] = {}  # the peers' tips that may still matter
-        self.slots: dict[Peer, int] = {}  # one more than the slot of each peer's highest tip
-        self.news = 0  # counts the statuses
-        self.heard: dict[Peer, int] = {}  # that count at each peer's last
-        self.answers: dict[Ref, int] = {}  # to probes, as masks
-        self.probed: dict[Ref, int] = {}  # the count at the last probe
-        self.awaited: dict[Peer, int] = {}  # the slots that peers have asked about too early
-        self.probe_at = math.inf
-        self.turn = 0
-        self.stale = True  # the vouches must be added up again
-        self.counted: dict[Ref, int] = {}  # the last sums
-        self.lacking: list[Ref] = []  # those of an honest set for batches that are not held
-        self.lacking_since = math.inf
-        self.following: Want | None = None
-        self.followed = Ref(*NOWHERE, b"")  # the highest that it has tried to fetch
-        self.told_slots = self.told_size = 0  # how far the last status to all went
-        self.owed: deque[tuple[float, int]] = deque()  # how many slots it had signed or delivered, and when
-
-    @property
-    def own_slots(self) -> int:
-        return max((tip.slot + 1 for tip in self.saved.tips), default=0)
-
-    def past(self, ref: Ref) -> dict[Peer, None]:
-        """The peers that vouch for this slot or a later one."""
-        return dict.fromkeys(peer for peer, slots in self.slots.items() if slots > ref.slot)
-
-    def owe(self, slots: int, now: float, overdue: float) -> None:
-        owed = self.owed
-        if owed and slots <= owed[-1][1]:
-            return
-        if owed and now < owed[-1][0] + overdue / 16:
-            now = owed.pop()[0]
-        owed.append((now, slots))
-        while len(owed) > 1 and owed[1][0] + overdue <= now:
-            owed.popleft()
 
 
 class Vouching:
@@ -102,7 +47,7 @@ class Vouching:
         for lane in context.lanes.values():
             tally = self.tally(lane)
             if lane.id in saved:
-                tally.saved = msgspec.msgpack.decode(saved[lane.id], type=_Saved)
+                tally.saved = msgspec.msgpack.decode(saved[lane.id], type=Saved)
             mine = [tip for tip in tally.saved.tips if self._chains.has_delivered(lane, tip)]
             if mine:
                 tally.owe(max(mine).slot + 1, -math.inf, context.timing.overdue)
@@ -127,7 +72,7 @@ class Vouching:
 
     def tally(self, lane: Lane) -> Tally:
         if (tally := self.tallies.get(lane)) is None:
-            tally = self.tallies[lane] = Tally(_Saved())
+            tally = self.tallies[lane] = Tally(Saved())
         return tally
 
     # What this member does.

@@ -261,11 +261,10 @@ class Ping(_Message, frozen=True, tag=19):
 
 
 class Loss(_Message, frozen=True, tag=20):
-    """What has gone wrong in one of the sender's lanes. It is sent only if something has."""
+    """The sender has given this lane up, has met a fork in it, or has reported a closed batch there."""
 
     lane: Small
     given_up: bool
-    doubted: Small  # the certificate under which it last reported a closed batch that too few vouch for
     strays: Count  # the broadcasts that it has delivered or missed off its highest branch
 
 
