@@ -286,7 +286,7 @@ def test_a_liar_that_makes_just_enough_progress_does_not_keep_one_body_for_long(
     world.run_until(lambda: world.got("a"), 30)
 
 
-def test_a_new_member_reports_a_closed_line_in_a_lane_that_the_others_have_given_up():
+def test_a_new_member_reports_a_closed_line_in_a_lane_that_a_peer_has_given_up():
     world = short("liar-4")
     liar = liar_in(world, "d", quiet=False)
     flood(world, liar, "c")
