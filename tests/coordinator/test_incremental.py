@@ -5,9 +5,11 @@ from collections import Counter
 from itertools import islice
 
 import pytest
+from msgspec.structs import replace
 
-from rbfoundry.catalog.records import LiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import LiveJob, PlansLiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
+from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.shares import Claim, Shares
@@ -15,9 +17,9 @@ from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
-from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, Networked, everywhere, price
+from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
 from tests.coordinator.test_trouble import die
-from tests.coordinator.world import TICK, World
+from tests.coordinator.world import TICK, World, at_once
 
 
 def reviews_of(world):
@@ -200,3 +202,40 @@ def test_plans_of_one_step_a_stage_keep_the_indexes_right_and_answer_everything(
     for _ in range(3 * round(timing.PATIENCE)):
         world.run(1 if world.scheduler.searches.requests else 0)
     assert not world.scheduler.searches.requests
+
+
+def test_a_worker_keeps_a_search_that_the_new_coordinator_has_yet_to_load():
+    world = Networked(2)
+    fleet(world, 4)
+    world.run(TICK)
+    before = {name: orders.search.id for name, orders in world.orders.items()}
+    world.fail_over()
+    at_once(world.scheduler.update(changes := world.ask(c.GetChanges(None)), world.now))
+    for name in world.stamps:
+        poll = replace(world.poll(name), holding=(world.orders[name].search.problem_id,))
+        world.scheduler.heard(poll, world.now)
+    assert world.plan() == []
+    world.cursor, world.silent, world.orders = changes.cursor, set(world.stamps), {}
+    world.run(TICK)
+    assert {name: orders.search.id for name, orders in world.orders.items()} == before
+
+
+def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
+    world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
+    world.search("r", network, origins=("a1",))
+    world.find_plan(GOOD, SPREAD, network)
+    world.quick = (PriceJob, PlansLiveJob)
+    world.find_plan(GOOD, LOCAL, network, checked=False)
+    world.run(timing.PLAN_STRETCH)
+    assert world.prices("r") == {"a1": price(GOOD, SPREAD, network)}
+
+
+async def test_held_calls_go_a_few_in_a_turn_and_those_with_news_first():
+    holding = Holding()
+    replaced = holding.hold("0", 60)
+    calls = [holding.hold(str(number), 0) for number in range(3 * MOST_IN_A_TURN)]
+    urgent, resting = holding.hold("urgent", 60), holding.hold("resting", 60)
+    holding.release("urgent")
+    await urgent
+    assert sum(call.done() for call in calls) < 2 * MOST_IN_A_TURN
+    assert (await replaced, all(await asyncio.gather(*calls)), resting.done()) == (False, True, False)

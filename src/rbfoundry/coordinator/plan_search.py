@@ -58,6 +58,8 @@ class Candidate:
     job: PlanJob | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its job."""
+    computed: float = 0.0
+    """The seconds of computing that its proof has had, in the try that got furthest."""
 
 
 @dataclass(slots=True, eq=False)
@@ -70,6 +72,8 @@ class PlanWaiter(Waiter):
     installed: list[Candidate] = field(default_factory=list)
     finds_until: float | None = None
     """Once its search is over, the time of the last find that it waits for."""
+    computed: float = 0.0
+    """The seconds that proofs of unchecked finds have computed since."""
 
     @property
     def within(self) -> Limits:
@@ -181,6 +185,10 @@ class PlanSearch(Search[PlanWaiter]):
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if not report.done:
+            for one in (one for one in self._candidates.values() if one.job == job and not one.checked):
+                for waiter in (waiter for waiter in self.waiters.values() if waiter.finds_until is not None):
+                    waiter.computed += max(0.0, report.computed - one.computed)
+                one.computed = max(one.computed, report.computed)
             return
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
             waiter.pricing = None
@@ -228,7 +236,7 @@ class PlanSearch(Search[PlanWaiter]):
             one
             for one in self._fitting(waiter.within)
             if one.found_at <= until and all(_rank(one) < rank(charges) for charges in proven)
-            if not (has_plan and one.job and not (one.job.local or one.checked))
+            if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(rank, proven))[0])
         ]
         since = self.record.effort - self._proved_at
         is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= timing.SAVE_CPU
@@ -369,6 +377,12 @@ class PlanSearch(Search[PlanWaiter]):
 
     def _all_candidates(self) -> list[Candidate]:
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
+
+
+def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, price: int) -> bool:
+    """For a request that has a proven plan at that price."""
+    gain = 1.0 if waiter.record.question.seconds else 1 - _rank(unchecked)[0] / max(1, price)
+    return (unchecked.job is None or unchecked.job.local) and waiter.computed < stretches.for_proofs(gain)
 
 
 def _rank(candidate: Candidate) -> tuple[int, int]:

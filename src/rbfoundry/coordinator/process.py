@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import random
 import socket
 import time
 
@@ -19,6 +18,7 @@ from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, Take
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.beacon import Beacon
 from rbfoundry.coordinator.garbage import sweep
+from rbfoundry.coordinator.holding import Holding
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import in_slices, one_slice
@@ -73,11 +73,11 @@ class Coordinator:
         others = [address for other, address in enumerate(layout.coordinators, 1) if other != number]
         self._beacon = Beacon(others, self.credentials)
         self._missing: asyncio.Handle | None = None
-        self._informed, self._leading = asyncio.Event(), asyncio.Event()
+        self._informed, self._is_leading = asyncio.Event(), False
         self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._won: Leader | None = None
         self._fit = 0
-        self._polls: dict[str, asyncio.Future[None]] = {}
+        self._polls, self._watchers = Holding(), Holding()
         self._peer_of: dict[str, Peer] = {}
         self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
@@ -133,8 +133,8 @@ class Coordinator:
             viewers, self._viewers = self._viewers, []
             if scheduler := self.scheduler:
                 self._overview = await in_slices(overview(scheduler, time.monotonic()))
-            for made in viewers:
-                _end(made)
+            for made in (made for made in viewers if not made.done()):
+                made.set_result(None)
 
     def _size(self) -> int:
         return (
@@ -187,7 +187,9 @@ class Coordinator:
         if self.scheduler is not None:
             await in_slices(self.scheduler.update(changes, now))
         if self.scheduler is not None:
-            self._leading.set()
+            if not self._is_leading:
+                self._is_leading = True
+                self._watchers.release_all()
             self._plan_soon()
 
     def _hear_of(self, lead: m.Lead) -> None:
@@ -198,9 +200,8 @@ class Coordinator:
     def _step_down(self, epoch: int) -> None:
         _log.warning("another coordinator leads", extra={"epoch": epoch})
         self.scheduler = None
-        self._leading.clear()
-        for worker in list(self._polls):
-            self._release(worker)
+        self._is_leading = False
+        self._polls.release_all()
 
     async def _report(self) -> None:
         while True:
@@ -253,15 +254,11 @@ class Coordinator:
             self._beacon.feed(scheduler.lead)
             self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
             for worker in scheduler.plan(now, one_slice):
-                self._release(worker.name)
+                self._polls.release(worker.name)
             if scheduler.is_behind and scheduler.informed:
                 self._plan_soon()
             if scheduler.has_news(now):
                 self._has_news.set()
-
-    def _release(self, worker: str) -> None:
-        if held := self._polls.pop(worker, None):
-            _end(held)
 
     async def _handle(self, message: m.ToCoordinator, peer: Peer) -> object:
         if isinstance(message, m.Hello):
@@ -275,9 +272,9 @@ class Coordinator:
         if isinstance(message, m.GetOverview):
             return await self.fresh_overview()
         if isinstance(message, m.AwaitLead):
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._leading.wait(), m.AWAIT_LEAD_SECONDS)
-            return self._leading.is_set()
+            if not self._is_leading:
+                await self._watchers.hold(str(id(peer)), m.AWAIT_LEAD_SECONDS)
+            return self._is_leading
         await self._informed.wait()
         if isinstance(message, m.Poll):
             self._hear_of(message.lead)
@@ -320,23 +317,19 @@ class Coordinator:
         if self._peer_of.get(worker) is not peer:
             self._peer_of[worker] = peer
             self._workers_at.setdefault(peer, set()).add(worker)
-        self._release(worker)
         if replan:
             self._plan_soon()
-        if not _has_news(record, poll):
-            busy = max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND)
-            idle = timing.HOLD if record.jobs else timing.IDLE_HOLD
-            loop = asyncio.get_running_loop()
-            held = self._polls[worker] = loop.create_future()
-            # Workers that were given orders together must not poll together ever after.
-            hold = (idle if record.search is None else min(idle, busy)) * random.uniform(0.75, 1)
-            timer = loop.call_later(hold, _end, held)
-            await held
-            timer.cancel()
-            if self._active() is not scheduler:
-                raise Refused(f"coordinator {self.number} has begun another epoch")
-            if self._polls.get(worker, held) is not held:
-                return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
+        hold = timing.HOLD if record.jobs else timing.IDLE_HOLD
+        if record.search is not None:
+            hold = min(hold, max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND))
+        held = self._polls.hold(worker, hold)
+        if _has_news(record, poll):
+            self._polls.release(worker)
+        is_latest = await held
+        if self._active() is not scheduler:
+            raise Refused(f"coordinator {self.number} has begun another epoch")
+        if not is_latest:
+            return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
         scheduler.answered(record, time.monotonic())
         policy = self._policy if self._policy.digest not in ("", poll.policy) else None
         orders = record.orders if _has_news(record, poll) else None
@@ -348,22 +341,17 @@ class Coordinator:
         self._learner = message.status, now
         if first or now - self._policy_at >= max(1.0, workers / WEIGHTS_A_SECOND):
             self._policy, self._policy_at = message.policy, now
-        for worker in list(self._polls) if first else ():
-            self._release(worker)
+        if first and self._policy.digest:
+            self._polls.release_all()
 
     def _disconnected(self, peer: Peer) -> None:
         for worker in [name for name in self._workers_at.pop(peer, ()) if self._peer_of.get(name) is peer]:
             del self._peer_of[worker]
-            self._release(worker)
+            self._polls.release(worker)
             if self.scheduler is not None:
                 _log.info("lost a worker", extra={"worker": worker})
                 self.scheduler.lose(worker)
                 self._plan_soon()
-
-
-def _end(held: "asyncio.Future[None]") -> None:
-    if not held.done():
-        held.set_result(None)
 
 
 def _has_news(record: WorkerRecord, poll: m.Poll) -> bool:

@@ -34,6 +34,7 @@ from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.family import Member
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
+from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.slices import Limit, Steps
@@ -346,6 +347,9 @@ class Scheduler:
         if worker.name not in self.workers.usable:
             self._take_work(worker)
         elif not worker.is_seen:
+            if self._is_early(worker):
+                self.workers.to_visit.put(worker.name, self._now + timing.LOOK)
+                return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
         self.workers.changed(worker)
@@ -353,6 +357,13 @@ class Scheduler:
             self.placing.review(job_id, bool(self.searches.needed), self._is_saving)
         self._staffing.review(worker)
         self.workers.watch(worker)
+
+    def _is_early(self, worker: WorkerRecord) -> bool:
+        """Whether it should go on as it is for a moment, until this new coordinator has loaded its search."""
+        if self._now >= self._began + timing.WARY_TAKEOVER or (worker.poll and worker.poll.jobs):
+            return False
+        own = filter(None, map(self.searches.active.get, worker.holding[-1:]))
+        return any(waiter.phase is Phase.LOADING for search in own for waiter in search.waiters.values())
 
     def _tidy(self) -> None:
         now = self._now

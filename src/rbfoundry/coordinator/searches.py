@@ -27,7 +27,7 @@ from rbfoundry.net.messages import JobReport, SearchOrder, Work
 
 MOST_REPORTED = 128
 """Problems in one command, each counted once for every request that it is to close."""
-MOST_WANTED = 64
+MOST_WANTED = 120
 ROOMY_WORKERS = 8
 """With fewer for each problem, longer searches and early live runs would hold up the runs that count."""
 SHORTEST_PAUSE, REVIEWS_A_SECOND, PAUSE_SHARE = 0.025, 1000, 1 / 8
@@ -177,6 +177,8 @@ class Searches:
         It says nothing twice, so its finds are kept even before the ledger has told of their problem.
         """
         search = self._search(problem_id)
+        if problem_id in self._unloaded:
+            self._unloaded[problem_id] = self._unloaded.pop(problem_id)
         if is_news := search.heard(worker, work, self.clock):
             self.stir(search)
             self.effort_is_due |= any(waiter.record.question.first for waiter in search.searching())

@@ -74,6 +74,8 @@ HELD, TOGETHER = 3.0, 0.25
 PLAN_STRETCH, PLAN_CPU, STALLED_CPU, PLAN_NODES = 6.0, 48.0, 60.0, 12
 """How long a request on a network is searched, the CPU time that its origins usually share under a backlog,
 and the least after which one origin's search may end early. With fewer nodes, all go by their square."""
+PLAN_GRACE = 60.0
+"""Beyond the slight grace, a plan's proof is awaited for this long times the share that it would save."""
 FLUSH = 0.4
 """Workers hold back a plan while they may yet improve it. They hand it over this soon after a search ends."""
 
