@@ -1,5 +1,6 @@
 """An event costs what it changes, and the indexes that make it so agree with a count from scratch."""
 
+import asyncio
 import random
 from collections import Counter
 from itertools import islice
@@ -7,6 +8,7 @@ from itertools import islice
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, PlansLiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
