@@ -24,7 +24,7 @@ DESIGNS = {
     # Every find is proved as soon as it is reported.
     "prove-all": [("coordinator/candidates.py", "owed=carried)", "owed=True)")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
-    "moving-front": [("coordinator/family.py", "any(c.needs.closing for", "any(False for")],
+    "moving-front": [("coordinator/family.py", "any(other.needs.closing for", "any(False for")],
     # Gains at other sizes are carried only when a request arrives, and when its search ends.
     "lazy-carry": [
         (
@@ -34,12 +34,12 @@ DESIGNS = {
         )
     ],
     # A winner is run only when its search has ended, or early however many problems there are.
-    "late-live": [("coordinator/search.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
+    "late-live": [("coordinator/threshold_search.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],
     # A problem that is far from its bound gets no more time than any other.
-    "short-stretch": [("coordinator/search.py", "timing.LONG_STRETCH if far", "timing.STRETCH if far")],
+    "short-stretch": [("coordinator/stretches.py", "min(wanted, longest)", "timing.STRETCH")],
     # Every engineer gets the same share, however long their requests have run.
-    "equal-shares": [("coordinator/shares.py", "_price(own) for", "1 for")],
+    "equal-shares": [("coordinator/shares.py", "AGE_FACTOR = 3", "AGE_FACTOR = 1")],
     # Each request is a command of its own.
     "no-batches": [
         ("coordinator/intake.py", "MOST_IN_A_BATCH = 64", "MOST_IN_A_BATCH = 1"),

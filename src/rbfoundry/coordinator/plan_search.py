@@ -97,7 +97,7 @@ class PlanSearch(Search[PlanWaiter]):
         self._prices: dict[int, int] = {}
         """By aim, the price at its last gain."""
         self._proved_at = Effort()
-        self._is_known = self._has_begun = False
+        self._is_known = self._has_begun = self._was_begun = False
 
     @property
     def title(self) -> str:
@@ -138,6 +138,7 @@ class PlanSearch(Search[PlanWaiter]):
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         self.record = current(self.record if self._is_known else state.record, generation)
+        self._was_begun |= not self._is_known and state.record.effort.cpu_seconds > 0
         self._is_known = True
 
     def doubt(self) -> None:
@@ -258,9 +259,13 @@ class PlanSearch(Search[PlanWaiter]):
         return bool(hopeful)
 
     def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
-        """A search that waits in line is priced when its turn comes. The atlas has more to offer by then."""
+        """A search that waits in line is priced when its turn comes. The atlas has more to offer by then.
+
+        One that an earlier coordinator had begun is priced again only when it ends.
+        """
         for waiter in self.waiters.values():
-            is_due = self._has_begun or waiter.phase is Phase.PROVING or waiter.record.question.first
+            is_new = self._has_begun and not (waiter.request.inherited and self._was_begun)
+            is_due = is_new or waiter.phase is Phase.PROVING or waiter.record.question.first
             if waiter.pricing and is_due:
                 yield waiter.pricing, True
         for one in self._all_candidates() if self.waiters else ():
