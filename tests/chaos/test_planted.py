@@ -67,11 +67,24 @@ BUGS = {
         "a clean reading gives",
     ),
 }
+ON_NETWORKS = {
+    "answering before the run": Bug(
+        "catalog/requests.py",
+        "elif needs_live_run(record.question) and",
+        "elif False and",
+        "kill",
+        17,
+        "that no run had confirmed",
+    ),
+    "running one origin": Bug(
+        "catalog/plan_runs.py", "tuple(run)", "tuple(run)[:1]", "kill", 17, "counted other origins"
+    ),
+}
 
 
-@pytest.mark.parametrize("name", BUGS)
+@pytest.mark.parametrize("name", BUGS | ON_NETWORKS)
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
-    bug = BUGS[name]
+    bug = (BUGS | ON_NETWORKS)[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
     code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report

@@ -376,6 +376,68 @@ def a_protocol_that_leaves_unnamed(history: h.History) -> None:
     change_answer(last_retraction(history), retracted=())
 
 
+def planned(history: h.History) -> h.PlansCall:
+    """The first call that showed a request without limits done."""
+    return next(call for call in history.of(h.PlansCall) if call.got and call.got.state == "done")
+
+
+def change_plan(history: h.History, **fields: object) -> None:
+    call = planned(history)
+    call.got = replace(call.got, plans=(replace(call.got.plans[0], **fields), *call.got.plans[1:]))
+
+
+def change_run(history: h.History, **fields: object) -> None:
+    proof = planned(history).got.plans[0].proof
+    change_plan(history, proof=replace(proof, live=replace(proof.live, **fields) if fields else None))
+
+
+@shows_as(17, "re-checks as ('failed'")
+def a_wrong_plan(history: h.History) -> None:
+    change_plan(history, source="protocol alone\non broadcast: deliver\n")
+
+
+@shows_as(17, "re-checks as ('verified'")
+def a_plan_with_a_wrong_delay(history: h.History) -> None:
+    change_plan(history, delay=1)
+
+
+@shows_as(6, "had ended as")
+def a_plan_that_changes(history: h.History) -> None:
+    change_plan(history, price=10**6)
+
+
+@shows_as(17, "not the origins that it asked for")
+def an_origin_left_out(history: h.History) -> None:
+    call = planned(history)
+    call.got = replace(call.got, plans=call.got.plans[1:])
+
+
+@shows_as(17, "though the ledger held")
+def a_dearer_plan(history: h.History) -> None:
+    history.events.append(h.PlansCall("networker", "read", "earlier", got=planned(history).got))
+    change_plan(history, price=10**6)
+
+
+@shows_as(17, "that no run had confirmed")
+def plans_that_were_not_run(history: h.History) -> None:
+    change_run(history)
+
+
+@shows_as(17, "counted other origins")
+def a_run_that_skips_an_origin(history: h.History) -> None:
+    planned(history).got.plans[0].proof.live.report["prices"].popitem()
+
+
+@shows_as(17, "had its own run")
+def a_repeated_run(history: h.History) -> None:
+    change_run(history, folder="another")
+
+
+@shows_as(17, "plans on a withdrawn build's word")
+def plans_that_outlive_their_build(history: h.History) -> None:
+    history.of(h.Withdrawn)[0].requests.append(planned(history).got)
+
+
 @pytest.fixture
 def without_collection() -> Iterator[None]:
     """Looking for cycles among a history's objects takes two thirds of the time to read it."""

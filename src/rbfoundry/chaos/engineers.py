@@ -14,6 +14,7 @@ from rbfoundry.chaos.history import (
     AtlasCall,
     AuditCall,
     CheckCall,
+    PlansCall,
     Recorder,
     RequestCall,
     ShowCall,
@@ -85,6 +86,15 @@ class Engineer:
             smaller = samples.default_question(self._random, growing=True)
             for winner in self._answer(smaller)[:1]:
                 self._answer(samples.larger_question(self._random, smaller, winner))
+
+    def connect(self) -> None:
+        """Ask for plans on networks."""
+        while not self._stop.wait(PAUSE_SECONDS):
+            if not self._open:
+                question = samples.network_question(self._random, plain=not self._jobs)
+                self.begin(question, doom=0.1 * bool(self._jobs))
+            self.follow()
+            self._look_back()
 
     def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
@@ -165,7 +175,7 @@ class Engineer:
             self._most_audited = max(self._most_audited, got.total)
             return got.done
         if isinstance(got, api.Request) and got.answer:
-            self._keys += [found.key for found in got.answer.protocols]
+            self._keys += [found.key for found in got.answer.protocols] + [plan.key for plan in got.plans]
         elif isinstance(got, api.Check) and got.verdict and got.verdict["key"]:
             self._keys.append(got.verdict["key"])
         return got is not None and got.state in ("done", "cancelled")
@@ -180,7 +190,7 @@ class Engineer:
         if self._keys:
             self.show(random.choice(self._keys))
 
-    def _call(self, job: _Job, action: Action) -> RequestCall | CheckCall | AuditCall:
+    def _call(self, job: _Job, action: Action) -> RequestCall | PlansCall | CheckCall | AuditCall:
         client, name, question = self.client, job.id, job.question
         if question is None:
             with self._history.call(AuditCall(action, name)) as audit:
@@ -194,7 +204,9 @@ class Engineer:
                 else:
                     check.got = client.cancel_check(name) if action == "cancel" else client.check(name)
             return check
-        with self._history.call(RequestCall(self.name, action, name)) as request:
+        about = self.name, action, name
+        request = PlansCall(*about) if question.is_on_network else RequestCall(*about)
+        with self._history.call(request):
             if action == "submit":
                 request.question = question
                 request.got = client.submit(question, name, self._wait)

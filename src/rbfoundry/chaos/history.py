@@ -24,7 +24,7 @@ from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.health import Health
 
-FORMAT = 3
+FORMAT = 4
 """A history is judged by the release that recorded it."""
 Action = Literal["submit", "read", "cancel"]
 DiskState = Literal["new", "kept", "old", "empty"]
@@ -147,6 +147,16 @@ class Call(Event, kw_only=True):
 
 
 class RequestCall(Call):
+    engineer: str
+    action: Action
+    id: str
+    question: api.Question | None = None
+    got: api.Request | None = None
+
+
+class PlansCall(Call):
+    """The same, about a request on a network."""
+
     engineer: str
     action: Action
     id: str

@@ -132,6 +132,7 @@ class _Recording:
             engineer("planner2", CROWD_WAIT_SECONDS).plan,
             engineer("surveyor", CROWD_WAIT_SECONDS).survey,
             partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
+            engineer("networker", CROWD_WAIT_SECONDS).connect,
             self._operator.operate,
             partial(self._outsider.try_coordinators, self._stop),
         ]

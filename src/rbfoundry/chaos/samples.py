@@ -6,6 +6,7 @@ dispute on purpose are in no engineer's answer. The exception is the winner for 
 
 from dataclasses import replace
 from random import Random
+from typing import Any
 
 import msgspec
 
@@ -47,6 +48,12 @@ _SMALLEST_GROUPS = {
 """The shapes that are asked for with default options. The first six are also grown."""
 _GROWING = 6
 _LARGEST_GROUP = 16
+_NETWORKS = {
+    "byzantine:1": ({"a": 3, "b": 3}, ["ab"]),
+    "outage:1@site": ({"a": 2, "b": 2, "c": 2, "d": 2}, ["ab", "bc", "cd", "da"]),
+    "crash:1@site,uniform": ({"a": 2, "b": 2, "c": 1}, ["ab", "bc", "ca"]),
+}
+"""For each fault model, the sizes of the sites, and the pairs of them that have links."""
 
 
 def default_question(random: Random, *, growing: bool = False) -> api.Question:
@@ -61,6 +68,25 @@ def larger_question(random: Random, smaller: api.Question, winner: api.Found) ->
     n = random.randint(smaller.n + 1, _LARGEST_GROUP)
     budget = winner.messages + (cost_of_a_listener(smaller.models()) or n) * (n - smaller.n)
     return api.Question(n, smaller.faults, budget, first=random.random() < 0.3)
+
+
+def network_question(random: Random, *, plain: bool) -> api.Question:
+    """A few designs under a few tariffs, so that some requests repeat. A `plain` one has no limits."""
+    fault, (sites, pairs) = random.choice(list(_NETWORKS.items()))
+    nodes = {site: [f"{site}{number + 1}" for number in range(size)] for site, size in sites.items()}
+    names, price = [name for members in nodes.values() for name in members], random.choice([10, 10, 25])
+    links = ", ".join(f"{{ between = {list(pair)}, price = {price}, delay = 4 }}" for pair in pairs)
+    text = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n"
+    text += "".join(f"{site} = {members}\n" for site, members in nodes.items())
+    options: list[dict[str, Any]] = [
+        {},
+        {"first": True},
+        {"seconds": 0},
+        {"origins": tuple(random.sample(names, 2))},
+        {"max_delay": 20, "seconds": 0.5},
+        {"budget": price},
+    ]
+    return api.Question(len(names), (fault,), network=text, **({} if plain else random.choice(options)))
 
 
 def borderline_question(random: Random) -> api.Question:

@@ -12,6 +12,7 @@ from rbfoundry.chaos.judge import (
     jobs,
     learner,
     ledger,
+    plans,
     proofs,
     retractions,
 )
@@ -37,6 +38,7 @@ PROMISES = {
     "14. Answers and the atlas claim nothing false": claims.claims_are_true,
     "15. No answer is dearer than what the ledger held": costs.none_is_dearer,
     "16. A disputed or withdrawn protocol leaves every answer": retractions.disputed_protocols_leave,
+    "17. Plans on networks are proven, priced right and run live": plans.plans_are_right,
 }
 
 

@@ -37,7 +37,7 @@ def shown_in(request: api.Request) -> list[api.Found]:
 
 def as_written(request: api.Request) -> tuple[object, ...]:
     """What a restore or a withdrawal keeps of a closed request, whose protocols it names as retracted."""
-    keys = {found.key for found in in_answer(request.answer)}
+    keys = {found.key for found in in_answer(request.answer)} | {plan.key for plan in request.plans}
     keys |= set(request.answer.retracted if request.answer else ())
     return request.question, request.state, request.finished, request.effort, request.failures, keys
 

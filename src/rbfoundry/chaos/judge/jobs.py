@@ -7,12 +7,12 @@ from itertools import pairwise
 from msgspec.structs import astuple, replace
 
 from rbfoundry import api
-from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, RequestCall, Stuck
+from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, PlansCall, RequestCall, Stuck
 from rbfoundry.chaos.judge.facts import Facts, in_answer
 from rbfoundry.chaos.judge.findings import Finding
 
 _Job = api.Request | api.Check | api.Audit
-_JobCall = RequestCall | CheckCall | AuditCall
+_JobCall = RequestCall | PlansCall | CheckCall | AuditCall
 _UNANSWERED = ("Unavailable: the cluster does not answer", "Unreachable", "CancelledError")
 _JUDGED_ELSEWHERE = ("NotFound", "Conflict")
 _REFUSALS = ("Unauthorized", "Forbidden", "InputError: a coordinator may not", "InputError: a worker may not")
@@ -23,13 +23,14 @@ def none_is_lost(facts: Facts, finding: Finding) -> None:
     history = facts.history
     jobs: dict[str, list[_JobCall]] = defaultdict(list)
     calls: list[_JobCall] = [*history.of(RequestCall), *history.of(CheckCall), *history.of(AuditCall)]
+    calls += history.of(PlansCall)
     for call in calls:
         jobs[call.id].append(call)
     for name, its_calls in jobs.items():
         _follow(name, its_calls, finding, must_end=facts.end is not None)
     if facts.end is not None:
         listed = Counter(request.id for request in facts.end.requests)
-        for name in {request.id for request in facts.requests}:
+        for name in {call.id for call in calls if isinstance(call.got, api.Request)}:
             finding.demand(listed[name] == 1, f"request {name} is listed {listed[name]} times")
         for request in facts.end.requests:
             finding.demand(request.id in jobs, f"nobody sent request {request.id}")
@@ -115,7 +116,8 @@ def _result(job: _Job) -> tuple[object, ...] | None:
         (found.key, found.messages, found.steps, found.optimal, hash(found.source))
         for found in in_answer(job.answer)
     ]
-    return job.state, job.submitted, job.finished, job.effort, job.failures, answer, protocols
+    plans = [(plan.key, plan.ranks, plan.price, plan.delay, hash(plan.source)) for plan in job.plans]
+    return job.state, job.submitted, job.finished, job.effort, job.failures, answer, protocols, plans
 
 
 def service_returns(facts: Facts, finding: Finding) -> None:

@@ -9,12 +9,13 @@ from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import key_of
 from rbfoundry.language.parse import parse
-from rbfoundry.recheck import recheck
+from rbfoundry.recheck import recheck, recheck_plan
 
-_Claim = tuple[str, Model, dict[str, Any]]
+_Claim = tuple[str, Model | Problem, dict[str, Any]]
 
 
 def _claims(facts: Facts, outcome: str) -> Iterator[_Claim]:
@@ -22,13 +23,15 @@ def _claims(facts: Facts, outcome: str) -> Iterator[_Claim]:
     for check, verdict in facts.check_verdicts(outcome):
         yield check.question.source, check.question.problem().thresholds[0], verdict
     for record in (one.record for one in facts.stored if one.record.outcome == outcome):
-        yield record.source, cast(Model, record.model), unpack_body(record.body)  # A trial checks no plans.
+        under = record.plan.problem if record.plan else cast(Model, record.model)
+        yield record.source, under, unpack_body(record.body)
 
 
 def _examine(facts: Facts, finding: Finding, outcome: str) -> int:
     """Demand that each verdict is of its own text, and that its evidence bears it out. Returns how many."""
     claims = list(_claims(facts, outcome))
-    for source, model, body in claims:
+    for source, under, body in claims:
+        model = under if isinstance(under, Model) else under.adversary
         try:
             verdict, protocol = Verdict.from_json(body), parse(source, model)
             own = (verdict.outcome, verdict.faults, verdict.key) == (
@@ -79,7 +82,11 @@ def rechecks_agree(facts: Facts, finding: Finding) -> None:
     }
     decided = 0
     for source, model, messages, steps in costs:
-        second = recheck(source, model.n, model.liars, model.crashes, model.uniform)
+        second = (
+            recheck(source, model.n, model.liars, model.crashes, model.uniform)
+            if isinstance(model, Model)
+            else recheck_plan(source, model.network_text, model.faults, model.ranks)
+        )
         decided += second.outcome != "inconclusive"
         finding.demand(
             second.outcome == "inconclusive" or second[:4] == ("verified", None, messages, steps),

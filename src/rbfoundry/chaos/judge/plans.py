@@ -1,0 +1,151 @@
+"""The promise about requests on networks. Promise 6 covers that none is lost or changes its answer."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cache
+
+from rbfoundry import api
+from rbfoundry.chaos.history import AtlasCall, PlansCall, Restored, Withdrawn
+from rbfoundry.chaos.judge.facts import Facts, as_written
+from rbfoundry.chaos.judge.findings import Finding
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.canonical import key_of
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.language.tariff import Charges
+from rbfoundry.recheck import recheck_plan
+
+_Held = dict[Problem, dict[Charges, float]]
+"""For each origin on each network, when a plan with these charges was first shown."""
+
+
+def plans_are_right(facts: Facts, finding: Finding) -> None:
+    calls = facts.history.of(PlansCall)
+    views = [call.got for call in calls if call.got]
+    held: _Held = defaultdict(dict)
+    open_at: dict[str, float] = {}
+    for call in calls:
+        if call.id not in open_at or (call.got and not call.got.closed):
+            open_at[call.id] = call.started
+        for origin, charges in _charges(call.got).items() if call.got else ():
+            held[origin][charges] = min(call.ended, held[origin].get(charges, math.inf))
+    for request in views:
+        finding.breaches += (f"request {request.id}: {wrong}" for wrong in _in_plans(request))
+    answered = {request.id: request for request in reversed(views) if request.closed}
+    for name, request in answered.items():
+        finding.breaches += (f"request {name}: {wrong}" for wrong in _in_answer(request, held, open_at[name]))
+    keys = {plan.key for request in views for plan in request.plans}
+    for atlas in (call.got for call in facts.history.of(AtlasCall) if call.got):
+        keys |= {point.key for one in atlas.networks for front in one.fronts for point in front.plans}
+    for key in keys - facts.passes if facts.end else ():
+        finding.breaches.append(f"the pass for {key[:16]} was handed out, and is not saved")
+    _runs_are_shared(facts, finding, views)
+    _doubted_plans_leave(facts, finding)
+    finding.rests_on(len(keys), "plans shown")
+    finding.rests_on(sum(map(_waits_for_run, answered.values())), "answers that waited for a live run")
+    finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
+    finding.rests_on(facts.faults("worker"), "faults of workers")
+
+
+def _charges(request: api.Request) -> dict[Problem, Charges]:
+    problem = request.question.problem()
+    return {problem.from_origin(p.origin): Charges(p.price, p.delay, p.most_sends) for p in request.plans}
+
+
+def _waits_for_run(request: api.Request) -> bool:
+    question = request.question
+    return request.state == "done" and bool(request.plans) and not question.first and question.seconds != 0
+
+
+def _in_plans(request: api.Request) -> Iterator[str]:
+    question, problem = request.question, request.question.problem()
+    asked = [name for name in problem.ranks if name in (question.origins or problem.ranks)]
+    if [plan.ranks[0] for plan in request.plans] != [name for name in asked if name not in request.unserved]:
+        yield "its plans and its unserved origins are not the origins that it asked for"
+    if not all(map(question.limits.admit, _charges(request).values())):
+        yield "a plan is over its limits"
+    for plan in request.plans:
+        stated = "verified", plan.key, plan.price, plan.delay, plan.most_sends, plan.messages, plan.steps
+        if stated != (true := _decided(plan.source, plan.ranks, problem)):
+            yield f"the plan from {plan.origin} is said to be {stated}, and re-checks as {true}"
+        least = request.lower_bounds.get(plan.origin)
+        if least is None or plan.price < least or plan.optimal != (plan.price == least):
+            yield f"a price of {plan.price} (optimal: {plan.optimal}) against a bound of {least}"
+        if (run := plan.proof.live) is None:
+            if _waits_for_run(request):
+                yield "it was answered with plans that no run had confirmed"
+        elif run.outcome != "confirmed":
+            yield f"the live run in {run.folder} on {run.worker}: {run.report}"
+        elif run.report["prices"] != {one.origin: one.price for one in request.plans}:
+            yield f"its live run counted other origins or prices: {run.report['prices']}"
+        elif run.report["placements_covered"] != len(problem.adversary.placements):
+            yield "its live run was confirmed without all its drills"
+
+
+@cache
+def _decided(source: str, ranks: tuple[str, ...], problem: Problem) -> tuple[object, ...]:
+    try:
+        adversary = problem.ranked(ranks).adversary
+        protocol = parse(source, adversary)
+    except InputError as error:
+        return (str(error),)
+    said = recheck_plan(source, problem.network_text, problem.faults, ranks, None)
+    outcome = "floodable" if floodable(protocol, adversary) else said.outcome
+    costs = said.price, said.delay, said.most_sends, said.messages, said.steps
+    return outcome, key_of(protocol, adversary), *costs
+
+
+def _in_answer(request: api.Request, held: _Held, written_after: float) -> Iterator[str]:
+    question, answer, own = request.question, request.answer, _charges(request)
+    if answer is None or answer.retracted or (answer.outcome == "found") == bool(request.unserved):
+        yield f"its answer is {answer}, with {len(request.unserved)} unserved origins"
+        return
+    if request.state == "done" and request.unserved and question.seconds != 0 and not any(question.limits):
+        yield "the recorder asks without limits only where a plan is easy to find"
+    if answer.outcome == "impossible" and "(theorem " not in (answer.reason or ""):
+        yield "it is impossible by no theorem"
+    for name in request.lower_bounds:
+        origin = question.problem().from_origin(name)
+        known = {charges: at for charges, at in held[origin].items() if question.limits.admit(charges)}
+        if answer.outcome == "impossible":
+            if known and name == answer.origin:
+                yield f"it is called impossible, though {name} has a plan within its limits"
+        elif earlier := [charges[:2] for charges, at in known.items() if at < written_after]:
+            if origin not in own or min(earlier) < own[origin][:2]:
+                yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
+
+
+def _runs_are_shared(facts: Facts, finding: Finding, views: list[api.Request]) -> None:
+    folders: dict[object, str] = {}
+    for request in views:
+        if request.plans and (run := request.plans[0].proof.live):
+            answer = request.question.problem(), *((plan.source, plan.ranks) for plan in request.plans)
+            same = folders.setdefault(answer, run.folder) == run.folder
+            finding.demand(same, f"request {request.id} had its own run of plans that had been run")
+    for request in facts.end.requests if facts.end else ():
+        ran = all(plan.proof.live for plan in request.plans)
+        finding.demand(ran, f"the plans of request {request.id} were never run")
+    finding.rests_on(len(folders), "live runs")
+
+
+def _doubted_plans_leave(facts: Facts, finding: Finding) -> None:
+    """Promise 16 holds a withdrawal to changing nothing else in a request."""
+    for withdrawn in facts.history.of(Withdrawn):
+        for request in withdrawn.requests:
+            finding.demand(not request.plans, f"request {request.id} has plans on a withdrawn build's word")
+        for request in facts.end.requests if facts.end else ():
+            told = request.id in withdrawn.withdrawal.requests or not (request.closed and request.plans)
+            finding.demand(told, f"the withdrawal does not list request {request.id}")
+        listed = any(front.plans for one in withdrawn.atlas.networks for front in one.fronts)
+        finding.demand(not listed, "the atlas shows a withdrawn build's plans")
+    for backup in facts.history.of(Restored):
+        restored = {request.id: request for request in backup.requests}
+        for request in backup.requests:
+            finding.demand(not request.plans, f"request {request.id} has unproved plans after a restore")
+        for call in facts.history.of(PlansCall):
+            if call.got and call.ended < backup.since:
+                now = restored.get(call.id)
+                same = now and (not call.got.closed or as_written(now) == as_written(call.got))
+                finding.demand(same, f"request {call.id} was not restored as it was saved")
