@@ -280,6 +280,20 @@ class Plan(Struct, frozen=True):
     proof: Proof
 
 
+class PlanPoint(Struct, frozen=True):
+    key: str
+    price: int
+    delay: int
+    most_sends: int
+
+
+class PlanFront(Struct, frozen=True):
+    """The proven plans from some alike origins that no other beats on all three costs, cheapest first."""
+
+    origins: tuple[str, ...]
+    plans: tuple[PlanPoint, ...]
+
+
 class Answer(Struct, frozen=True):
     """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
 
@@ -321,6 +335,7 @@ class Request(Struct, frozen=True):
     `unproven` is a find within that limit that would be cheaper still, if its proof passed.
     `delay` says what holds up an open request, if that is a fault or a long proof.
     On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
+    `fronts` are what the atlas holds now for its origins, whatever the limits.
     """
 
     id: str
@@ -342,6 +357,7 @@ class Request(Struct, frozen=True):
     unserved: tuple[str, ...] = ()
     lower_bounds: dict[str, int | None] = {}
     warnings: tuple[str, ...] = ()
+    fronts: tuple[PlanFront, ...] = ()
 
     @property
     def closed(self) -> bool:
@@ -379,11 +395,22 @@ class Cell(Struct, frozen=True):
     state: Literal["optimal", "searching", "open"] = "open"
 
 
+class Design(Struct, frozen=True):
+    """A network with its fault models, in the names of the latest `request` for it."""
+
+    request: str
+    label: str
+    n: int
+    faults: tuple[str, ...]
+    fronts: tuple[PlanFront, ...]
+
+
 class Atlas(Struct, frozen=True):
-    """Cells by fault models and size. If there are more, `next` is the `after` that asks for them."""
+    """Cells by fault models and size, and then networks. `next` is the `after` that asks for any more."""
 
     cells: tuple[Cell, ...]
     next: str | None = None
+    networks: tuple[Design, ...] = ()
 
 
 class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
@@ -500,7 +527,8 @@ class KeyReport(Struct, frozen=True):
     """Everything saved under a key. `source` is the canonical text.
 
     A plan's `source` is a text that was checked, and its `problem` has the network and the ranks of that
-    check. The key holds on any network with the same placements, whatever its links.
+    check. The key holds on any network with the same placements, whatever its links. If it is in the
+    atlas, `front` is its origin's, on the network for which it was first proved there.
     """
 
     key: str
@@ -513,6 +541,7 @@ class KeyReport(Struct, frozen=True):
     live: tuple[LiveRun, ...] = ()
     disputes: tuple[Alarm, ...] = ()
     problem: Problem | None = None
+    front: PlanFront | None = None
 
     def faults(self) -> Faults:
         return self.problem.adversary if self.problem else Model.parse(self.n, self.fault)

@@ -105,3 +105,18 @@ def test_the_run_follows_an_answer_that_did_not_wait_and_is_repeated_after_a_res
         world.end_run()
         assert world.outcomes("quick") == {"confirmed"}
         world.do(c.Restored("elsewhere"))
+
+
+def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
+    monkeypatch.setattr("rbfoundry.catalog.plan_requests.ATLAS_PAGE", 2)
+    world = Networked()
+    key = world.solved().plans[0].key
+    for number, tariff in enumerate((20, 21, 22)):
+        world.search(f"r{number}", PAIR.replace("price = 20", f"price = {tariff}"), seconds=0)
+    first = world.ask(c.GetAtlas(None))
+    last = world.ask(c.GetAtlas(first.next))
+    designs = {one.request: one.fronts for one in (*first.networks, *last.networks)}
+    assert (sorted(designs), len(first.networks), last.next) == (["r0", "r1", "r2"], 2, None)
+    ((origins, (point,)),) = ((front.origins, front.plans) for front in designs["r0"])
+    assert (origins, point.key, point.price) == (LOCAL, key, price(GOOD))
+    assert world.ask(c.ShowKey(key)).front.plans == (point,)

@@ -92,6 +92,21 @@ def test_the_console_checks_a_plan_on_a_network_file(cluster, page, tmp_path):  
     expect(page.locator("#page")).to_contain_text("Independent re-check: verified")
 
 
+def test_the_console_checks_installed_plans_on_a_changed_network(cluster, page):  # noqa: F811
+    cut = problem_of("pair-8").network_text.replace(
+        "links = [", 'links = [{ between = ["b1", "b2"], absent = true },'
+    )
+    page.goto(cluster.call("console").strip())
+    page.get_by_role("link", name="Check", exact=True).click()
+    page.get_by_text("A plan on a network").click()
+    page.locator("[name=network]").fill(cut)
+    page.get_by_label("Open a saved answer").set_input_files(FOLDER / "pair-8.json")
+    expect(page.locator("[name=source]")).to_have_value((FOLDER / "pair-8.json").read_text())
+    page.get_by_role("button", name="Check", exact=True).click()
+    expect(page.locator("#page [data-error]")).to_contain_text("From b1: the plan needs a link")
+    expect(page.locator("tr", has_text="byzantine:1, from a4").first).to_contain_text("verified")
+
+
 def test_checks_of_plans_outlive_a_worker_a_coordinator_and_the_leader(site):  # noqa: F811
     cases = ANSWERS[:60]
     with site.up("--no-restart", workers=3) as client, ThreadPoolExecutor(8) as pool:
@@ -176,6 +191,19 @@ def test_the_console_asks_for_plans_and_draws_them(cluster, page):  # noqa: F811
     expect(page.locator("#plan-a1 summary")).to_contain_text(
         f"price {sum(int(p.replace(',', '')) for p in prices):,},"
     )
+    expect(page.locator("#live-run")).to_contain_text("was confirmed", timeout=60_000)
+    expect(page.locator("#bytes")).to_contain_text("a and b")
+    expect(page.locator("#front circle.found").first).to_be_visible()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Save all the plans").click()
+    assert cluster.run("check", download.value.path(), *on("mesh-12-outage")).count("VERIFIED") == 2
+    request = page.url
+    page.locator("#front td a").first.click()
+    expect(page.locator("#page")).to_contain_text("for which this plan was found")
+    page.get_by_role("link", name="Atlas").click()
+    expect(page.locator(f"#network-{request.rpartition('/')[2]}")).to_contain_text("a1, b2")
+    assert "a1,b2" in cluster.call("atlas", "--fault", "byzantine:1,outage:1@site")
+    page.goto(request)
     page.get_by_role("link", name="Edit and ask again").click()
     expect(page.get_by_label("Origins")).to_have_value("a1, b2")
     page.get_by_role("link", name="Requests").click()

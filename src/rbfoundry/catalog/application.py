@@ -1,7 +1,7 @@
 """The catalog as the log drives it: who may send what, and which rule serves each command and query."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import islice
 from typing import assert_never, cast
 
@@ -15,6 +15,7 @@ from rbfoundry.catalog import (
     fronts,
     jobs,
     leases,
+    plan_requests,
     plan_runs,
     plans,
     problems,
@@ -64,6 +65,16 @@ class Catalog:
                 flaws = [admission.flaw_in(verdict) for verdict in message.verdicts]
                 return encode(Vetted(message.stamp, wrap(message.verdicts, flaws, compress=True)))
             return b""
+
+    def is_costly(self, command: bytes) -> bool:
+        """Whether `vet` may have to list so many placements that it belongs in another process."""
+        with suppress(InputError):
+            match decode(command, _COMMANDS):
+                case c.OfferPlan(problem=problem):
+                    return admission.is_costly(problem)
+                case c.SaveCheck(evidence=Evidence(verdict=verdict)) if verdict.plan:
+                    return admission.is_costly(verdict.plan.problem)
+        return False
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:
         with _rejecting():
@@ -273,7 +284,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.GetStarts():
             return plans.starts(tables, query)
         case c.GetAtlas():
-            return problems.atlas(tables, query.after)
+            return plan_requests.atlas(tables, query.after)
         case c.GetCheck():
             return jobs.view_check(tables, query.id)
         case c.ListChecks():
@@ -281,7 +292,9 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.GetAudit():
             return audits.load(tables, query.id)
         case c.ShowKey():
-            return standing.report(tables, query.prefix)
+            report = standing.report(tables, query.prefix)
+            home = tables.plan_homes.get(report.key) if report.problem else None
+            return replace(report, front=plans.shown_front(tables, *home)) if home else report
         case c.ListAlarms():
             return list(islice(tables.alarms.values(reverse=True), max(0, min(query.limit, MAX_LISTED))))
         case c.ListHanded():

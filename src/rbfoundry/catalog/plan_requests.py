@@ -1,17 +1,20 @@
 """The answer to a request on a network: a plan for each origin, fixed in the command that closes it."""
 
 from functools import cache, partial
+from itertools import islice
 
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import fronts, plan_runs, plans, problems
-from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord
+from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.language.tariff import Limits
 
 WORTH_A_CHANGE = 5
 """The percent by which a plan must be cheaper than an installed one, to take its place."""
+ATLAS_PAGE = 16
+_DESIGNS = "networks/"
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
 
 
@@ -101,7 +104,32 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         unserved=unserved,
         lower_bounds={one.name: one.lower_bound for one in origins.each},
         warnings=origins.warnings,
+        fronts=_fronts(tables, record),
     )
+
+
+def _fronts(tables: Tables, record: RequestRecord) -> tuple[api.PlanFront, ...]:
+    alike = record.origins.by_problem() if record.origins else {}
+    return tuple(plans.shown_front(tables, name, *(one.name for one in alike[name])) for name in alike)
+
+
+def note_design(tables: Tables, request_id: str, origins: Origins) -> None:
+    tables.designs.put(text_digest(" ".join(sorted(one.problem_id for one in origins.each))), request_id)
+
+
+def atlas(tables: Tables, after: str | None) -> api.Atlas:
+    """Networks begin on the last page of cells."""
+    start = after.removeprefix(_DESIGNS) if after and after.startswith(_DESIGNS) else ""
+    page = api.Atlas(()) if start else problems.atlas(tables, after)
+    if page.next:
+        return page
+    listed = list(islice(tables.designs.items(start=start), ATLAS_PAGE + 1))
+    rest = _DESIGNS + listed.pop()[0] if len(listed) > ATLAS_PAGE else None
+    designs = (
+        api.Design(one.id, one.question.label, one.question.n, one.question.faults, _fronts(tables, one))
+        for one in (tables.requests[request_id] for _, request_id in listed)
+    )
+    return api.Atlas(page.cells, rest, tuple(designs))
 
 
 def _why_none(record: RequestRecord, unserved: tuple[str, ...]) -> str:

@@ -6,12 +6,13 @@ nodes and what the plan costs in one problem. Whether its proof still stands is 
 
 from collections.abc import Iterable
 
+from rbfoundry import api
 from rbfoundry.catalog import fronts, problems
 from rbfoundry.catalog.commands import GetStarts, OfferPlan, PlanState, Starts
 from rbfoundry.catalog.records import IndexedPlan, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.model import Model
-from rbfoundry.core.problem import ProblemId
+from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
 
 LATEST_PLANS = 128
@@ -34,9 +35,11 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
     name = f"{command.problem_id}/{digest}/{bytes(command.order).hex()}"
     if tables.plans.get(name) is None:
         tables.plans.put(name, IndexedPlan(digest, command.order, command.charges, tables.meta.version))
-        family, latest = command.problem_id.partition("/")[0], (digest, command.bearings)
+        family, latest = family_of(command.problem_id), (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
+    if tables.plan_homes.get(command.key) is None:
+        tables.plan_homes.put(command.key, (command.problem_id, command.problem.ranks[0]))
     tables.touch("plans", command.problem_id)
     return True
 
@@ -65,12 +68,26 @@ def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:
     return any(all((a or 0) <= (b or 0) for a, b in zip(one, charges, strict=True)) for one in others)
 
 
-def state(tables: Tables, problem_id: ProblemId) -> PlanState:
+def _front(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     front: list[IndexedPlan] = []
     for entry in standing(tables, problem_id):
         if not is_beaten(entry.charges, (other.charges for other in front)):
             front.append(entry)
-    texts = tuple((entry, tables.texts[entry.digest].source) for entry in front)
+    return front
+
+
+def shown_front(tables: Tables, problem_id: ProblemId, *origins: str) -> api.PlanFront:
+    points = (
+        api.PlanPoint(
+            tables.texts[entry.digest].proofs[0].key, *rank(entry.charges), entry.charges.most_sends
+        )
+        for entry in _front(tables, problem_id)
+    )
+    return api.PlanFront(origins, tuple(points))
+
+
+def state(tables: Tables, problem_id: ProblemId) -> PlanState:
+    texts = tuple((entry, tables.texts[entry.digest].source) for entry in _front(tables, problem_id))
     return PlanState(problems.load(tables, problem_id), texts)
 
 

@@ -96,9 +96,10 @@ class Requests:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
-        elif problem is None:
+        elif command.origins:
             self._open(record)
-        else:
+            plan_requests.note_design(tables, record.id, command.origins)
+        elif problem:
             record = self._admit(replace(record, searched=self._search(problem).effort), problem)
             tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)
         tables.counts.requests = number

@@ -26,7 +26,7 @@ from rbfoundry.catalog.records import (
     decode,
     encode,
 )
-from rbfoundry.core.problem import FamilyId
+from rbfoundry.core.problem import FamilyId, ProblemId
 from rbfoundry.ledger.application import FORMAT_VERSION, Reader, Store
 
 META_KEY = b"meta"
@@ -118,6 +118,8 @@ class Tables:
         "latest-plan"
     )  # family: plans' digests, newest first
     plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its latest live runs
+    plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its first problem and origin
+    designs = _Declared[str]("design")  # a digest of a request's problems: the latest such request
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort

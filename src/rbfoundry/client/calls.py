@@ -84,11 +84,12 @@ class Client(Session):
                 return listed
 
     def atlas(self) -> api.Atlas:
-        """Every cell: the best that the search has found for its size and models, and the lower bound."""
+        """The best that the search has found for each size and set of models, and for each network."""
         pages = [self._call("GET", "atlas", api.Atlas)]
         while pages[-1].next is not None:
             pages.append(self._call("GET", f"atlas?{_query(after=pages[-1].next)}", api.Atlas))
-        return api.Atlas(tuple(cell for page in pages for cell in page.cells))
+        networks = tuple(design for page in pages for design in page.networks)
+        return api.Atlas(tuple(cell for page in pages for cell in page.cells), None, networks)
 
     def cancel(self, request_id: str) -> api.Request:
         return self._call("POST", f"requests/{_part(request_id)}/cancel", api.Request)

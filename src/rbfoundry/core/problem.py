@@ -24,6 +24,10 @@ def is_on_network(problem_id: ProblemId) -> bool:
     return problem_id.startswith(_ON_NETWORK)
 
 
+def family_of(problem_id: ProblemId) -> FamilyId:
+    return FamilyId(problem_id.partition("/")[0])
+
+
 class Identity(NamedTuple):
     """A digest that no name affects, and the nodes' names in the order in which it takes them."""
 

@@ -5,7 +5,7 @@ from importlib.resources import files
 from jinja2 import ChoiceLoader, Environment, PackageLoader, StrictUndefined
 
 from rbfoundry.explain import answers, claims, plans, words
-from rbfoundry.explain.plot import atlas_plot, plot
+from rbfoundry.explain.plot import atlas_plot, plot, price_plot
 
 _HELPERS = (
     answers.against_textbook,
@@ -25,11 +25,13 @@ _HELPERS = (
     plans.mean_price,
     plans.plans_in_words,
     plans.run_in_words,
+    plans.sites_in_words,
     plans.worst_delay,
     words.counted,
     words.faults_in_words,
     atlas_plot,
     plot,
+    price_plot,
 )
 
 

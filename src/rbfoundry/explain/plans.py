@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from rbfoundry.api import LiveRun, Plan, Question, Request
+from rbfoundry.api import LiveRun, Plan, PlanFront, Question, Request
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
@@ -85,16 +85,39 @@ def plans_in_words(request: Request) -> str:
     return f"{count}, mean price {mean_price(request):,.1f}, worst delay {worst_delay(request):,} ms"
 
 
+def front_in_words(front: PlanFront) -> str:
+    return " ".join(f"{point.price}@{point.delay}" for point in front.plans)
+
+
+def sites_in_words(sites: tuple[str, str]) -> str:
+    return f"within {sites[0]}" if sites[0] == sites[1] else " and ".join(sites)
+
+
+def bytes_by_link(request: Request) -> list[tuple[str, int, int]]:
+    """For the links between two sites or within one: the bytes of one alarm, and of an idle day."""
+    return _bytes_by_link(request.question.problem(), tuple((one.ranks, one.source) for one in request.plans))
+
+
+@lru_cache(maxsize=64)
+def _bytes_by_link(
+    problem: Problem, plans: tuple[tuple[tuple[str, ...], str], ...]
+) -> list[tuple[str, int, int]]:
+    from rbfoundry.controller.bundle import OriginPlan  # Most commands need nothing of the controller.
+    from rbfoundry.controller.traffic import link_bytes
+
+    links = link_bytes(problem, [OriginPlan(*plan) for plan in plans])
+    return [(sites_in_words(sites), alarm.with_headers, day.with_headers) for sites, alarm, day in links]
+
+
 def marks_of(plan: Plan) -> list[str]:
     return ["optimal"] * plan.optimal + ["kept"] * plan.kept
 
 
 @lru_cache(maxsize=256)
-def flows(plan: Plan, problem: Problem) -> list[Flow]:
+def flows(source: str, ranked: Problem) -> list[Flow]:
     """Dearest first. A page asks again at each refresh."""
-    ranked = problem.ranked(plan.ranks)
     network, messages, prices = ranked.network, Counter[tuple[str, str]](), Counter[tuple[str, str]]()
-    for (sender, receiver), count in traffic(parse(plan.source, ranked.adversary)).items():
+    for (sender, receiver), count in traffic(parse(source, ranked.adversary)).items():
         one, other = sorted(_site_of(network, rank) for rank in (sender, receiver))
         link = network.links[sender][receiver]
         messages[one, other] += count

@@ -1,10 +1,11 @@
-"""Lays out the plots of messages against steps and against group size. The templates draw them."""
+"""Lays out the plots of messages against steps or group size, and of price against delay."""
 
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
-from rbfoundry.api import Cell, Found, Question
+from rbfoundry.api import Cell, Found, Plan, PlanFront, PlanPoint, Question
 from rbfoundry.explain.textbook import textbook
+from rbfoundry.language.tariff import Limits
 from rbfoundry.language.theorems import lower_bound
 
 _LINE, _LETTER = 15, 8.4  # the height of a label, and at most the width of one letter
@@ -48,7 +49,7 @@ class Plot:
 
     def __init__(self, columns: range, highest: int) -> None:
         room = max(highest, 1) * 1.08
-        tick: int = next(m * 10**e for e in range(9) for m in (1, 2, 5) if 6 * m * 10**e > room)
+        tick = _tick(room)
         self._columns, self._ceiling = columns, (int(room) // tick + 1) * tick
         self.x_ticks = [(column, self.x(column)) for column in columns[:: -(-len(columns) // _MOST_COLUMNS)]]
         self.y_ticks = [(messages, self.y(messages)) for messages in range(0, self._ceiling + 1, tick)]
@@ -140,3 +141,36 @@ def atlas_plot(cells: Sequence[Cell]) -> Plot:
     drawn.floor = [(drawn.x(n + side), drawn.y(least)) for n, least in bounds.items() for side in sides]
     drawn.mark([("found", f"{messages}", n, messages) for n, messages in cheapest.items()])
     return drawn
+
+
+def price_plot(
+    fronts: Sequence[PlanFront], chosen: Sequence[Plan] | str | None, limits: Limits | None
+) -> Plot:
+    """Price against delay. `chosen` are an answer's plans or a key, which stand out from the rest."""
+    marks: dict[tuple[int, int], tuple[Series, str, int, int]] = {}
+    for front in fronts:
+        name = front.origins[0] + f" +{len(front.origins) - 1}" * (len(front.origins) > 1)
+        own: Sequence[Plan | PlanPoint]
+        if chosen is None or isinstance(chosen, str):
+            own = [point for point in front.plans if chosen in (None, point.key)]
+        else:
+            own = [plan for plan in chosen if plan.origin in front.origins]
+        marks = {(one.delay, one.price): ("over", name, one.delay, one.price) for one in front.plans} | marks
+        marks |= {(one.delay, one.price): ("found", name, one.delay, one.price) for one in own}
+    slowest, dearest = (max(costs) for costs in zip((1, 1), *marks, strict=True))
+    budget, max_delay, _ = limits or Limits()
+    budget = budget if budget and budget <= 3 * dearest else 0
+    max_delay = max_delay if max_delay and max_delay <= 3 * slowest else 0
+    tick = _tick(room := max(slowest, max_delay) * 1.08)
+    columns = range((int(room) // tick + 1) * tick + tick // 4 + 1)
+    drawn = Plot(columns, max(dearest, budget))
+    drawn.x_ticks = [(delay, drawn.x(delay)) for delay in columns[::tick]]
+    drawn.budget_y = drawn.y(budget) if budget else None
+    drawn.max_steps_x = drawn.x(max_delay) if max_delay else None
+    drawn.mark(sorted(marks.values()))
+    return drawn
+
+
+def _tick(room: float) -> int:
+    tick: int = next(m * 10**e for e in range(10) for m in (1, 2, 5) if 6 * m * 10**e > room)
+    return tick

@@ -54,12 +54,13 @@ async def _atlas(call: Call) -> pages.AtlasPage:
     while True:
         page = await call.service.atlas(after)
         cells = [cell for cell in page.cells if _is_wanted(cell, asked)]
-        if cells or page.next is None:
-            return pages.AtlasPage(cells, page.next, asked)
+        networks = [one for one in page.networks if _is_wanted(one, asked) and not asked.faults]
+        if cells or networks or page.next is None:
+            return pages.AtlasPage(cells, page.next, asked, networks)
         after = page.next
 
 
-def _is_wanted(cell: api.Cell, asked: Query) -> bool:
+def _is_wanted(cell: api.Cell | api.Design, asked: Query) -> bool:
     name = " or ".join(cell.faults)
     return asked.n in (None, cell.n) and asked.faults in (None, name) and (asked.text or "").lower() in name
 

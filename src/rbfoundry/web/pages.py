@@ -15,7 +15,7 @@ from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
-from rbfoundry.explain.plans import flows
+from rbfoundry.explain.plans import bytes_by_link, flows
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
@@ -66,6 +66,7 @@ class AtlasPage(NamedTuple):
     cells: list[api.Cell]
     next: str | None
     asked: Query
+    networks: Sequence[api.Design] = ()
 
 
 class _FaultFields(NamedTuple):
@@ -119,6 +120,7 @@ def atlas(shown: AtlasPage) -> str:
     return _render(
         "atlas",
         families=families,
+        networks=shown.networks,
         sizes=sorted({cell.n for cell in shown.cells}),
         after=None if shown.asked.faults else shown.next,
         filters=filters,
@@ -151,7 +153,7 @@ def request(shown: api.Request | api.Check) -> str:
 
 def _plans(shown: api.Request) -> str:
     problem = shown.question.problem()
-    flowing = [flows(plan, problem) for plan in shown.plans]
+    flowing = [flows(plan.source, problem.ranked(plan.ranks)) for plan in shown.plans]
     return _render(
         "plans",
         request=shown,
@@ -159,6 +161,14 @@ def _plans(shown: api.Request) -> str:
             (plan, own, site_map(plan, problem, own)) for plan, own in zip(shown.plans, flowing, strict=True)
         ],
         claims=review_plan(problem.adversary),
+        links=bytes_by_link(shown) if shown.closed and shown.plans else [],
+        saved=msgspec.json.encode(
+            {
+                "plans": [
+                    {"origin": one.origin, "ranks": one.ranks, "source": one.source} for one in shown.plans
+                ]
+            }
+        ).decode(),
     )
 
 
@@ -176,6 +186,7 @@ def key(report: api.KeyReport) -> str:
         key=report.key,
         records=records(report, protocol, model),
         check=None,
+        front=report.front,
         warnings=report.problem.warnings if report.problem else [],
     )
 
@@ -213,6 +224,7 @@ def check(shown: api.Check) -> str:
         key=verdict and verdict.key,
         records=[note for note in notes if note],
         check=shown,
+        front=None,
     )
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from itertools import groupby
 
@@ -13,7 +14,7 @@ from rbfoundry.catalog.plans import rank
 from rbfoundry.catalog.records import Bearings, Evidence, Order, PlanJob, PriceJob, plan_digest
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Link
-from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.core.problem import Problem, ProblemId, family_of
 from rbfoundry.core.shapes import canonical_order
 from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import cost, floodable
@@ -28,7 +29,7 @@ from rbfoundry.worker.session import Session
 
 
 async def price(job: PriceJob, nice: int, session: Session, prover: Prover) -> tuple[Find, ...]:
-    family, pages = FamilyId(job.problem_id.partition("/")[0]), list[c.Starts]()
+    family, pages = family_of(job.problem_id), list[c.Starts]()
     while not pages or pages[-1].next:
         pages.append(
             await session.query(c.GetStarts(family, job.problem.n, pages[-1].next or "" if pages else ""))
@@ -92,7 +93,8 @@ def _orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]]:
 
 
 def _ranked(problem: Problem, order: Order) -> Problem:
-    return problem.ranked([problem.ranks[place] for place in order])
+    """Unlike `Problem.ranked` it lists no placements, so a worker's loop can afford it."""
+    return replace(problem, ranks=tuple(problem.ranks[place] for place in order))
 
 
 class Listing(Struct, array_like=True, frozen=True):
@@ -133,12 +135,7 @@ async def index(job: PlanJob, nice: int, session: Session, prover: Prover) -> tu
         receipt = await session.write(offer_of(session, job.source, listed, None))
         if receipt.proven:
             return receipt.version, True
-    ranked = Problem(
-        job.problem.n,
-        job.problem.faults,
-        job.problem.network_text,
-        tuple(job.problem.ranks[place] for place in job.order),
-    )
+    ranked = _ranked(job.problem, job.order)
     evidence = await prover.evidence(
         job.source, ranked, b"" if job.discovered else None, nice=nice, local=job.local
     )

@@ -7,12 +7,16 @@ are kept for the texts that may reach an engineer. Audits apply them to the rest
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from math import comb, prod
 
 from rbfoundry.api import MAX_MODELS
 from rbfoundry.catalog.commands import OfferPlan
 from rbfoundry.catalog.records import Evidence, Placed, VerdictRecord, is_hex
-from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.adversary import Adversary, Kind, Term, parse_models
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.cost import floodable
@@ -20,8 +24,23 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges, require_links
 
 MAX_NOTE_BYTES = 4096
+FEW_PLACEMENTS = 2000
 
 _BUILD = re.compile(r"[A-Za-z0-9_.+-]{1,80}")
+
+
+def is_costly(problem: Problem) -> bool:
+    """Goes by an upper bound on its placements, and lists none. Raises InputError."""
+
+    def choices(term: Term) -> int:
+        units = sum(
+            unit.bit_count() + 1 if term.kind is Kind.OUTAGE else 2 ** unit.bit_count() - 1
+            for unit in term.units
+        )
+        return sum(comb(units, count) for count in range(min(term.most, MAX_NETWORK_NODES) + 1))
+
+    models = parse_models(parse_network(problem.network_text), problem.faults)
+    return sum(prod(map(choices, model.terms)) for model in models) > FEW_PLACEMENTS
 
 
 def flaw_in(record: VerdictRecord) -> str | None:

@@ -109,12 +109,12 @@ def _in_answer(request: api.Request, held: _Held, written_after: float) -> Itera
     for name in request.lower_bounds:
         origin = question.problem().from_origin(name)
         known = {charges: at for charges, at in held[origin].items() if question.limits.admit(charges)}
+        earlier = [charges[:2] for charges, at in known.items() if at < written_after]
         if answer.outcome == "impossible":
             if known and name == answer.origin:
                 yield f"it is called impossible, though {name} has a plan within its limits"
-        elif earlier := [charges[:2] for charges, at in known.items() if at < written_after]:
-            if origin not in own or min(earlier) < own[origin][:2]:
-                yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
+        elif earlier and (origin not in own or min(earlier) < own[origin][:2]):
+            yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
 
 
 def _runs_are_shared(facts: Facts, finding: Finding, views: list[api.Request]) -> None:

@@ -1,14 +1,18 @@
 """`rbfoundry atlas`: the best that the search has found for each group size and set of fault models."""
 
+import re
+
 import click
 
-from rbfoundry.api import Atlas, Cell
+from rbfoundry.api import Atlas, Cell, Design
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import paragraph, print_json, table
 from rbfoundry.client import Client
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.explain.answers import ATLAS
+from rbfoundry.explain.plans import front_in_words
 
 PLOT_WIDTH = 24
 
@@ -20,11 +24,15 @@ PLOT_WIDTH = 24
 @json_option
 def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: bool) -> None:
     """Show each front that the search has found, its lower bound, the gap and the effort spent."""
-    wanted = {Model.parse(MAX_NODES, fault).fault for fault in faults}
-    known = client.atlas().cells
-    cells = [cell for cell in known if n in (None, cell.n) and wanted in (set(), set(cell.faults))]
+    wanted = {*map(_spelled, faults)}
+
+    def is_wanted(entry: Cell | Design) -> bool:
+        return n in (None, entry.n) and wanted in (set(), {*map(_spelled, entry.faults)})
+
+    atlas = client.atlas()
+    cells, networks = tuple(filter(is_wanted, atlas.cells)), tuple(filter(is_wanted, atlas.networks))
     if as_json:
-        print_json(Atlas(tuple(cells)))
+        print_json(Atlas(cells, None, networks))
         return
     dearest = max((_cheapest(cell) for cell in cells), default=0)
     table(
@@ -48,7 +56,35 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
         "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
         "\nWith a gap of 0 a front's cheapest is optimal, and the cell is open only for fewer steps."
     )
+    if networks:
+        click.echo("\nOn networks, a front is price@delay in ms.\n")
+        table(
+            ("Request", "Label", "Faults", "n", "Origins", "Front"),
+            (
+                (
+                    one.request,
+                    one.label,
+                    " and ".join(one.faults),
+                    one.n,
+                    ",".join(front.origins),
+                    front_in_words(front) or None,
+                )
+                for one in networks
+                for front in one.fronts
+            ),
+        )
+        click.echo()
     paragraph(ATLAS)
+
+
+def _spelled(fault: str) -> str:
+    """As the atlas has it. Only a threshold model has several spellings."""
+    try:
+        return Model.parse(MAX_NODES, fault).fault
+    except InputError:
+        if re.fullmatch(r"((byzantine|crash|outage):\d+(@[\w.-]+)?,)+(uniform,)?", f"{fault},"):
+            return fault
+        raise
 
 
 def _cheapest(cell: Cell) -> int:

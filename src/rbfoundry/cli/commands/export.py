@@ -11,7 +11,7 @@ import msgspec
 
 from rbfoundry.api import Answer, Found, KeyReport, Request
 from rbfoundry.cli.connect import cluster_options, consulted
-from rbfoundry.cli.files import naming, read_plans, read_protocol
+from rbfoundry.cli.files import naming, read_fitting_plans, read_protocol
 from rbfoundry.cli.options import (
     folder_option,
     json_option,
@@ -30,7 +30,6 @@ from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.explain import claims
 from rbfoundry.explain.words import protocol_in_words
 from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
-from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
 from rbfoundry.proof.prove import PlanVerdict, confirm, confirm_plan, prove, prove_plan
@@ -176,18 +175,11 @@ def _prove_file(path: str, n: int, faults: tuple[str, ...], seconds: float) -> l
 
 
 def _prove_plans(path: str, problem: Problem, seconds: float, *, has_ranks: bool) -> list[_Result]:
-    plans, results = read_plans(path), []
+    plans = list(read_fitting_plans(Path(path), problem, has_ranks))
     with naming(path):
-        if has_ranks and plans[0].ranks:
-            raise InputError("these plans have their own ranks, so leave out --ranks")
-        if len({(plan.ranks or ())[:1] for plan in plans}) < len(plans):
+        if len({ranked.ranks[0] for _, ranked in plans}) < len(plans):
             raise InputError("two plans have the same origin")
-        for text, ranks in plans:
-            if ranks and (found := misfit(text, ranks, problem)):
-                raise InputError(f"from {ranks[0][:64]}, {found.detail}")
-            ranked = problem.ranked(ranks or problem.ranks)
-            results.append(_plan_evidence(text, ranked, prove_plan(text, ranked, seconds=seconds)))
-    return results
+        return [_plan_evidence(text, one, prove_plan(text, one, seconds=seconds)) for text, one in plans]
 
 
 def _plan_evidence(

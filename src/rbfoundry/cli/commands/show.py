@@ -37,4 +37,7 @@ def command(client: Client, key: str, as_json: bool) -> None:
     if report.standing == "verified":
         for title, sentences in claims.review(protocol, model).items():
             bullets(title, sentences)
+    if report.front:
+        points = (f"price {one.price:,}, {one.delay:,} ms: {one.key[:12]}" for one in report.front.plans)
+        bullets(f"The atlas's plans from {report.front.origins[0]}", list(points))
     bullets("On record", saved.records(report, protocol, model))

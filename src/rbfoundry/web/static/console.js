@@ -280,9 +280,9 @@ function noteLookedUp(path) {
   return true;
 }
 
-async function create(form, collection, body) {
+async function save(form, collection, body) {
   if (body.length > MAX_BODY) throw new Error("This text is too long to send.");
-  const earlier = [...unsure(), form.saved].find((one) => one?.body === body);
+  const earlier = [...unsure(), ...(form.saved ?? [])].find((one) => one?.body === body);
   const id = [...crypto.getRandomValues(new Uint8Array(8))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
   const path = earlier?.path ?? `${collection}/${id}`;
   forget(path);
@@ -297,7 +297,13 @@ async function create(form, collection, body) {
     throw error;
   }
   forget(path);
-  form.saved = { path, body }; // It can be clicked again until the next page is drawn.
+  form.saved = [...(form.saved ?? []), { path, body }]; // It can be clicked again until the next page is drawn.
+  return path;
+}
+
+async function create(form, collection, body) {
+  const path = await save(form, collection, body);
+  if (!path) return;
   if (!form.isConnected) return tell(`Your ${noun(path)} is saved.`, `#/${path}`);
   tellUnsure();
   location.hash = `#/${path}`;
@@ -328,6 +334,22 @@ function installedPlans(text) {
   }
 }
 
+// A plan that no longer fits the network is refused, and the others are still checked.
+async function checkEach(form, question) {
+  const plans = installedPlans(question.source);
+  const refusals = [];
+  for (const plan of plans) {
+    try {
+      if (!(await save(form, "checks", JSON.stringify({ ...question, ...plan })))) return;
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      refusals.push(`From ${plan.ranks?.[0]}: ${error.message}`);
+    }
+  }
+  if (refusals.length) throw new Error(`${refusals.length} of ${plans.length} plans cannot be checked.\n${refusals.join("\n")}`);
+  if (form.isConnected) tell(`${plans.length} checks are saved, and listed below.`);
+}
+
 const forms = {
   signIn: ({ token }) => signIn(token),
   key: ({ key }) => {
@@ -341,6 +363,7 @@ const forms = {
   check: ({ source, n, fault, network, ranks }, form) => {
     const plan = { source, fault: fault.split(/\s+or\s+/), network, ranks: ranks.match(/[^\s,]+/g) ?? undefined };
     if (ranks.trim() && !network.trim()) throw new Error("Ranks name the nodes of a network: add its file, or clear the ranks.");
+    if (network.trim() && source.trim().startsWith("{")) return checkEach(form, plan);
     return create(form, "checks", JSON.stringify(network.trim() ? plan : { source, n: Number(n), fault }));
   },
   plans: (values, form) => {
