@@ -9,7 +9,7 @@ import math
 from collections.abc import Generator, Hashable, Iterable, Iterator
 
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import LEAST_WEIGHT
+from rbfoundry.controller.machine.batches import LEAST_WEIGHT, is_placed_well
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
@@ -57,8 +57,8 @@ class Fetching:
             return now
         for want in wants:
             if want.job is None and want.has_source():
-                due = min(due, want.due)
-                if want.due <= now:
+                due = min(due, self.sources.due(lane, want.ref, want.due))
+                if due <= now:
                     want.job = self._run(lane, want)
                     lane.stir()
             if want.job:
@@ -143,7 +143,7 @@ class Fetching:
                 child, ref, filled, length = record, record.header.parent, filled + record.weight, length + 1
                 yield False
             else:
-                source = search.link
+                source, search.needed = search.link, context.share - filled
                 found = self._ask(search, ref, first=child is None)
                 if starting and search.link is not source:  # rule 12 waits until each source has been tried
                     lane.progressed_at = context.now
@@ -198,6 +198,8 @@ class Fetching:
             if chains.marks.may_have_forgotten(lane, ref) or not (
                 header or self._ask(search, ref, not stretches)
             ):
+                break
+            if header and not is_placed_well(header):  # it could lead to a later place
                 break
             if header:
                 weight = max(size - header.size, LEAST_WEIGHT)  # of the batch after it
