@@ -9,7 +9,10 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from rbfoundry import api
+from rbfoundry.cli.files import read_plans
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import undelayed
 from rbfoundry.proof.prove import prove_plan
@@ -93,9 +96,10 @@ def test_the_console_checks_a_plan_on_a_network_file(cluster, page, tmp_path):  
 
 
 def test_the_console_checks_installed_plans_on_a_changed_network(cluster, page):  # noqa: F811
-    cut = problem_of("pair-8").network_text.replace(
-        "links = [", 'links = [{ between = ["b1", "b2"], absent = true },'
-    )
+    absent = 'delay = 10 }, { between = ["b1", "a"], absent = true }'
+    cut = problem_of("pair-8").network_text.replace("delay = 10 }", absent)
+    plans, changed = read_plans(FOLDER / "pair-8.json"), Problem.on_network(cut, ["byzantine:1"])
+    origins = {not misfit(*plan, changed): plan.ranks[0] for plan in plans}
     page.goto(cluster.call("console").strip())
     page.get_by_role("link", name="Check", exact=True).click()
     page.get_by_text("A plan on a network").click()
@@ -103,8 +107,12 @@ def test_the_console_checks_installed_plans_on_a_changed_network(cluster, page):
     page.get_by_label("Open a saved answer").set_input_files(FOLDER / "pair-8.json")
     expect(page.locator("[name=source]")).to_have_value((FOLDER / "pair-8.json").read_text())
     page.get_by_role("button", name="Check", exact=True).click()
-    expect(page.locator("#page [data-error]")).to_contain_text("From b1: the plan needs a link")
-    expect(page.locator("tr", has_text="byzantine:1, from a4").first).to_contain_text("verified")
+    expect(page.locator("#page [data-error]")).to_contain_text(
+        f"From {origins[False]}: the plan needs a link"
+    )
+    expect(page.locator("tr", has_text=f"byzantine:1, from {origins[True]}").first).to_contain_text(
+        "verified"
+    )
 
 
 def test_checks_of_plans_outlive_a_worker_a_coordinator_and_the_leader(site):  # noqa: F811
