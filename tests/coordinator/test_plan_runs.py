@@ -120,3 +120,14 @@ def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
     ((origins, (point,)),) = ((front.origins, front.plans) for front in designs["r0"])
     assert (origins, point.key, point.price) == (LOCAL, key, price(GOOD))
     assert world.ask(c.ShowKey(key)).front.plans == (point,)
+
+
+def test_a_key_never_loses_a_run_that_it_has_shown(monkeypatch):
+    monkeypatch.setattr("rbfoundry.catalog.plan_runs.LISTED_RUNS", 1)
+    world = Held()
+    key = world.solved().plans[0].key
+    world.end_run()
+    for origin, outcome in ("a1", "confirmed"), ("a2", "violated"):
+        world.search(origin, origins=(origin,))
+        world.end_run(outcome)
+    assert [run.outcome for run in world.ask(c.ShowKey(key)).live] == ["confirmed", "violated"]

@@ -15,8 +15,8 @@ from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
 
-LATEST_RUNS = 8
-"""Of those that a plan was in, which its key's report lists."""
+LISTED_RUNS = 8
+"""A key's report lists so many of the first runs that its plan was in, and any later violation."""
 
 
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
@@ -54,6 +54,7 @@ def save(tables: Tables, command: SavePlansLive) -> str | None:
     job = tables.jobs.get(runs.live_job_id(command.key))
     runs.save_live(tables, command, command.plans, command.broken or command.plans)
     for key in command.plans:
-        others = (other for other in tables.plan_runs.get(key) or () if other != command.key)
-        tables.plan_runs.put(key, [*others, command.key][-LATEST_RUNS:])
+        listed = tables.plan_runs.get(key) or []
+        if command.key not in listed and (len(listed) < LISTED_RUNS or command.run.outcome == "violated"):
+            tables.plan_runs.put(key, [*listed, command.key])
     return job.request if isinstance(job, PlansLiveJob) else None

@@ -117,7 +117,7 @@ class Tables:
     latest_plans = _Declared[list[tuple[str, Bearings]]](
         "latest-plan"
     )  # family: plans' digests, newest first
-    plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its latest live runs
+    plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
     plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its first problem and origin
     designs = _Declared[str]("design")  # a digest of a request's problems: the latest such request
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
