@@ -1,0 +1,218 @@
+"""Requests as they stand, their answers, and the atlas."""
+
+from operator import add, sub
+from typing import Any, Literal
+
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from rbfoundry.api.questions import Question
+
+Outcome = Literal["found", "impossible", "none-found"]
+RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
+Ending = Literal["found", "impossible", "none-found", "cancelled"]
+
+
+class Effort(Struct, frozen=True):
+    """A search's wall time, its workers' CPU time, its candidates and its exhaustive checks."""
+
+    seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    proposed: int = 0
+    checked: int = 0
+    verified: int = 0
+
+    def __add__(self, other: "Effort") -> "Effort":
+        return Effort(*map(add, astuple(self), astuple(other)))
+
+    def __sub__(self, other: "Effort") -> "Effort":
+        return Effort(*map(sub, astuple(self), astuple(other)))
+
+
+class LiveRun(Struct, frozen=True):
+    """A run on real node processes. `folder`, on `worker`'s machine, holds its logs."""
+
+    outcome: Literal["confirmed", "violated", "inconclusive"]
+    worker: str
+    folder: str
+    at: float
+    report: dict[str, Any]
+
+
+class Proof(Struct, frozen=True):
+    """Why one text is trusted under one fault model. `live` is None until it has been run."""
+
+    fault: str
+    key: str
+    steps: int
+    states: int
+    checker_build: str
+    rechecker_build: str
+    live: LiveRun | None = None
+
+
+class Found(Struct, frozen=True):
+    """A proven protocol, with a proof for each model. `key` is the first model's, and `steps` the worst.
+
+    It is `optimal` if its messages equal the lower bound of the request that it is shown for.
+    """
+
+    key: str
+    messages: int
+    steps: int
+    source: str
+    proofs: tuple[Proof, ...]
+    optimal: bool = False
+
+
+class Plan(Struct, frozen=True):
+    """One origin's proven plan, with its costs on the request's network. `ranks` start with the origin.
+
+    It is `optimal` if its price is the origin's lower bound, and `kept` if it is the installed one.
+    """
+
+    origin: str
+    ranks: tuple[str, ...]
+    source: str
+    key: str
+    price: int
+    delay: int
+    most_sends: int
+    messages: int
+    steps: int
+    optimal: bool
+    kept: bool
+    proof: Proof
+
+
+class PlanPoint(Struct, frozen=True):
+    key: str
+    price: int
+    delay: int
+    most_sends: int
+
+
+class PlanFront(Struct, frozen=True):
+    """The proven plans from some alike origins that no other beats on all three costs, cheapest first."""
+
+    origins: tuple[str, ...]
+    plans: tuple[PlanPoint, ...]
+
+
+class Answer(Struct, frozen=True):
+    """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
+
+    Every protocol in it comes from the atlas, which holds no file that was only checked.
+    `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
+    `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
+    `simplest` is the protocol within the request's limits that has the fewest lines.
+    `searched` is all that had been spent on its group size and models, for anyone.
+    On a network the plans are in the `Request`, and `origin` is the one that a theorem rules out.
+    """
+
+    outcome: Outcome
+    protocols: tuple[Found, ...] = ()
+    reason: str | None = None
+    cheapest_over_budget: Found | None = None
+    retracted: tuple[str, ...] = ()
+    lower_bound: int | None = None
+    simplest: Found | None = None
+    searched: Effort = Effort()
+    origin: str | None = None
+
+
+class Unproven(Struct, frozen=True):
+    """A find that is not proved yet, and may still fail.
+
+    While proofs for its size and models are running, `task` is the id that cancels them.
+    """
+
+    messages: int
+    steps: int
+    task: str | None = None
+
+
+class Request(Struct, frozen=True):
+    """A request as it stands. `answer` is set once it is closed; until then `front` is the best so far.
+
+    `failures` are the keys of a few candidates of its size and models that failed. `cheaper` is a protocol
+    within its limit on steps that was proven after it closed, and has fewer messages than any in its answer.
+    `unproven` is a find within that limit that would be cheaper still, if its proof passed.
+    `delay` says what holds up an open request, if that is a fault or a long proof.
+    On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
+    `fronts` are what the atlas holds now for its origins, whatever the limits.
+    """
+
+    id: str
+    engineer: str
+    question: Question
+    state: RequestState
+    submitted: float
+    finished: float | None = None
+    effort: Effort = Effort()
+    workers: int = 0
+    front: tuple[Found, ...] = ()
+    answer: Answer | None = None
+    failures: tuple[str, ...] = ()
+    lower_bound: int | None = None
+    cheaper: Found | None = None
+    delay: str | None = None
+    unproven: Unproven | None = None
+    plans: tuple[Plan, ...] = ()
+    unserved: tuple[str, ...] = ()
+    lower_bounds: dict[str, int | None] = {}
+    warnings: tuple[str, ...] = ()
+    fronts: tuple[PlanFront, ...] = ()
+
+    @property
+    def closed(self) -> bool:
+        return self.state in ("done", "cancelled")
+
+
+class Point(Struct, frozen=True):
+    """A protocol on a cell's front. `lower_bound` is that for protocols of no more than its steps.
+
+    `keys` has its key under each of the cell's fault models, and `steps` is the most under any of them.
+    """
+
+    key: str
+    messages: int
+    steps: int
+    lower_bound: int | None = None
+    keys: tuple[str, ...] = ()
+
+
+class Cell(Struct, frozen=True):
+    """What the search has found for one group size and set of fault models. `front` comes cheapest first.
+
+    `gap` is how many messages the cheapest takes beyond the lower bound. `effort` is all that has been spent
+    on the cell, and `requests` how often it was asked for. It is `optimal` when no search can improve its
+    front, `searching` while it has workers, and otherwise `open`.
+    """
+
+    n: int
+    faults: tuple[str, ...]
+    lower_bound: int | None
+    front: tuple[Point, ...] = ()
+    gap: int | None = None
+    effort: Effort = Effort()
+    requests: int = 0
+    state: Literal["optimal", "searching", "open"] = "open"
+
+
+class Design(Struct, frozen=True):
+    """A network with its fault models, in the names of the latest `request` for it."""
+
+    request: str
+    label: str
+    n: int
+    faults: tuple[str, ...]
+    fronts: tuple[PlanFront, ...]
+
+
+class Atlas(Struct, frozen=True):
+    """Cells by fault models and size, and then networks. `next` is the `after` that asks for any more."""
+
+    cells: tuple[Cell, ...]
+    next: str | None = None
+    networks: tuple[Design, ...] = ()

@@ -1,0 +1,195 @@
+"""What an engineer asks, and the limits on it."""
+
+import os
+from functools import lru_cache
+
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
+
+from rbfoundry.api.errors import require_within
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.tariff import Limits
+
+MAX_MODELS = 4
+MAX_BUDGET = 1_000_000
+MAX_PRICE = 1_000_000_000
+MAX_SECONDS = 7 * 24 * 3600
+MAX_OPEN_REQUESTS = 10_000
+MAX_OPEN_REQUESTS_EACH = 2_000
+MAX_WAIT = 3600
+MAX_SHARDS = 1024
+MAX_LABEL = 200
+MAX_FAULT = 64
+MAX_NETWORK_MODELS = 64
+MAX_NETWORK_FAULT = 1024
+
+
+class Engineer(Struct, frozen=True):
+    """Whom a token speaks for. An operator may also withdraw builds and cancel anyone's request."""
+
+    name: str
+    operator: bool = False
+
+
+class InstalledPlan(Struct, frozen=True):
+    """A plan that a group runs today. `ranks` are the nodes' names, the origin first."""
+
+    source: str
+    ranks: tuple[str, ...]
+
+
+class Question(Struct, frozen=True, forbid_unknown_fields=True):
+    """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone.
+
+    With the text of a `network` file, it asks for a plan from each of `origins`, by default all the nodes.
+    Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
+    """
+
+    n: int = 0
+    faults: tuple[str, ...] = ()
+    budget: int | None = None
+    max_steps: int | None = None
+    first: bool = False
+    seconds: float | None = None
+    seed: int | None = None
+    label: str = ""
+    network: str | UnsetType = UNSET
+    origins: tuple[str, ...] | UnsetType = UNSET
+    max_delay: int | UnsetType | None = UNSET
+    max_sends: int | UnsetType | None = UNSET
+    installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
+
+    @property
+    def is_on_network(self) -> bool:
+        return self.network is not UNSET
+
+    @property
+    def most_messages(self) -> int:
+        """The budget of a question that has no network, and so must have one."""
+        if self.budget is None:
+            raise InputError("`budget` is missing: expected the most messages in one broadcast")
+        return self.budget
+
+    @property
+    def limits(self) -> Limits:
+        """Those of a question on a network."""
+        return Limits(
+            self.budget, *(None if one is UNSET else one for one in (self.max_delay, self.max_sends))
+        )
+
+    def models(self) -> tuple[Model, ...]:
+        """The distinct threshold models, in the order given. Raises InputError if any field is bad."""
+        if self.is_on_network:
+            raise TypeError("a question on a network has no threshold models")
+        require_within("the number of fault models", len(self.faults), 1, MAX_MODELS)
+        require_within("budget", self.most_messages, 0, MAX_BUDGET)
+        require_within("max_steps", self.max_steps, 0, MAX_BUDGET)
+        self._require_search_options()
+        return _models(self.n, tuple(self.faults))
+
+    def _require_search_options(self) -> None:
+        require_within("seconds", self.seconds, 0, MAX_SECONDS)
+        require_within("seed", self.seed, -(2**63), 2**63 - 1)
+        require_within("the label's length", len(self.label), 0, MAX_LABEL)
+
+    def problem(self) -> Problem:
+        """All questions with one problem share one search and one front, whatever their limits.
+
+        On a network it has the nodes in the file's order, and is too slow for an event loop.
+        """
+        if self.network is UNSET:
+            return _of_size(self.n, tuple(self.faults))
+        return _on_network(self.network, self.n or None, tuple(self.faults), None)
+
+    def admits(self, messages: int, steps: int) -> bool:
+        return messages <= self.most_messages and self.in_time(steps)
+
+    def in_time(self, steps: int) -> bool:
+        return self.max_steps is None or steps <= self.max_steps
+
+    def require_askable(self) -> None:
+        """The test of a new question. One that is already in the ledger need only pass `models`."""
+        if self.is_on_network:
+            if self.max_steps is not None:
+                raise InputError("a request on a network has no limit on steps: limit its delay instead")
+            require_within("budget", self.budget, 0, MAX_PRICE)
+            require_within("max_delay", self.limits.max_delay, 0, MAX_PRICE)
+            require_within("max_sends", self.limits.max_sends, 0, MAX_BUDGET)
+            require_within("the number of installed plans", len(self.installed or ()), 0, MAX_NETWORK_NODES)
+            return self._require_search_options()
+        if self.origins or self.installed or self.limits[1:] != (None, None):
+            raise InputError("origins, installed plans and limits on delay or sends need a network")
+        for fault in self.faults:
+            require_within("the fault model's length", len(fault), 0, MAX_FAULT)
+        uniform = [model for model in self.models() if model.uniform]
+        for model in uniform if not any(model.crashes for model in uniform) else ():
+            if model.liars:
+                same, more = Model(self.n, model.liars), f"byzantine:{model.liars},crash:1,uniform"
+                raise InputError(
+                    f"{model.fault} has no node that crashes, so a node could still deliver alone and then "
+                    f"crash. To rule that out, ask for both {same.fault} and crash:{model.liars},uniform, or "
+                    f"for {more} if a node may crash while the others lie. Otherwise ask for {same.fault}"
+                )
+
+
+@lru_cache(maxsize=4096, typed=True)
+def _models(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
+    return tuple(dict.fromkeys(Model.parse(n, fault) for fault in faults))
+
+
+@lru_cache(maxsize=4096, typed=True)
+def _of_size(n: int, faults: tuple[str, ...]) -> Problem:
+    return Problem.of_size(n, faults)
+
+
+def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[str, ...] | None) -> Problem:
+    require_within("the number of fault models", len(faults), 1, MAX_NETWORK_MODELS)
+    for fault in faults:
+        require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
+    problem = Problem.on_network(text, faults, ranks)
+    if n not in (None, problem.n):
+        raise InputError(f"n is {n}, but the network has {problem.n} nodes: leave n out")
+    return problem
+
+
+class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
+    """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker.
+
+    With the text of a `network` file it is a plan. Then `fault` may be several models, `n` may be left out,
+    and `ranks` are the nodes in the plan's order, which by default is the file's.
+    """
+
+    source: str
+    n: int | None = None
+    fault: str | tuple[str, ...] = ()
+    reduce: str | None = None
+    max_states: int | None = None
+    shards: int | None = None
+    network: str | UnsetType = UNSET
+    ranks: tuple[str, ...] | UnsetType = UNSET
+
+    @property
+    def faults(self) -> tuple[str, ...]:
+        return (self.fault,) if isinstance(self.fault, str) else tuple(self.fault)
+
+    def problem(self) -> Problem:
+        """Raises InputError. On a network this lists the placements, so keep it off an event loop."""
+        if self.network is not UNSET:
+            return _on_network(self.network, self.n, self.faults, None if self.ranks is UNSET else self.ranks)
+        if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
+            raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")
+        return Problem.of_size(self.n, self.faults)
+
+    def about(self, problem: Problem) -> "CheckQuestion":
+        """The same text and limits for a problem on a network, in the spelling that the ledger keeps."""
+        return replace(
+            self, n=problem.n, fault=problem.faults, network=problem.network_text, ranks=problem.ranks
+        )
+
+
+def new_id() -> str:
+    """A fresh id. A client makes it before the first attempt, so that a retry is the same request."""
+    return os.urandom(8).hex()

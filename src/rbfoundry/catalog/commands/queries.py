@@ -1,0 +1,258 @@
+"""Queries. Neither the work for one nor its reply grows with the ledger: what might, comes in pages."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from rbfoundry import api
+from rbfoundry.catalog.commands.kinds import Query
+from rbfoundry.catalog.records import (
+    AnyJob,
+    Bearings,
+    Indexed,
+    IndexedPlan,
+    Leader,
+    Record,
+    RequestRecord,
+    SearchRecord,
+    Staff,
+    Stamp,
+    VerdictRecord,
+)
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import FamilyId, ProblemId
+
+
+class GetRequest(Query[api.Request], frozen=True):
+    id: str
+
+
+class Listing(Record, frozen=True):
+    """If there may be more, `next` is the `before` that asks for them."""
+
+    requests: list[api.Request]
+    next: str | None
+
+
+class ListRequests(Query[Listing], frozen=True):
+    engineer: str | None
+    open_only: bool
+    limit: int
+    before: str | None
+    text: str | None = None
+    n: int | None = None
+    outcome: api.Ending | None = None
+
+
+class GetText(Query[str], frozen=True):
+    digest: str
+
+
+class IsProven(Query[bool], frozen=True):
+    """Whether a proof stands of the plan with this `plan_digest`."""
+
+    digest: str
+
+
+class Starts(Record, frozen=True):
+    """Proven texts: plans, each with its key and bearings, and protocols, each with its model."""
+
+    plans: list[tuple[str, str, Bearings]]
+    protocols: list[tuple[str, Model]]
+    next: str | None
+
+
+class GetStarts(Query[Starts], frozen=True):
+    """A page of what may serve a problem on a network of `n` nodes. `after` is the last page's `next`."""
+
+    family: FamilyId
+    n: int
+    after: str = ""
+
+
+class GetAtlas(Query[api.Atlas], frozen=True):
+    after: str | None
+
+
+class GetCheck(Query[api.Check], frozen=True):
+    id: str
+
+
+class CheckListing(Record, frozen=True):
+    """If there may be more, `next` and `among_earlier` go into the query that asks for them."""
+
+    checks: list[api.ListedCheck]
+    next: str | None
+    among_earlier: bool
+
+
+class ListChecks(Query[CheckListing], frozen=True):
+    engineer: str | None
+    limit: int
+    before: str | None
+    among_earlier: bool = False
+
+
+class GetAudit(Query[api.Audit], frozen=True):
+    id: str
+
+
+class ShowKey(Query[api.KeyReport], frozen=True):
+    prefix: str
+
+
+class ListAlarms(Query[list[api.Alarm]], frozen=True):
+    limit: int
+
+
+class ListHanded(Query[list[str]], frozen=True):
+    """A page of the requests and checks that were given a key, in the order of their ids."""
+
+    key: str
+    after: str
+
+
+class Reliance(Record, frozen=True):
+    """Some of what rests on a build. If there may be more, `next` is the `start` that asks for it."""
+
+    withdrawal: api.Withdrawal
+    next: tuple[str, str, str] | None
+
+
+class PreviewWithdrawal(Query[Reliance], frozen=True):
+    build: str
+    start: tuple[str, str, str] | None = None
+
+
+class Totals(Record, frozen=True):
+    counts: api.Counts
+    builds: tuple[api.Build, ...]
+
+
+class GetTotals(Query[Totals], frozen=True):
+    pass
+
+
+class Page(Record, frozen=True):
+    """Verdicts with their positions. The next page starts at `next`, and the ledger ends at `end`.
+
+    Within one `lineage`, pages never change. It differs between ledgers, and after a dispute or withdrawal.
+    """
+
+    verdicts: list[tuple[int, VerdictRecord]]
+    start: int
+    next: int
+    end: int
+    lineage: str
+
+
+class ReadVerdicts(Query[Page], frozen=True):
+    """Look at up to `limit` positions. "feed" keeps what the learner may count, "trusted" what stands.
+
+    It waits while there is nothing at `start` and the lineage is still `lineage`.
+    """
+
+    start: int
+    limit: int
+    keep: Literal["feed", "trusted"]
+    lineage: str | None = None
+
+
+class Proven(Record, frozen=True):
+    """A protocol on a problem's front, with its key under each of the models, in the order of their names."""
+
+    entry: Indexed
+    source: str
+    keys: tuple[str, ...]
+
+
+class ProblemState(Record, frozen=True):
+    """`reserve` are its other undisputed texts, which are beaten or await new proofs."""
+
+    record: SearchRecord
+    front: tuple[Proven, ...]
+    reserve: tuple[Indexed, ...] = ()
+
+
+class PlanState(Record, frozen=True):
+    """A problem on a network, with the plans that stand and that no other beats, each with its text."""
+
+    record: SearchRecord
+    front: tuple[tuple[IndexedPlan, str], ...]
+
+
+class Cursor(Record, frozen=True):
+    """How far a coordinator has read: the changes up to `version`, and `done` items of the next.
+
+    While it is still being told of the work that was open then, `listing` is the next table and key.
+    """
+
+    version: int
+    done: int = 0
+    listing: tuple[int, str] | None = None
+
+
+class Changes(Struct):
+    """The present state of some of what changed after a cursor. The next page starts at `cursor`.
+
+    If it is `fresh`, the reader forgets all that it knew, and this page begins a listing of all open work.
+    `families` have had all their problems sent, and `recent` ones are worth asking for. `attempts` gives, by
+    key, the number of the next live run, or 0 if none is needed. A check comes without its texts.
+    `ledger` tells this ledger from any other. `staff` is as it was last reported.
+    `cancelled` says, by the id of background work, whether that is cancelled now.
+    """
+
+    cursor: Cursor
+    fresh: bool
+    leader: Leader
+    counts: api.Counts
+    generation: int
+    withdrawn: list[str]
+    revoked: list[str]
+    restored_as: str
+    requests: dict[str, RequestRecord] = {}
+    jobs: dict[str, AnyJob | None] = {}
+    audits: dict[str, api.Audit] = {}
+    leases: list[Stamp] = []
+    problems: dict[ProblemId, ProblemState] = {}
+    attempts: dict[str, int] = {}
+    families: list[FamilyId] = []
+    recent: list[FamilyId] = []
+    ledger: str = ""
+    staff: Staff = Staff()
+    expired: list[Stamp] = []
+    cancelled: dict[str, bool] = {}
+    plans: dict[ProblemId, PlanState] = {}
+
+
+class GetChanges(Query[Changes], frozen=True):
+    """Waits while nothing has changed. Without a cursor, it starts afresh.
+
+    It also asks for whole `families`, and for some problems `on_networks`. A standby is not `leading`. It
+    gets no items, and only what concerns the whole cluster.
+    """
+
+    cursor: Cursor | None
+    families: tuple[FamilyId, ...] = ()
+    leading: bool = True
+    on_networks: tuple[ProblemId, ...] = ()
+
+
+AnyQuery = (
+    GetRequest
+    | ListRequests
+    | GetText
+    | IsProven
+    | GetStarts
+    | GetAtlas
+    | GetCheck
+    | ListChecks
+    | GetAudit
+    | ShowKey
+    | ListAlarms
+    | ListHanded
+    | PreviewWithdrawal
+    | GetTotals
+    | ReadVerdicts
+    | GetChanges
+)

@@ -1,0 +1,119 @@
+"""The commands that workers send."""
+
+from rbfoundry import api
+from rbfoundry.catalog.commands.kinds import Command
+from rbfoundry.catalog.records import (
+    Bearings,
+    Evidence,
+    Order,
+    RecheckRecord,
+    Record,
+    Stamp,
+    VerdictRecord,
+)
+from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.language.tariff import Charges
+
+
+class Join(Command[Stamp], frozen=True):
+    """Take a lease, which ends any earlier one of the same worker.
+
+    If a life joins `again` and finds its name taken, two live workers share that name, and it gets another.
+    """
+
+    worker: str
+    life: str
+    again: bool = False
+
+
+class Receipt(Record, frozen=True):
+    """The keys of a batch that the ledger already had, and why it refused any verdict.
+
+    If `stale`, the writer's lease is over, and nothing was kept. `proven` is for an offer's text. A
+    coordinator that has read the changes up to `version` knows of an offer or a live run.
+    """
+
+    repeated: tuple[str, ...] = ()
+    refusals: tuple[str, ...] = ()
+    stale: bool = False
+    proven: bool = False
+    version: int = 0
+
+
+class Write(Command[Receipt], frozen=True):
+    """Something that a worker saves under its lease."""
+
+    stamp: Stamp
+
+
+class SaveVerdicts(Write, frozen=True):
+    verdicts: tuple[VerdictRecord, ...]
+
+
+class Offer(Write, frozen=True):
+    """Save the evidence on one discovered text, a piece for each model. `Indexed` explains the rest."""
+
+    evidence: tuple[Evidence, ...]
+    job: str | None = None
+    grown: bool = False
+    savings: tuple[int, ...] | None = None
+
+
+class OfferPlan(Write, frozen=True):
+    """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
+
+    Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff.
+    """
+
+    problem_id: ProblemId
+    problem: Problem
+    source: str
+    order: Order
+    bearings: Bearings
+    key: str
+    charges: Charges
+    evidence: Evidence | None
+    job: str | None = None
+
+
+class SaveLive(Write, frozen=True):
+    key: str
+    attempt: int
+    run: api.LiveRun
+
+
+class SavePlansLive(Write, frozen=True):
+    """`key` names the run. A violation disputes the `broken` keys of its `plans`, or else all of them."""
+
+    key: str
+    attempt: int
+    run: api.LiveRun
+    plans: tuple[str, ...]
+    broken: tuple[str, ...] = ()
+
+
+class SaveCheck(Write, frozen=True):
+    """`body` is the verdict for the engineer. `evidence` is None if the check gave nothing to keep."""
+
+    job: str
+    body: bytes
+    evidence: Evidence | None
+
+
+class Finding(Record, frozen=True):
+    """An audit's word on the verdict at `position`: a pass's re-check, or what is wrong with the record."""
+
+    position: int
+    recheck: RecheckRecord | None = None
+    flaw: str | None = None
+
+
+class SaveAudit(Write, frozen=True):
+    audit: str
+    start: int
+    end: int
+    findings: tuple[Finding, ...]
+
+
+AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SavePlansLive | SaveCheck | SaveAudit
+WorkerCommand = Join | AnyWrite

@@ -1,0 +1,174 @@
+"""Work for one worker that is no search, and the records of engineers' checks."""
+
+from functools import lru_cache
+from typing import Literal
+
+from rbfoundry.api import CheckQuestion, TaskKind
+from rbfoundry.catalog.records.encoding import Record, text_digest
+from rbfoundry.catalog.records.proofs import Order
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.language.tariff import Charges, Limits
+
+BACKGROUND_AUDIT = "background"
+
+
+class Job(Record, frozen=True, tag=True):
+    """Work for one worker that is no search. One that is stored stays open until its result is saved."""
+
+    id: str
+
+
+class LiveJob(Job, frozen=True):
+    """Run a request's winner on real nodes."""
+
+    key: str
+    source: str
+    model: Model
+    attempt: int = 1
+
+
+class RunPlan(Record, frozen=True):
+    digest: str
+    key: str
+    ranks: tuple[str, ...]
+
+
+class PlansLiveJob(Job, frozen=True):
+    """Run an answer's plans on real nodes. `key` names the run, and `request` was first to need it."""
+
+    key: str
+    request: str
+    problem: Problem
+    plans: tuple[RunPlan, ...]
+    attempt: int = 1
+
+
+class CheckJob(Job, frozen=True):
+    """Check an engineer's file. It is `redone` after a restore or withdrawal, if it had been decided."""
+
+    engineer: str
+    question: CheckQuestion
+    redone: bool = False
+    warnings: tuple[str, ...] = ()
+
+    @property
+    def size(self) -> int:
+        return len(self.question.source) + len(self.question.network or "")
+
+
+class ReproveJob(Job, frozen=True):
+    """Prove a text again, because a build that vouched for it was withdrawn, or the ledger was restored."""
+
+    source: str
+    models: tuple[Model, ...]
+    plan: Problem | None = None
+    """A plan has its network and ranks, and no models."""
+
+
+class AuditJob(Job, frozen=True):
+    """Audit the verdicts from position `start` up to `end`. The coordinator cuts these; none is stored."""
+
+    audit: str
+    start: int
+    end: int
+
+
+class ProveJob(Job, frozen=True):
+    """Prove a candidate for a problem's front, without shards if it is `local`. None is stored."""
+
+    source: str
+    problem: Problem
+    grown: bool
+    local: bool
+    quick: bool = False
+
+
+class ResizeJob(Job, frozen=True):
+    """Make candidates for a problem out of proven texts for other sizes, each with its n. None is stored.
+
+    The texts that are `stored` come as digests, and are read from the ledger.
+    """
+
+    sources: tuple[tuple[str, int], ...]
+    problem: Problem
+    stored: tuple[tuple[str, int], ...] = ()
+
+
+class PolishJob(Job, frozen=True):
+    """Spend `seconds` of CPU time on finding a text with fewer lines for a protocol. None is stored."""
+
+    source: str
+    problem: Problem
+    seconds: float
+
+
+class PriceJob(Job, frozen=True):
+    """Find the cheapest plan within the limits, of those that the atlas has for other tariffs or thresholds.
+
+    `problem` has its nodes in canonical order. A threshold protocol is tried in each of the `rotations`.
+    """
+
+    problem_id: ProblemId
+    problem: Problem
+    limits: Limits
+    rotations: tuple[Order, ...]
+
+
+class PlanJob(Job, frozen=True):
+    """Put a plan in a problem's index, with a new proof unless one stands, and without shards if `local`."""
+
+    problem_id: ProblemId
+    problem: Problem
+    source: str
+    order: Order
+    local: bool = False
+    discovered: bool = True
+
+
+ThresholdJob = ProveJob | ResizeJob | PolishJob
+NetworkJob = PriceJob | PlanJob
+ProblemJob = ThresholdJob | NetworkJob
+AnyLiveJob = LiveJob | PlansLiveJob
+AnyJob = AnyLiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
+
+
+def is_background(job: AnyJob | None) -> bool:
+    return isinstance(job, AuditJob) and job.audit == BACKGROUND_AUDIT
+
+
+@lru_cache(maxsize=4096)
+def task_id(subject: str) -> str:
+    """Names background work. Its subject is a problem's or job's id, `other_sizes` or `BACKGROUND_AUDIT`."""
+    return f"task-{text_digest(subject)[:12]}"
+
+
+def other_sizes(family: FamilyId) -> str:
+    """The subject of resizing for all the sizes of a family that nobody has had searched."""
+    return f"sizes/{family}"
+
+
+def background_kind(subject: str) -> TaskKind:
+    kinds: dict[str, TaskKind] = {BACKGROUND_AUDIT: "audit", "live": "live-run", "reprove": "repeated-proof"}
+    return kinds.get(subject.partition("/")[0], "atlas")
+
+
+class CheckRecord(Record, frozen=True):
+    """`body` is the verdict in the terms of the engineer's file, and `builds` made it."""
+
+    job: CheckJob
+    state: Literal["queued", "done", "cancelled"]
+    key: str = ""
+    body: bytes = b""
+    builds: tuple[str, ...] = ()
+    era: float = 0.0
+    has_slot: bool = True
+    """While it is queued, it counts toward the limits on open work."""
+    charges: Charges | None = None
+
+
+class CheckNumber(Record, frozen=True):
+    """A check's place in the order of submission, and when it was submitted."""
+
+    number: int
+    at: float

@@ -1,0 +1,129 @@
+"""Requests, and how far the search of each problem has got."""
+
+from msgspec import field
+
+from rbfoundry.api import MAX_BUDGET, Effort, Outcome, Question, RequestState
+from rbfoundry.catalog.records.encoding import Record
+from rbfoundry.catalog.records.proofs import IndexedPlan, Order
+from rbfoundry.core.problem import ProblemId
+
+MOST_STEPS = 12
+"""A looser limit on steps is searched for as if there were none."""
+
+
+class Origin(Record, frozen=True):
+    """One origin of a request on a network. Alike origins have one `problem_id`, and so one search.
+
+    `nodes` are the request's own names, in that problem's canonical order. `installed` is the digest and the
+    order of the plan to keep, and `began` the problem's effort when the request was submitted.
+    """
+
+    problem_id: ProblemId
+    nodes: tuple[str, ...]
+    lower_bound: int | None
+    installed: tuple[str, Order] | None = None
+    began: Effort = Effort()
+    plan: IndexedPlan | None = None
+
+    @property
+    def name(self) -> str:
+        return self.nodes[0]
+
+    @property
+    def ranks(self) -> tuple[str, ...]:
+        """Those of its plan."""
+        return tuple(self.nodes[place] for place in self.plan.order) if self.plan else ()
+
+
+class Origins(Record, frozen=True):
+    """What was worked out for a request on a network before it was saved. No replica could afford to."""
+
+    each: tuple[Origin, ...]
+    nodes: tuple[str, ...]
+    """In the order of the file."""
+    warnings: tuple[str, ...] = ()
+    ruled_out: str | None = None
+    run: str | None = None
+    """While the request is `confirming`, the id of the job that runs its plans."""
+
+    def by_problem(self) -> dict[ProblemId, list[Origin]]:
+        alike: dict[ProblemId, list[Origin]] = {}
+        for origin in self.each:
+            alike.setdefault(origin.problem_id, []).append(origin)
+        return alike
+
+
+class Aim(Record, frozen=True):
+    """How far a problem's search has got under one limit on steps.
+
+    `gained_at` is its CPU time at the last gain, and `found_at` its `seconds` when it first had a protocol.
+    Once it is `ripe`, a request that has a protocol waits no longer. Once it is `spent`, none does. Before
+    that, budgets below `hopeless_below` may have been given up.
+    """
+
+    seconds: float = 0.0
+    cpu_seconds: float = 0.0
+    gained_at: float = 0.0
+    found_at: float | None = None
+    ripe: bool = False
+    spent: bool = False
+    hopeless_below: int = 0
+
+    def is_over(self, budget: int, has_protocol: bool) -> bool:
+        """Whether a request with default options gets no more search."""
+        return self.spent or (self.ripe if has_protocol else budget < self.hopeless_below)
+
+
+class SearchRecord(Record, frozen=True):
+    """What the active coordinator has done for one problem.
+
+    `aims` are by `aim_of`, and `carried` names the protocols of other sizes that have been tried here. Both
+    hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
+    `unproven` are the messages and steps of finds that await their proofs. `format` is the ledger's
+    when it was saved.
+    """
+
+    effort: Effort = Effort()
+    gained_at: float = 0.0
+    failures: tuple[str, ...] = ()
+    generation: int = 0
+    aims: dict[int, Aim] = field(default_factory=dict)
+    carried: tuple[str, ...] = ()
+    unproven: tuple[tuple[int, int], ...] = ()
+    format: int = 4
+
+
+class RequestRecord(Record, frozen=True):
+    """`texts`, `nearest` and `simplest` are the digests of the answer's protocols.
+
+    `searched` is its problem's effort: while it is open, as it was submitted, and then as it closed.
+    """
+
+    id: str
+    number: int
+    engineer: str
+    question: Question
+    state: RequestState
+    submitted: float
+    finished: float | None = None
+    effort: Effort = Effort()
+    outcome: Outcome | None = None
+    reason: str | None = None
+    texts: tuple[str, ...] = ()
+    nearest: str | None = None
+    simplest: str | None = None
+    searched: Effort = Effort()
+    failures: tuple[str, ...] = ()
+    origins: Origins | None = None
+
+    @property
+    def closed(self) -> bool:
+        return self.state in ("done", "cancelled")
+
+
+def aim_of(question: Question) -> int:
+    """Names the limits, other than the budget, under which a problem's search has made its progress."""
+    if question.is_on_network:
+        _, delay, sends = question.limits
+        return (delay or 0) * (MAX_BUDGET + 1) + (sends or 0)
+    return MOST_STEPS if question.max_steps is None else min(question.max_steps, MOST_STEPS)
