@@ -42,4 +42,5 @@ Three drawn networks of 12 to 14 nodes then took 0.32 to 0.43 s. The command kee
 ## Vetting
 
 On the leader's thread, vetting a plan with 47,316 placements took 0.35 s. It holds the interpreter's lock, and a loop turn with 20 system calls took up to 165 ms meanwhile.
-`Catalog.is_costly` bounds the number of placements from the terms alone, in 2 ms, so that such a command can go to another process.
+`Catalog.is_costly` bounds the number of placements from the terms alone, in 2 ms, and past 2,000 the command goes to the vetting processes. The median turn fell from 82 to 3 ms.
+The first such command takes 1.5 s, since it starts a process.

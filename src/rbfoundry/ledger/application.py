@@ -82,3 +82,10 @@ class Vetting(Protocol):
 
         Bulk is logged as these findings alone, so `apply` gets an empty command for it.
         """
+
+
+@runtime_checkable
+class Weighing(Protocol):
+    """An application that knows which commands would hold the interpreter's lock too long in `vet`."""
+
+    def is_costly(self, command: bytes) -> bool: ...

@@ -1,7 +1,8 @@
 """The way of a command from the network to the leader's log. Owns who goes first, and where it is vetted.
 
 Bulk takes its turn, a few commands at a time. Every other command passes it, because somebody waits for that
-one. Vetting runs on a thread, so that heartbeats go on. Bulk that comes faster than that goes to processes.
+one. Vetting runs on a thread, so that heartbeats go on. Bulk that comes faster than that goes to processes,
+and so does any command that the application calls costly.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from rbfoundry.ledger.application import Application, Vetting
+from rbfoundry.ledger.application import Application, Vetting, Weighing
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.state import MACHINE_FAILURES, Command, Outcome, vet
 from rbfoundry.ledger.timing import HOLD_SECONDS, VET_SECONDS
@@ -80,7 +81,15 @@ class Intake:
     async def vet(self, command: bytes, *, bulk: bool) -> Outcome:
         if self._vetting is None or len(command) <= SMALL_BYTES:
             return vet(self._vetting, command)
-        if bulk and ((pool := self._pool) or self._waiting_bytes[True] > BUSY_BYTES):
+        vetting = self._vetting
+        if bulk:
+            is_heavy = self._pool is not None or self._waiting_bytes[True] > BUSY_BYTES
+        else:
+            is_heavy = isinstance(vetting, Weighing) and await off_the_loop(
+                partial(vetting.is_costly, command)
+            )
+        if is_heavy:
+            pool = self._pool
             count, afresh = min(usable_cores(), MAX_PROCESSES), multiprocessing.get_context("spawn")
             try:
                 pool = self._pool = pool or ProcessPoolExecutor(
