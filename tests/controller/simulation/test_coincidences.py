@@ -301,3 +301,25 @@ def test_a_new_member_reports_a_closed_line_in_a_lane_that_a_peer_has_given_up()
     world.run(30)
     assert world.got("a")
     assert world.missed("e")
+
+
+def test_a_batch_that_a_peer_no_longer_names_does_not_keep_its_list_from_being_read():
+    world = World.running("two-liars-7", limits=Limits(heads=1))
+    one, other = (liar_in(world, label, quiet=False) for label in "fg")
+    world.change()
+    world["a"].sync_seconds = 1  # so that it fetches nothing meanwhile
+    world.send("a")
+    gone = one.sign(epoch=(1, 0))
+    for liar in one, other:
+        liar.name("a", gone)
+    world.run(0.01)
+    world.cut("fg", "a")
+    world["a"].sync_seconds = 0
+    world.run(2)
+    world.mend("f", "a")
+    world.run(2)
+    one.name("a", batch := one.sign(epoch=(1, 0)))
+    world.run(1)
+    one.name("a", batch)  # a liar does not answer `More` by itself
+    world.run(5)
+    assert world.got("a", "f") == payloads(world, batch)

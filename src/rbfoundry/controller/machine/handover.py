@@ -54,6 +54,10 @@ class Named:
         self.vouchers = 0
         self.probes, self.probe_at = 0, math.inf
 
+    def awaits(self, peer: Peer) -> bool:
+        """Whether it has yet to be tried on that peer's word, which ends with the connection."""
+        return bool(self.vouchers & peer.bit) and not self.want.tried and self.probes <= 1
+
 
 class _Reading:
     """How far this member is in one peer's list for one lane."""
@@ -380,7 +384,7 @@ class Handovers:
         if reading.rest and not reading.asked:
             its = [ref for ref, each in waiting.items() if each.first is link.peer]
             if len(its) > context.limits.heads // 2:
-                if not all(waiting[ref].want.tried or waiting[ref].probes > 1 for ref in its):
+                if any(waiting[ref].awaits(link.peer) for ref in its):
                     return True
                 for ref in its:
                     for peer in waiting.pop(ref).want.sources:
