@@ -33,8 +33,8 @@ class Explorer:
         self._goal, self._table, self._random, self._on_find = goal, table, random, on_find
         self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
         self._smallest = goal.smallest_group(goal.max_steps)
-        self._walk, self._climber = (
-            Walk(goal.models, goal.max_steps, random.getrandbits(64)) for _ in range(2)
+        self._walk, self._climber, self._hurrier = (
+            Walk(goal.models, limit, random.getrandbits(64)) for limit in (goal.max_steps, goal.max_steps, None)
         )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
@@ -42,7 +42,7 @@ class Explorer:
 
     @property
     def work(self) -> int:
-        return int(self._walk.panel.clock + self._climber.panel.clock + self._work_below)
+        return int(self._walk.panel.clock + self._climber.panel.clock + self._hurrier.panel.clock + self._work_below)
 
     def step(self) -> int:
         """Returns its work."""
@@ -70,19 +70,20 @@ class Explorer:
         if (liars := max(model.liars for model in self._goal.models)) < _LADDER_LIARS:
             return None
         ratio = (liars - 1) / liars
-        n = 1 + math.ceil((self._goal.n - 1) * ratio)
-        models = (
-            Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models
-        )
-        return Explorer(Goal(n, tuple(models), max_steps=self._goal.max_steps), self._table, self._random)
+        n, limit = self._goal.n, self._goal.max_steps
+        models = (Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models)
+        goal = Goal(n, tuple(models), max_steps=limit)
+        room = self._random.choice((math.floor, math.ceil))((n - self._smallest) * ratio)
+        return Explorer(goal.for_group(goal.smallest_group(limit) + room), self._table, self._random)
 
     def _run(self) -> Iterator[None]:
         while True:
             tactics, below, before = self.draw_tactics(), self._below, self.work
             excursion = self._shares.choose(
                 {
-                    self._from_seed: bool(self.seeds),
+                    self._from_seed: tactics["share.seeds"] * bool(self.seeds),
                     self._from_nothing: tactics["share.fresh"],
+                    self._from_slower: tactics["share.slower" if self.archive else "share.first_slower"] * bool(self._goal.max_steps),
                     self._from_archive: bool(self.archive),
                     self._from_below: tactics["share.lift"] if below and below.archive else 0,
                     self._search_below: tactics["share.below"] if below else 0,
@@ -93,9 +94,27 @@ class Explorer:
             self.archive.age(self.work - before, tactics["restart"])
             yield
 
-    def _from_nothing(self, tactics: Tactics) -> Iterator[None]:
+    def _draw_size(self, tactics: Tactics) -> int:
+        """Protocols differ in kind from one size to the next. Until there is an answer, the size must fit."""
         largest = MOST_NODES if self.archive.fewest < math.inf else self._goal.n
-        nodes = min(self._smallest + round(tactics["climb_room"] * self._faults), largest)
+        return min(self._smallest + round(tactics["climb_room"] * self._faults), largest)
+
+    def _from_slower(self, tactics: Tactics) -> Iterator[None]:
+        """Climbs with no limit on steps, and then wanders among right circuits until one is fast enough."""
+        walk, panel = self._hurrier, self._hurrier.panel
+        walk.steer(during("climb", tactics))
+        if not walk.climb(self._draw_size(tactics), SLICE):
+            return
+        walk.steer(during("hurry", tactics), hurry_to=self._goal.max_steps or 0)
+        walk.start(walk.best)
+        while panel.rank and panel.clock < panel.gained + tactics["hurry_stall"]:
+            yield
+            walk.run(SLICE / 4)
+        if not panel.rank:
+            yield from self._set_out(walk.best, tactics)
+
+    def _from_nothing(self, tactics: Tactics) -> Iterator[None]:
+        nodes = self._draw_size(tactics)
         for _ in range(math.ceil(tactics["climb_work"] / SLICE)):
             if start := self.climb(nodes, tactics):
                 yield from self._set_out(start, tactics)

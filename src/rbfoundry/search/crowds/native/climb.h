@@ -1,7 +1,8 @@
 /* Finds a right circuit from nothing: it draws small ones at random, and edits those that the pool nearly
    passes.
 
-   All that it knows is that a gate mostly reads the signal before it. */
+   All that it knows is that a gate mostly reads the signal before it. In a staged draw the crowds send in turn, each
+   is about as large as a node's fewest writers, and a gate's second term is the delivery's. */
 
 enum { MOST_DRAWN_CROWDS = 4, MOST_DRAWN_SIGNALS = 5 };
 
@@ -23,19 +24,28 @@ static bool random_circuit(Draft *draft, Dice *dice, int nodes) {
         draft->gate[slot] = (Gate){0};
     draft->is = (Wiring){.live = BROADCAST}, draft->unsettled = 0;
     resize(draft, 0, 1);
+    bool is_staged = nodes > 2 * draft->group.degree && roll_chance(dice, tactics->staged);
     for (int crowd = 1, left = nodes - 1; left; left -= draft->is.size[crowd++]) {
-        bool is_last = crowd == MOST_DRAWN_CROWDS || !roll_chance(dice, tactics->more_crowds);
-        resize(draft, crowd, is_last ? left : 1 + roll_below(dice, left));
+        int size = is_staged ? max(draft->group.degree - 1 + roll_below(dice, draft->group.liars + 2), 1)
+                   : roll_chance(dice, tactics->more_crowds) ? 1 + roll_below(dice, left)
+                                                             : left;
+        resize(draft, crowd, crowd == MOST_DRAWN_CROWDS ? left : min(size, left));
     }
-    int chain[MOST_DRAWN_SIGNALS + 1] = {0}, length = 0;
+    int chain[MOST_DRAWN_SIGNALS + 1] = {0}, length = 0, crowds = count_of(draft->is.crowds) - 1;
     Set signals = BROADCAST;
-    while (length < MOST_DRAWN_SIGNALS && roll_chance(dice, length ? tactics->more_signals : 0.98f)) {
-        int slot = spare_slot(draft, pick(dice, draft->is.crowds & ~just(0)));
-        if (slot) chain[++length] = slot, signals |= just(slot);
+    while (length < MOST_DRAWN_SIGNALS) {
+        bool is_in_turn = is_staged && length < crowds;
+        if (!roll_chance(dice, !length ? 0.98f : is_in_turn ? 0.85f : tactics->more_signals)) break;
+        int slot = spare_slot(draft, is_in_turn ? length + 1 : pick(dice, draft->is.crowds & ~just(0)));
+        if (slot) chain[++length] = slot, signals |= just(slot), draft->is.live |= just(slot);
     }
-    for (int link = 1; link <= length; link++)
-        *edit_gate(draft, chain[link]) = random_gate(draft, dice, chain[link - 1], chain[link], signals);
     Gate delivery = random_gate(draft, dice, chain[length], 0, signals);
+    delivery.terms = is_staged ? 1 : delivery.terms;
+    for (int link = 1; link <= length; link++) {
+        Gate *gate = edit_gate(draft, chain[link]);
+        *gate = random_gate(draft, dice, chain[link - 1], chain[link], signals);
+        if (is_staged) gate->term[1] = delivery.term[0], gate->term[1].relay = true;
+    }
     EACH (crowd, draft->is.crowds)
         *edit_gate(draft, delivery_of(crowd)) =
             crowd || roll_coin(dice) ? delivery : (Gate){{{BROADCAST, .count = 1}}, 1};

@@ -46,8 +46,8 @@ typedef struct {
     float heat, again, again_if_split, wrong, flaw, basic_flaw, split_flaw, late_flaw, slack, pull, promotion;
     float anchor_gap, patience, probes, audits, audit_states, suspects, proof_states, proof_rest;
     float signal_term, delivery_term, input, doubled, relay, low_count, relay_count, forward;
-    float crowd, signal, sender, outsize, broadcast_reader, echo_reader, excess, excess_squared;
-    float climb_edits, more_crowds, more_signals, more_terms, more_inputs, feedback;
+    float crowd, signal, sender, outsize, lateness, broadcast_reader, echo_reader, excess, excess_squared;
+    float climb_edits, more_crowds, more_signals, more_terms, more_inputs, feedback, staged;
 } Tactics;
 
 /* Python writes the first group of fields, and the walk the others. */
@@ -55,6 +55,7 @@ typedef struct {
     Tactics tactics;
     uint8_t edits[ODDS_TABLE];
     int most_steps; /* 0 for no limit */
+    int hurry_to;   /* if not 0, the walk seeks a circuit of so many steps, and ranks by lateness alone */
     int drift_to;   /* messages that the walk is pulled to; 0 to descend */
 
     Circuit best;          /* the cheapest that has been proved since the start, or else the start */

@@ -16,7 +16,7 @@ struct Walk {
     Order order;
     Dice dice;
     Panel *panel;
-    int messages, steps;
+    int messages, steps, lateness;
     float shape, penalty;
     int64_t anchored, wronged; /* when it last was at an anchor, and when it last was not known to be wrong */
     int64_t rested;            /* when the next proof is due */
@@ -56,13 +56,38 @@ static float penalty_for(Walk *walk, const Order *order, float allowance) {
 /* A saving counts only up to the slack, or a circuit with nothing left of it would be worth its flaws. */
 static inline float price_messages(const Walk *walk, int messages) {
     const Panel *panel = walk->panel;
-    if (panel->drift_to || !is_grounded(walk)) return panel->tactics.pull * abs(messages - panel->drift_to);
+    if (panel->drift_to || panel->hurry_to || !is_grounded(walk)) return panel->tactics.pull * abs(messages - panel->drift_to);
     return max(messages, walk->anchor.messages - (int)panel->tactics.slack);
+}
+
+/* Of 64 runs, with from none to all of the faults silent, those that take more steps than the walk seeks. So a
+   fast path counts for more, the more faults it survives. */
+static int lateness_of(const Walk *walk, const Order *order) {
+    const Draft *draft = &walk->draft;
+    int lateness = 0;
+    Row silent;
+    for (int lane = 0; lane < LANES; lane++)
+        silent.lane[lane] = lane * (draft->group.faults + 1) / LANES;
+    for (int part = 0; part < PARTS; part++) {
+        Run run;
+        Lanes left = silent.part[part];
+        EACH (crowd, draft->is.crowds)
+            run.correct[crowd] = splat(draft->is.size[crowd]);
+        for (int is_last = 0; is_last < 2; is_last++)
+            EACH (crowd, sending_crowds(draft) & ~just(0)) {
+                Lanes chosen = draw_noise(&walk->pool, &(Dice){crowd}, part) | splat(-is_last);
+                Lanes faulty = only_if(chosen, least_of(left, run.correct[crowd]));
+                run.correct[crowd] -= faulty, left -= faulty;
+            }
+        lateness += count_of(true_lanes(overdue(draft, order, &run, walk->panel->hurry_to)));
+    }
+    return lateness;
 }
 
 static void assess(Walk *walk) {
     sort_signals(&walk->draft, &walk->order);
     walk->shape = price_shape(&walk->draft, &walk->messages);
+    walk->lateness = walk->panel->hurry_to ? lateness_of(walk, &walk->order) : 0;
     walk->penalty = penalty_for(walk, &walk->order, INFINITY);
 }
 
@@ -99,7 +124,9 @@ static inline bool accepts_edits(Walk *walk) {
     if (draft->is.live != draft->was.live) sort_signals(draft, &order);
     float penalty = penalty_for(walk, &order, allowance);
     if (penalty > allowance) return false;
-    sort_signals(draft, &walk->order);
+    int lateness = walk->panel->hurry_to ? lateness_of(walk, &order) : 0;
+    if (penalty + draft->tactics->lateness * (lateness - walk->lateness) > allowance) return false;
+    sort_signals(draft, &walk->order), walk->lateness = lateness;
     walk->messages = messages, walk->shape = shape, walk->penalty = penalty;
     return true;
 }
@@ -151,6 +178,7 @@ static bool survives_audit(Walk *walk) {
 }
 
 static inline int rank_of(const Walk *walk) {
+    if (walk->panel->hurry_to) return walk->lateness;
     return walk->panel->drift_to ? UNRANKED + 1 : walk->messages + (int)toll_for_senders(&walk->draft);
 }
 
