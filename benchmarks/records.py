@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import NamedTuple
 
 import click
 
@@ -26,24 +27,37 @@ from testbed.records import RECORDS
 HARDEST = ("byzantine2-n7-40", "byzantine1-crash1-n9-36", "or-crash3-n9-76", "crash3-uniform-n7-36")
 
 
-def ask(request: Request, options: list[object]) -> tuple[float, int]:
-    """The wait, which is infinite for a miss, and the lines of the answer."""
-    faults = [f"--fault={fault}" for fault in request.faults.split()]
-    shape = ["--n", request.n, *faults, "--budget", request.budget, "--max-steps", request.max_steps]
-    line = [sys.executable, "-m", "rbfoundry", "search", *map(str, shape + options), "--first", "--json"]
-    started = time.perf_counter()
-    run = subprocess.run(line, capture_output=True, text=True, check=False)
-    wait = time.perf_counter() - started
+class Answer(NamedTuple):
+    seconds: float
+    found: Found | None  # the cheapest
+
+
+def ask(request: Request, options: list[object], python: str = sys.executable) -> Answer:
+    """Runs `rbfoundry search`, on an empty folder unless the options name a cluster."""
+    shape = [
+        "--n",
+        request.n,
+        "--budget",
+        request.budget,
+        *(f"--fault={one}" for one in request.faults.split()),
+    ]
+    shape += ["--max-steps", request.max_steps] if request.max_steps else []
+    with tempfile.TemporaryDirectory() as data:
+        shape += [] if "--cluster" in options else ["--data", data]
+        line = [python, "-m", "rbfoundry", "search", *map(str, shape + options), "--json"]
+        started = time.perf_counter()
+        run = subprocess.run(line, capture_output=True, text=True, check=False)
+        wait = time.perf_counter() - started
     if run.returncode == 20:
-        return math.inf, 0
+        return Answer(wait, None)
     if run.returncode:
         raise click.ClickException(f"{request} ended with {run.returncode}: {run.stderr}")
     answer = json.loads(run.stdout)["protocols"][0]
     found = Found(answer["source"], answer["messages"], answer["steps"], ())
-    if request.best([found]) > request.budget:
+    if found.messages > request.budget or found.steps > (request.max_steps or found.steps):
         raise click.ClickException(f"an answer to {request} is out of bounds")
     confirm(request, found)
-    return wait, len(found.source.splitlines())
+    return Answer(wait, found)
 
 
 @click.command(help=__doc__)
@@ -62,14 +76,11 @@ def main(
             continue
         request, runs = Request.of(record.models, record.steps, record.messages), []
         for seed in range(1 if cluster else seeds):
-            with tempfile.TemporaryDirectory() as data:
-                local = ["--data", data, "--seed", seed, *(["--workers", workers] if workers else [])]
-                runs.append(
-                    ask(
-                        request,
-                        ["--time", limit, *(["--cluster", cluster] if cluster else local)],
-                    )
-                )
+            local = ["--seed", seed, *(["--workers", workers] if workers else [])]
+            wait, found = ask(
+                request, ["--first", "--time", limit, *(["--cluster", cluster] if cluster else local)]
+            )
+            runs.append((wait, len(found.source.splitlines())) if found else (math.inf, 0))
         waits, lines = zip(*sorted(runs), strict=True)
         each = " ".join(f"{wait:.1f}" for wait in waits)
         click.echo(

@@ -1,8 +1,8 @@
 /* Finds a right circuit from nothing: it draws small ones at random, and edits those that the pool nearly
    passes.
 
-   All that it knows is that a gate mostly reads the signal before it. In a staged draw the crowds send in turn, each
-   is about as large as a node's fewest writers, and a gate's second term is the delivery's. */
+   All that it knows is that a gate mostly reads the signal before it. In a staged draw the crowds send in
+   turn, each is about as large as a node's fewest writers, and a gate's second term is the delivery's. */
 
 enum { MOST_DRAWN_CROWDS = 4, MOST_DRAWN_SIGNALS = 5 };
 

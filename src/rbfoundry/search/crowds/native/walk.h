@@ -56,12 +56,13 @@ static float penalty_for(Walk *walk, const Order *order, float allowance) {
 /* A saving counts only up to the slack, or a circuit with nothing left of it would be worth its flaws. */
 static inline float price_messages(const Walk *walk, int messages) {
     const Panel *panel = walk->panel;
-    if (panel->drift_to || panel->hurry_to || !is_grounded(walk)) return panel->tactics.pull * abs(messages - panel->drift_to);
+    if (panel->drift_to || panel->hurry_to || !is_grounded(walk))
+        return panel->tactics.pull * abs(messages - panel->drift_to);
     return max(messages, walk->anchor.messages - (int)panel->tactics.slack);
 }
 
-/* Of 64 runs, with from none to all of the faults silent, those that take more steps than the walk seeks. So a
-   fast path counts for more, the more faults it survives. */
+/* Of 64 runs, with from none to all of the faults silent, those that take more steps than the walk seeks. So
+   a fast path counts for more, the more faults it survives. */
 static int lateness_of(const Walk *walk, const Order *order) {
     const Draft *draft = &walk->draft;
     int lateness = 0;
