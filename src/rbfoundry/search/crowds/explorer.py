@@ -34,7 +34,8 @@ class Explorer:
         self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
         self._smallest = goal.smallest_group(goal.max_steps)
         self._walk, self._climber, self._hurrier = (
-            Walk(goal.models, limit, random.getrandbits(64)) for limit in (goal.max_steps, goal.max_steps, None)
+            Walk(goal.models, limit, random.getrandbits(64))
+            for limit in (goal.max_steps, goal.max_steps, None)
         )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
@@ -42,7 +43,9 @@ class Explorer:
 
     @property
     def work(self) -> int:
-        return int(self._walk.panel.clock + self._climber.panel.clock + self._hurrier.panel.clock + self._work_below)
+        return int(
+            self._walk.panel.clock + self._climber.panel.clock + self._hurrier.panel.clock + self._work_below
+        )
 
     def step(self) -> int:
         """Returns its work."""
@@ -71,7 +74,9 @@ class Explorer:
             return None
         ratio = (liars - 1) / liars
         n, limit = self._goal.n, self._goal.max_steps
-        models = (Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models)
+        models = (
+            Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models
+        )
         goal = Goal(n, tuple(models), max_steps=limit)
         room = self._random.choice((math.floor, math.ceil))((n - self._smallest) * ratio)
         return Explorer(goal.for_group(goal.smallest_group(limit) + room), self._table, self._random)
@@ -79,11 +84,17 @@ class Explorer:
     def _run(self) -> Iterator[None]:
         while True:
             tactics, below, before = self.draw_tactics(), self._below, self.work
+            if (
+                self.archive
+                and self._random.random() * (self.archive.work + tactics["youth"]) > tactics["youth"]
+            ):
+                tactics = during("mature", tactics)
             excursion = self._shares.choose(
                 {
                     self._from_seed: tactics["share.seeds"] * bool(self.seeds),
                     self._from_nothing: tactics["share.fresh"],
-                    self._from_slower: tactics["share.slower" if self.archive else "share.first_slower"] * bool(self._goal.max_steps),
+                    self._from_slower: tactics["share.slower" if self.archive else "share.first_slower"]
+                    * bool(self._goal.max_steps),
                     self._from_archive: bool(self.archive),
                     self._from_below: tactics["share.lift"] if below and below.archive else 0,
                     self._search_below: tactics["share.below"] if below else 0,
