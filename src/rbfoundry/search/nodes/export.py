@@ -35,7 +35,7 @@ def to_protocol(net: Net, *, locks_matter: bool) -> Protocol:
 
 def to_rules(net: Net, *, locks_matter: bool) -> list[Rule]:
     """Without liars there is one value, so two signals of a node may share a type and with it a lock."""
-    net = net.pruned()
+    net = net.pruned().undoubled()
     readers: dict[int, int] = defaultdict(int)
     for slot, gate in net.gates.items():
         for signal in slots(reads(gate)):

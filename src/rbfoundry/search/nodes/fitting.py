@@ -26,11 +26,12 @@ from rbfoundry.search.nodes.net import (
 _MOST_INPUTS = 14  # of a gate whose truth table is worked out
 
 
-def to_net(protocol: Protocol, *, share_locks: bool = True) -> Net | None:
+def to_net(protocol: Protocol, *, share_locks: bool = True, doubling: bool = False) -> Net | None:
     """None if some node could never deliver.
 
     A type that a node sends to different nodes on different conditions becomes several signals. Without
     `share_locks` each has a lock of its own, which leaves a walk freer but may make the net wrong.
+    With `doubling`, signals count twice where that saves terms.
     """
     rules = protocol.rules
     causes: dict[tuple[int, int, int], list[int]] = defaultdict(
@@ -73,7 +74,7 @@ def to_net(protocol: Protocol, *, share_locks: bool = True) -> Net | None:
     for node in range(protocol.n):
         own = (i for i, rule in enumerate(rules) if rule.action is Action.DELIVER and rule.at >> node & 1)
         gates[delivery(node)] = gate_at(node, tuple(own))
-    gates = {slot: _folded(gate) for slot, gate in Net(protocol.n, gates).pruned().gates.items()}
+    gates = {slot: _folded(gate, doubling) for slot, gate in Net(protocol.n, gates).pruned().gates.items()}
     uses = Counter((sender, kind) for (sender, kind, _), slot in signals.items() if slot in gates)
     for (sender, kind, _), slot in signals.items():
         if share_locks and slot in gates and uses[sender, kind] > 1:
@@ -93,9 +94,10 @@ def without_dead_gates(net: Net) -> Net | None:
     return Net(net.size, gates).pruned() if all(delivery(node) in gates for node in range(net.size)) else None
 
 
-def _folded(gate: Gate) -> Gate:
+def _folded(gate: Gate, doubling: bool) -> Gate:
     inputs = list(slots(reads(gate)))
-    if len(inputs) > _MOST_INPUTS or (len(gate) <= 2 and all(len(term.quorums) <= 2 for term in gate)):
+    is_short = len(gate) <= 2 and all(len(term.quorums) <= (1 if doubling else 2) for term in gate)
+    if len(inputs) > _MOST_INPUTS or is_short:
         return tuple(term for term in gate if len(term.quorums) <= 2)
     columns = dict(zip(inputs, _columns(len(inputs)), strict=True))
 
@@ -106,29 +108,42 @@ def _folded(gate: Gate) -> Gate:
             reached[1:] = [now | fewer & columns[signal] for fewer, now in pairwise(reached)]
         return reached[-1]
 
-    def table(quorums: tuple[Quorum, ...]) -> int:
-        return reduce(and_, map(met, quorums))
+    @cache
+    def table(term: Term) -> int:
+        return reduce(or_, (reduce(and_, map(met, plain.quorums)) for plain in term.undoubled()), 0)
 
-    def widened(quorums: tuple[Quorum, ...], within: int) -> tuple[Quorum, ...]:
-        for place, signal in product(range(len(quorums)), inputs):
-            wider = list(quorums)
-            wider[place] = Quorum(quorums[place].least, quorums[place].signals | 1 << signal)
-            if not table(tuple(wider)) & ~within:
-                quorums = tuple(wider)
-        return quorums
+    def widened(term: Term, within: int) -> Term:
+        for place, signal in product(range(len(term.quorums)), inputs):
+            quorums = list(term.quorums)
+            quorums[place] = Quorum(quorums[place].least, quorums[place].signals | 1 << signal)
+            if not table(wider := Term(tuple(quorums), doubled=term.doubled)) & ~within:
+                term = wider
+        return term
+
+    def merit(term: Term) -> tuple[int, int, int]:
+        return (table(term) & ~covered).bit_count(), -len(term.quorums), -term.doubled
 
     folded: list[Term] = []
     covered = 0
     for relay in (True, False):
-        terms = [term.quorums for term in gate if term.relay == relay]
+        terms = [term for term in gate if term.relay == relay]
         whole = reduce(or_, map(table, terms), covered)
-        merges = sorted({merge for quorums in terms for merge in _merges(quorums)})
-        choices = [widened(merge, whole) for merge in merges if not table(merge) & ~whole]
+        merges = {Term(merge) for term in terms for merge in _merges(term.quorums)}
+        merges |= {merge for term in terms if doubling for merge in _doublings(term.quorums)}
+        choices = [widened(merge, whole) for merge in sorted(merges) if not table(merge) & ~whole]
         while choices := [choice for choice in choices if table(choice) & ~covered]:
-            best = max(choices, key=lambda choice: ((table(choice) & ~covered).bit_count(), -len(choice)))
-            folded.append(Term(best, relay))
+            best = max(choices, key=merit)
+            folded.append(best._replace(relay=relay))
             covered |= table(best)
     return tuple(folded)
+
+
+def _doublings(quorums: tuple[Quorum, ...]) -> list[Term]:
+    """Each way to add them up into one, with the signals of one of them doubled."""
+    least, signals = sum(q.least for q in quorums), reduce(or_, (q.signals for q in quorums))
+    return [
+        Term((Quorum(least + q.least, signals),), doubled=q.signals) for q in quorums if q.signals != signals
+    ]
 
 
 def _merges(quorums: tuple[Quorum, ...]) -> list[tuple[Quorum, ...]]:

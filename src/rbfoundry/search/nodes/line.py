@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.nodes.tactics import Tactics, for_following
 from rbfoundry.search.nodes.walk import LATE, Proved, Symmetry, Walk
 
 SLICE = 4000
@@ -32,6 +32,9 @@ class Line:
 
     def excursion(self) -> Slices:
         """A line's first excursion starts with a descent, and may find nothing."""
+        if self.best and self._random.random() < self._tactics.follow_share:
+            self._tactics = for_following(self._tactics)
+            self.walk.follow_deliveries(self._tactics)
         tactics = self._tactics
         self.idle += 1
         if self.best:

@@ -6,6 +6,7 @@ A set of signals is a bit mask over slots. A signal is sent to just the nodes th
 
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from random import Random
 from typing import NamedTuple
 
@@ -23,9 +24,20 @@ class Quorum(NamedTuple):
 class Term(NamedTuple):
     quorums: tuple[Quorum, ...]
     relay: bool = False
-    lock: int = (
-        0  # the same in all of a gate's terms; unless it is 0, the node's signals that have it share it
-    )
+    lock: int = 0  # the same in all of a gate's terms; if not 0, the node's signals that have it share it
+    doubled: int = 0  # the signals that count twice, in a term of one quorum
+
+    def undoubled(self) -> list["Term"]:
+        """Terms that together say the same: one for each number of doubled signals that come."""
+        if not self.doubled:
+            return [self]
+        [(least, signals)], ways = self.quorums, []
+        for twice in range(min(self.doubled.bit_count(), (least + 1) // 2) + 1):
+            quorums = [Quorum(least - twice, signals)] if least - twice > twice else []
+            quorums += [Quorum(twice, self.doubled)] if twice else []
+            if least - twice <= signals.bit_count():
+                ways.append(Term(tuple(quorums), self.relay, self.lock))
+        return ways
 
 
 Gate = tuple[Term, ...]
@@ -64,8 +76,15 @@ def renumbered(gate: Gate, new_slot: Callable[[int], int | None]) -> Gate:
     def moved(signals: int) -> int:
         return sum(1 << new for slot in slots(signals) if (new := new_slot(slot)) is not None)
 
-    terms = (Term(tuple(Quorum(q.least, moved(q.signals)) for q in t.quorums), t.relay, t.lock) for t in gate)
-    return tuple(term for term in terms if all(q.least <= q.signals.bit_count() for q in term.quorums))
+    terms = (
+        Term(
+            tuple(Quorum(q.least, moved(q.signals)) for q in quorums), relay, lock, doubled and moved(doubled)
+        )
+        for quorums, relay, lock, doubled in gate
+    )
+    return tuple(
+        t for t in terms if all(q.least <= q.signals.bit_count() + t.doubled.bit_count() for q in t.quorums)
+    )
 
 
 @dataclass(frozen=True)
@@ -80,6 +99,11 @@ class Net:
             fresh = reads(tuple(term for slot in slots(fresh) for term in self.gates.get(slot, ()))) & ~live
             live |= fresh
         return Net(self.size, {slot: gate for slot, gate in self.gates.items() if live >> slot & 1})
+
+    def undoubled(self) -> "Net":
+        """The same net, with no signal that counts twice."""
+        gates = {slot: tuple(chain(*map(Term.undoubled, gate))) for slot, gate in self.gates.items()}
+        return Net(self.size, gates)
 
     def senders(self) -> list[int]:
         return sorted({0} | {slot // WIDTH for slot in self.gates if not is_delivery(slot)})
@@ -121,9 +145,12 @@ class Net:
             return signals ^ differ << a * WIDTH ^ differ << b * WIDTH
 
         return all(
-            {(frozenset((q.least, swapped(q.signals)) for q in t.quorums), t.relay) for t in gate}
+            {
+                (frozenset((q.least, swapped(q.signals)) for q in t.quorums), t.relay, swapped(t.doubled))
+                for t in gate
+            }
             == {
-                (frozenset(t.quorums), t.relay)
+                (frozenset(t.quorums), t.relay, t.doubled)
                 for t in self.gates.get(swapped(1 << slot).bit_length() - 1, ())
             }
             for slot, gate in self.gates.items()

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from random import Random
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rbfoundry.core.model import Model
 
@@ -15,7 +16,7 @@ from rbfoundry.core.model import Model
 class Values(Struct, frozen=True):
     """The messages that each trait adds to a net's price. `degree` is the fewest that a node can hear."""
 
-    # Of a gate. The native walk takes these first thirteen in this order.
+    # Of a gate. The native walk takes these first sixteen in this order.
     signal_terms: float = 0.33
     second_tests: float = 0.14
     inputs: float = 0.14  # for every five
@@ -29,6 +30,9 @@ class Values(Struct, frozen=True):
     least_count: float = 0.06
     relay_count: float = 0.24
     easy_deliveries: float = 0  # for each doubling of the odds that half of the signals fire it
+    doubling_terms: float = 0  # a term in which a signal counts twice
+    further_doubled: float = 0.1  # each further signal that does
+    follows: float = 0  # a signal that is relayed when its node delivers
     # Of a signal, by its readers.
     broadcast_readers: float = -0.34
     broadcast_readers_squared: float = -0.12
@@ -53,6 +57,8 @@ class Odds(Struct, frozen=True):
     drop_message: float = 3.5
     add_message: float = 0.96
     swap_message: float = 13
+    double_message: float = 0  # the three that double are not for networks, whose clocks count a signal once
+    undouble_message: float = 0
     withdraw_signal: float = 0.61
     spread_signal: float = 0.72
     merge_signals: float = 0.89
@@ -60,6 +66,7 @@ class Odds(Struct, frozen=True):
     new_signal: float = 0.48
     adopt_signal: float = 0.37
     copy_node: float = 1.1
+    toggle_double: float = 0
     toggle_input: float = 0.67
     swap_input: float = 1.4
     change_count: float = 1
@@ -82,7 +89,7 @@ class Tactics(Struct, frozen=True):
     """Lengths of time are in work, of which one unit is one edit tried."""
 
     values: Values = Values()
-    odds: Odds = Odds()
+    odds: Odds = Odds(double_message=4, undouble_message=1, toggle_double=1.5)
 
     # The native walk; native/walk.h describes each.
     unit: float = 1
@@ -127,6 +134,7 @@ class Tactics(Struct, frozen=True):
     late_stall: float = 40_000  # for one that is over the limit on steps
     persistence: float = 0.3  # the stall grows with a line's idle excursions to this power
     keep: float = 0.78  # how much dearer than its line's best an excursion may end, and be gone on from
+    follow_share: float = 0.5  # the odds that from this excursion on, all its signals follow the deliveries
 
     # A line may begin among symmetric nets, with short excursions of its own.
     symmetric_share: float = 0.6  # of lines
@@ -220,6 +228,7 @@ _THREE_FAULTS = Tactics(
     drift_heat=1.7,
     drift_weight=1.9,
     first_stall=24_000,
+    follow_share=0,
     symmetric_share=0.8,
     symmetric_heat=0.45,
     symmetric_weight=0.52,
@@ -263,6 +272,7 @@ _NO_LIARS = Tactics(
     stall=23_000,
     least_stall=0.21,
     late_stall=12_000,
+    follow_share=0,
     symmetric_share=0.95,
     cycle_odds=0.7,
     cycle_share=0.8,
@@ -319,6 +329,15 @@ _PATIENT = Tactics(
 """For the nets that have no symmetry, which long plain descents find sooner."""
 
 
+_FOLLOWING = {"drift": 6_000, "stall": 10_000, "kick": 8}
+
+
+def for_following(tactics: Tactics) -> Tactics:
+    """Signals that follow the deliveries need few relays of their own, so a bonus would only be farmed."""
+    values = replace(tactics.values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
+    return replace(tactics, values=values, **_FOLLOWING)
+
+
 def tactics_for(models: Sequence[Model]) -> Tactics:
     if not any(model.liars for model in models):
         return _NO_LIARS
@@ -341,10 +360,13 @@ _BREVITY = {
     "inputs": 0.1,
     "own_inputs": 0.15,
     "doubled_links": 0.1,
+    "doubling_terms": 0.4,
+    "further_doubled": 0.4,
+    "follows": 0.3,
 }
 SHORTENING = Tactics(
     Values(**_NO_VALUES | _BREVITY),
-    Odds(swap_message=2, drop_term=3),
+    Odds(swap_message=2, drop_term=3, toggle_relay=2, toggle_double=1),
     heat=0.03,
     weight=5,
     calm=0,

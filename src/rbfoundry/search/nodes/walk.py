@@ -211,6 +211,14 @@ class Walk:
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
 
+    def follow_deliveries(self, tactics: Tactics) -> None:
+        """From the next start, a node that delivers also relays all its signals, and `tactics` prices gates.
+
+        Against liars alone this keeps a right net right, since every correct node is then bound to deliver.
+        """
+        self._tactics.all_follow = True
+        self._tactics.gate_value = astuple(tactics.values)[: lib.GATE_TRAITS]
+
     def prove(self) -> None:
         """Begins a full proof of the net, which the next run carries on."""
         lib.walk_prove(self._walk)
@@ -271,9 +279,9 @@ def _written(group: Group, net: Net) -> Any:
         room = range(node * stride + (node == 0), (node + 1) * stride - 1) if node < group.core else ()
         places.update(zip(signals, room, strict=False))
         places[delivery(node)] = (node + 1) * stride - 1
-    net = group.layout.within_links(net) if group.layout else net
+    net = group.layout.within_links(net.undoubled()) if group.layout else net
     fitting = {
-        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: group.terms]
+        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: lib.TERMS]
         for slot, gate in net.gates.items()
         if slot in places
     }
@@ -282,7 +290,7 @@ def _written(group: Group, net: Net) -> Any:
     gates = ffi.new("Gate[]", lib.SLOTS)
     for slot, gate in alive.gates.items():
         terms = [
-            ([q.signals for q in term.quorums], [q.least for q in term.quorums], term.relay)
+            ([*(q.signals for q in term.quorums), term.doubled][:2], [q.least for q in term.quorums], term.relay)
             for term in renumbered(gate, places.get)
         ]
         gates[places[slot]] = terms, len(terms), gate[0].lock
@@ -297,17 +305,21 @@ def _read(group: Group, gates: Any) -> Net:
         return delivery(node) if offset == stride - 1 else node * WIDTH + offset
 
     def term_of(lock: int, native: Any) -> Term:
-        tests = zip(native.count, getattr(native, "from"), strict=True)
-        quorums = (
-            Quorum(least, sum(1 << place(s) for s in slots(signals))) for least, signals in tests if least
-        )
-        return Term(tuple(quorums), native.relay, lock)
+        sets = [sum(1 << place(slot) for slot in slots(signals)) for signals in getattr(native, "from")]
+        first, second = map(Quorum, native.count, sets)
+        if second.least:
+            return Term((first, second), native.relay, lock)
+        return Term((first,), native.relay, lock, second.signals)
 
     live = (slot for slot in range(lib.SLOTS) if gates[slot].terms)
     read = {
         place(slot): tuple(map(partial(term_of, gates[slot].lock), gates[slot].term[0 : gates[slot].terms]))
         for slot in live
     }
+    for signal in (place(slot) for slot in range(lib.SLOTS) if gates[slot].follows):
+        others = {slot: slot for slot in (0, *read) if slot != signal}
+        done, lock = renumbered(read[delivery(signal // WIDTH)], others.get), read[signal][0].lock
+        read[signal] += tuple(term._replace(relay=group.liars > 0, lock=lock) for term in done)
     return Net(group.size, read).pruned()
 
 

@@ -103,10 +103,13 @@ WIDE static bool is_doomed(Walk *walk, float limit) {
         for (int value = 0; value < 2; value++)
             kept[value][net->owner[slot]] = replay->fired[value][slot],
             deliver_at(block, net, replay, slot, value);
-    judge(block, net, replay, &broken);
+    judge_with(block, net, replay, true, &broken);
     EACH_SLOT (slot, net->touched & net->deliveries)
-        for (int value = 0; value < 2; value++)
+        for (int value = 0; value < 2; value++) {
+            walk->changed[value][slot] = replay->fired[value][slot] ^ kept[value][net->owner[slot]];
+            doomed |= walk->changed[value][slot] & walk->critical[value][slot];
             replay->fired[value][slot] = kept[value][net->owner[slot]];
+        }
     doomed |= broken & ~moved[0] & ~moved[1] & ~replay->crossed;
     return weigh(walk, block, &doomed, limit) > limit;
 }
@@ -188,7 +191,7 @@ static void store(Walk *walk, int lane, const Scenario *scenario) {
     store_scenario(block, lane % LANES, &walk->net, scenario);
     block->weight[lane % LANES] = walk->net.tactics->weight, block->useful[lane % LANES] = walk->clock;
     if (lane < LANES)
-        EACH_SLOT (slot, walk->net.usable)
+        EACH_SLOT (slot, walk->net.usable | walk->net.deliveries)
             set_lane(&walk->critical[0][slot], lane, false), set_lane(&walk->critical[1][slot], lane, false);
 }
 
@@ -225,7 +228,8 @@ static void promote(Walk *walk, int lane) {
 /* A lane that the edit broke is critical to a signal if nothing else was changed in it. */
 WIDE static void blame(Walk *walk) {
     const Net *net = &walk->net;
-    Slots signals = net->touched & signals_of(net) & net->wiring_before.live;
+    Slots passed_on = net->wiring.following ? net->wiring.live : signals_of(net);
+    Slots signals = net->touched & passed_on & net->wiring_before.live;
     Lanes once = {0}, twice = {0};
     EACH_SLOT (slot, signals) {
         Lanes change = walk->changed[0][slot] | walk->changed[1][slot];

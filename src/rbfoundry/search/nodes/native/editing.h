@@ -3,13 +3,13 @@
 
 /* Those from FIRST_GATE_MOVE to LAST_GATE_MOVE start from any gate that is free to change, and the rest from
    any node. */
-enum { FIRST_GATE_MOVE = 10, LAST_GATE_MOVE = 19 };
+enum { FIRST_GATE_MOVE = 12, LAST_GATE_MOVE = 22 };
 static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
-    drop_message, add_message,  swap_message, withdraw_signal, spread_signal,      merge_signals,
-    split_signal, new_signal,   adopt_signal, copy_node,       toggle_input,       swap_input,
-    change_count, toggle_relay, new_term,     drop_term,       change_second_test, borrow_term,
-    borrow_gate,  shortcut,     detour,       change_places,   swap_nearby,        trade_messages,
-    redirect,     rely_on_site};
+    drop_message, add_message, swap_message, double_message, undouble_message, withdraw_signal,
+    spread_signal, merge_signals, split_signal, new_signal, adopt_signal, copy_node,
+    toggle_double, toggle_input, swap_input, change_count, toggle_relay, new_term,
+    drop_term, change_second_test, borrow_term, borrow_gate, shortcut, detour,
+    change_places, swap_nearby, trade_messages, redirect, rely_on_site};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node, Slots among) {
@@ -37,7 +37,8 @@ static inline void keep_symmetry(Net *net, Dice *dice) {
                 Slots from = T->from[test], was = net->before[slot].term[term].from[test];
                 T->from[test] = with_rotations(net, from & ~was) | ~with_rotations(net, ~from);
                 if (T->from[test] != from)
-                    T->count[test] += following(dice) * (how_many(T->from[test]) - how_many(from));
+                    T->count[test && T->count[1]] +=
+                        following(dice) * (how_many(T->from[test]) - how_many(from));
             }
     for (Slots waiting = edited & net->cycled; waiting;) {
         Slots place = one_slot(roll_member(dice, waiting));

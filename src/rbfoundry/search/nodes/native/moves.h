@@ -58,8 +58,10 @@ static inline bool reread(const Spot *at, uint32_t nodes, int signal, Slots out,
                     Slots old = T->from[test];
                     if (!(old >> signal & 1)) continue;
                     T->from[test] = (old & ~out) | in;
-                    if (odds > 0 && roll_chance(at->dice, odds))
-                        T->count[test] += how_many(T->from[test]) - how_many(old);
+                    if (odds == 0 || !roll_chance(at->dice, odds)) continue;
+                    bool second = test && T->count[1];
+                    T->count[second] += how_many(T->from[test]) - how_many(old);
+                    if (second && !T->count[1]) T->from[1] = 0;
                 }
         }
     return true;
@@ -124,11 +126,13 @@ static inline Slots unheard_at(const Spot *at) {
     return signals_of(at->net) & ~at->net->wiring.hears[at->node] & around(at->net, at->dice, at->node);
 }
 
+static inline bool can_drop(const Spot *at) {
+    return !at->node || how_many(heard_at(at->net, at->node)) != at->net->group.degree ||
+           at->net->own[at->node] >> at->heard & 1;
+}
+
 static bool drop_message(const Spot *at) {
-    if (at->node && how_many(heard_at(at->net, at->node)) == at->net->group.degree &&
-        !(at->net->own[at->node] >> at->heard & 1))
-        return false;
-    return reread(at, 1u << at->node, at->heard, one_slot(at->heard), 0, following(at->dice));
+    return can_drop(at) && reread(at, 1u << at->node, at->heard, one_slot(at->heard), 0, following(at->dice));
 }
 
 static bool add_message(const Spot *at) {
@@ -142,6 +146,34 @@ static bool swap_message(const Spot *at) {
     Slots kin = signals_of(net) & net->own[net->owner[at->heard]] & ~one_slot(at->heard);
     Slots choices = kin && roll_chance(at->dice, 0.3f) ? kin : unheard_at(at);
     return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
+}
+
+/* The node does without a message, and counts another that it has in its place, if need be twice. */
+static bool double_message(const Spot *at) {
+    Net *net = at->net;
+    Slots out = one_slot(at->heard), choices = at_hand(net, at->node) & ~out;
+    if (!choices || !can_drop(at)) return false;
+    int other = roll_member(at->dice, choices);
+    Slots in = one_slot(other);
+    EACH_SLOT (slot, gates_at(net, at->node))
+        EACH_TERM (T, &net->gate[slot])
+            if (!T->count[1] && T->from[0] & out && T->from[0] & in) edit_gate(net, slot), T->from[1] |= in;
+    return hear_instead(at, 1u << at->node, at->heard, other);
+}
+
+/* A further message takes the place of a signal's second vote. */
+static bool undouble_message(const Spot *at) {
+    Net *net = at->net;
+    Slots doubled = 0, unheard = unheard_at(at);
+    EACH_SLOT (slot, gates_at(net, at->node))
+        EACH_TERM (T, &net->gate[slot])
+            doubled |= doubled_in(T);
+    if (!doubled || !unheard) return false;
+    Slots out = one_slot(roll_member(at->dice, doubled)), in = one_slot(roll_member(at->dice, unheard));
+    EACH_SLOT (slot, gates_at(net, at->node))
+        EACH_TERM (T, &net->gate[slot])
+            if (doubled_in(T) & out) edit_gate(net, slot), T->from[1] ^= out, T->from[0] |= in;
+    return true;
 }
 
 /* All or half of a signal's readers drop it, or count another beside it. */
@@ -230,6 +262,15 @@ static bool copy_node(const Spot *at) {
     return true;
 }
 
+static bool toggle_double(const Spot *at) {
+    Term *T = edit_term(at);
+    if (T->count[1]) return false;
+    Slots input = one_slot(roll_member(at->dice, T->from[0]));
+    T->from[1] ^= input;
+    if (roll_coin(at->dice)) T->count[0] += T->from[1] & input ? 1 : -1;
+    return true;
+}
+
 static bool toggle_input(const Spot *at) {
     Term *T = edit_term(at);
     Slots input = one_slot(roll_member(at->dice, at_hand(at->net, at->node)));
@@ -249,6 +290,8 @@ static bool change_count(const Spot *at) {
     return edit_term(at)->count[at->test] += plus_or_minus(at->dice), true;
 }
 static bool toggle_relay(const Spot *at) {
+    if (at->net->gate[at->slot].follows && !at->net->tactics->all_follow && roll_coin(at->dice))
+        return edit_gate(at->net, at->slot)->follows = false, true;
     return edit_term(at)->relay ^= 1, true;
 }
 
@@ -270,7 +313,7 @@ static bool drop_term(const Spot *at) {
 
 static bool change_second_test(const Spot *at) {
     Term *T = edit_term(at);
-    if (T->count[1] && roll_coin(at->dice)) return T->count[at->test] = 0, true;
+    if (T->count[1] && roll_coin(at->dice)) return T->from[at->test] = T->count[at->test] = 0, true;
     draw_test(at, T, 1);
     T->count[0] -= roll_chance(at->dice, 0.3f);
     return true;

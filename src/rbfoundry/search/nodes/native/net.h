@@ -24,7 +24,10 @@ enum {
     FORWARDS,
     LEAST_COUNT,
     RELAY_COUNT,
-    EASY_DELIVERIES
+    EASY_DELIVERIES,
+    DOUBLING_TERMS,
+    FURTHER_DOUBLED,
+    FOLLOWS
 };
 
 static inline Slots one_slot(int slot) {
@@ -43,6 +46,7 @@ static inline int larger(int a, int b) {
 typedef struct {
     Slots live;              /* the gates in use */
     Slots sharing;           /* the signals whose `lock` is not 0 */
+    Slots following;         /* the signals that are relayed when their node delivers */
     Slots forced;            /* the deliveries that their nodes' messages leave no choice in */
     Slots hears[MOST_NODES]; /* a node's own signals too */
     uint8_t fan[SLOTS];      /* the other nodes that read each signal */
@@ -90,8 +94,13 @@ static inline Slots with_rotations(const Net *net, Slots set) {
     return set;
 }
 
+static inline Slots doubled_in(const Term *T) {
+    return T->count[1] ? 0 : T->from[1];
+}
+
 static inline bool term_holds(const Term *T, Slots heard) {
-    return (how_many(heard & T->from[0]) >= T->count[0]) & (how_many(heard & T->from[1]) >= T->count[1]);
+    int second = how_many(heard & T->from[1]), first = how_many(heard & T->from[0]) + second * !T->count[1];
+    return (first >= T->count[0]) & (second >= T->count[1]);
 }
 
 static inline bool gate_holds(const Gate *gate, Slots heard) {
@@ -127,7 +136,8 @@ static inline bool has_mixed_lock(const Net *net, int slot) {
 }
 
 static inline bool same_gate(const Gate *a, const Gate *b) {
-    if (a->reads != b->reads || a->terms != b->terms || a->lock != b->lock) return false;
+    if (a->reads != b->reads || a->terms != b->terms || a->lock != b->lock || a->follows != b->follows)
+        return false;
     for (const Term *T = a->term, *U = b->term; T < a->term + a->terms; T++, U++)
         if (T->from[0] != U->from[0] || T->from[1] != U->from[1] || T->count[0] != U->count[0] ||
             T->count[1] != U->count[1] || T->relay != U->relay)
@@ -135,8 +145,8 @@ static inline bool same_gate(const Gate *a, const Gate *b) {
     return true;
 }
 
-static inline bool implies_test(const Term *T, Slots from, int count) {
-    return T->count[0] - how_many(T->from[0] & ~from) >= count ||
+static inline bool implies_test(const Term *T, Slots from, Slots doubled, int count) {
+    return T->count[0] - how_many(T->from[0] & ~from) - how_many(doubled_in(T) & ~doubled) >= count ||
            T->count[1] - how_many(T->from[1] & ~from) >= count;
 }
 
@@ -151,7 +161,8 @@ static inline bool forgeable(const Net *net, int node, Slots from, int count) {
 /* Whether liars alone can meet a term of a gate at `node`. */
 static inline bool floodable(const Net *net, int node, const Term *T) {
     const Links *links = net->group.links;
-    if (!forgeable(net, node, T->from[0], T->count[0]) || !forgeable(net, node, T->from[1], T->count[1]))
+    int needed = T->count[0] - how_many(doubled_in(T) & ~net->own[node]);
+    if (!forgeable(net, node, T->from[0], needed) || !forgeable(net, node, T->from[1], T->count[1]))
         return false;
     for (int index = 0; links && index < links->liar_set_count; index++)
         if (term_holds(T, links->liar_sets[index] & ~net->own[node])) return true;
@@ -166,6 +177,12 @@ static inline Slots within_reach(const Net *net, int node) {
 /* Drops a test that asks nothing or that the other implies. False if the term is empty or can never hold. */
 static inline bool normalize_term(Term *T, Slots allowed) {
     T->from[0] &= allowed, T->from[1] &= allowed;
+    if (!T->count[1]) {
+        T->from[1] &= T->count[0] > 1 ? T->from[0] : 0;
+        if (T->from[1] == T->from[0]) T->from[1] = 0, T->count[0] = (T->count[0] + 1) / 2;
+        int votes = how_many(T->from[0]) + how_many(T->from[1]);
+        return T->count[0] > 0 && T->count[0] <= smaller(MOST_COUNT, votes);
+    }
     if (T->count[0] <= 0 || T->count[1] - how_many(T->from[1] & ~T->from[0]) >= T->count[0])
         T->from[0] = T->from[1], T->count[0] = T->count[1], T->count[1] = 0;
     if (T->count[1] <= 0 || T->count[0] - how_many(T->from[0] & ~T->from[1]) >= T->count[1])
@@ -192,19 +209,23 @@ static inline float worth_of(const Net *net, int slot) {
     const Gate *gate = &net->gate[slot];
     const float *value = net->tactics->gate_value;
     int seconds = 0, inputs = 0, relays = 0, least = MOST_COUNT, least_relay = MOST_COUNT;
+    int doubling = 0, doubled = 0;
     EACH_TERM (T, gate) {
         int count = T->count[0] + T->count[1];
         seconds += T->count[1] > 0, inputs += how_many(T->from[0]) + how_many(T->from[1]), relays += T->relay;
+        doubling += doubled_in(T) != 0, doubled += how_many(doubled_in(T));
         least = smaller(least, count), least_relay = T->relay ? smaller(least_relay, count) : least_relay;
     }
     float worth = value[SECOND_TESTS] * seconds + value[INPUTS] * inputs / 5 +
                   value[OWN_INPUTS] * how_many(gate->reads & net->own[net->owner[slot]]);
+    worth += value[DOUBLING_TERMS] * doubling + value[FURTHER_DOUBLED] * (doubled - doubling);
     if (net->deliveries >> slot & 1 && value[EASY_DELIVERIES])
         worth += value[EASY_DELIVERIES] * ease_of(net, gate);
     if (net->deliveries >> slot & 1) return worth + value[DELIVERY_TESTS] * gate->terms;
     if (relays)
         worth += value[RELAYS] + value[RELAY_COUNT] * (least_relay - net->group.liars - 1) +
                  value[relays < gate->terms ? SENDS_AND_RELAYS : ONLY_RELAYS];
+    worth += value[FOLLOWS] * gate->follows;
     return worth + value[TESTS] * gate->terms + value[LEAST_COUNT] * least +
            value[PURE_ECHO] * (gate->reads == BROADCAST) +
            value[FORWARDS] * (least == 1 && !(gate->reads & BROADCAST));
@@ -223,11 +244,15 @@ static inline void normalize(Net *net, int slot) {
             T->relay = may_relay && !floodable(net, node, T);
     for (Term *T = gate->term + gate->terms; T-- > gate->term;)
         EACH_TERM (U, gate) {
-            if (U == T || U->relay < T->relay || !implies_test(T, U->from[0], U->count[0])) continue;
-            if (U->count[1] && !implies_test(T, U->from[1], U->count[1])) continue;
+            if (U == T || U->relay < T->relay) continue;
+            if (!implies_test(T, U->from[0], doubled_in(U), U->count[0])) continue;
+            if (U->count[1] && !implies_test(T, U->from[1], 0, U->count[1])) continue;
             *T = gate->term[--gate->terms];
             break;
         }
+    bool may_follow = node && gate->terms && !(net->deliveries >> slot & 1);
+    gate->follows = may_follow && (gate->follows || net->tactics->all_follow);
+    net->wiring.following = (net->wiring.following & ~one_slot(slot)) | (Slots)gate->follows << slot;
     gate->reads = 0, gate->lock *= may_relay && gate->terms;
     net->wiring.sharing = (net->wiring.sharing & ~one_slot(slot)) | (Slots)(gate->lock > 0) << slot;
     EACH_TERM (T, gate)

@@ -108,16 +108,17 @@ static Scenario scenario_in(const Block *block, int lane, const Net *net) {
 
 /* Keeps in `holds` the lanes in which `count` of `from` arrive. With no `helps`, all that is sent arrives.
    Each lane has a counter of four bits, which starts at 16 - count and so overflows at count. */
-static inline void count_arrivals(Lanes *holds, int count, Slots from, const Lanes *fired,
+static inline void count_arrivals(Lanes *holds, int count, Slots from, Slots doubled, const Lanes *fired,
                                   const Lanes *helps) {
     Lanes bit[4], overflow = {0};
     for (int place = 0; place < 4; place++)
         bit[place] = overflow - (uint64_t)(-count >> place & 1);
-    EACH_SLOT (slot, from) {
-        Lanes one = helps ? fired[slot] & helps[slot] : fired[slot], two = one & bit[0],
-              eight = two & bit[1] & bit[2];
-        overflow |= eight & bit[3], bit[3] |= eight, bit[2] ^= two & bit[1], bit[1] ^= two, bit[0] ^= one;
-    }
+    for (; from; from = doubled, doubled = 0)
+        EACH_SLOT (slot, from) {
+            Lanes one = helps ? fired[slot] & helps[slot] : fired[slot], two = one & bit[0],
+                  eight = two & bit[1] & bit[2];
+            overflow |= eight & bit[3], bit[3] |= eight, bit[2] ^= two & bit[1], bit[1] ^= two, bit[0] ^= one;
+        }
     *holds &= overflow;
 }
 
@@ -127,8 +128,8 @@ static inline void fire(const Gate *gate, const Lanes *fired, const Lanes *helps
     *any = *relayed = (Lanes){0};
     EACH_TERM (T, gate) {
         Lanes holds = ~(Lanes){0};
-        count_arrivals(&holds, T->count[0], T->from[0], fired, helps);
-        if (T->count[1]) count_arrivals(&holds, T->count[1], T->from[1], fired, helps);
+        count_arrivals(&holds, T->count[0], T->from[0], doubled_in(T), fired, helps);
+        if (T->count[1]) count_arrivals(&holds, T->count[1], T->from[1], 0, fired, helps);
         *any |= holds, *relayed |= holds & -(uint64_t)T->relay;
     }
 }
@@ -199,8 +200,48 @@ static inline void replay_block(const Block *block, const Net *net, const uint8_
     replay->crossed = over_zero & over_one;
 }
 
-/* The lanes whose deliveries break a property. */
-static inline void judge(const Block *block, const Net *net, const Replay *replay, Lanes *broken) {
+/* Carries value 0 on from the replay, as the nodes that have delivered relay it. Value 1 need not be: once
+   it is delivered, a delivery of 0 breaks a property without any such relay. */
+static inline void follow_deliveries(const Block *block, const Net *net, const Replay *replay, Lanes open,
+                                     Lanes *zero, Lanes *starved) {
+    Lanes fired[SLOTS];
+    EACH_SLOT (slot, net->wiring.live)
+        fired[slot] = replay->fired[0][slot];
+    Slots news = 0;
+    EACH_SLOT (slot, net->wiring.following) {
+        Lanes fresh = fired[delivery_of(net, net->owner[slot])] & ~fired[slot] & open;
+        fired[slot] |= fresh, news |= (Slots)any_lane(&fresh) << slot;
+    }
+    while (news) {
+        *starved = (Lanes){0};
+        for (int node = 0; node < net->group.size; node++) {
+            int delivery = delivery_of(net, node);
+            Slots unseen = news;
+            Lanes any, relayed;
+            news &= ~net->own[node];
+            if (net->wiring.hears[node] & unseen) {
+                fire(&net->gate[delivery], fired, block->helps[node], &fired[delivery], &relayed);
+                EACH_SLOT (slot, signals_of(net) & net->own[node] & ~BROADCAST) {
+                    Lanes sent = fired[delivery] & -(uint64_t)net->gate[slot].follows;
+                    if (net->gate[slot].reads & unseen) {
+                        fire(&net->gate[slot], fired, block->helps[node], &any, &relayed);
+                        sent |= relayed | (any & ~by_lock(net, replay->lost, slot));
+                    }
+                    sent &= ~fired[slot] & open;
+                    fired[slot] |= sent, news |= (Slots)any_lane(&sent) << slot;
+                }
+            }
+            *zero |= fired[delivery] & block->counted[node], *starved |= ~fired[delivery] & block->correct[node];
+        }
+        open &= *starved;
+        if (!any_lane(&open)) break;
+    }
+}
+
+/* The lanes whose deliveries break a property. A `hasty` judge assumes that following signals would leave
+   no node starved. */
+static inline void judge_with(const Block *block, const Net *net, const Replay *replay, bool hasty,
+                              Lanes *broken) {
     Lanes zero = {0}, one = {0}, starved = {0};
     for (int node = 0; node < net->group.size; node++) {
         int slot = delivery_of(net, node);
@@ -208,7 +249,15 @@ static inline void judge(const Block *block, const Net *net, const Replay *repla
             one |= replay->fired[1][slot] & block->counted[node];
         starved |= ~replay->fired[0][slot] & block->correct[node];
     }
+    if (net->wiring.following && hasty)
+        starved = (Lanes){0};
+    else if (net->wiring.following)
+        follow_deliveries(block, net, replay, starved & block->used, &zero, &starved);
     *broken = block->used & ((one & (zero | ~block->liar[0])) | (starved & (zero | block->honest)));
+}
+
+static inline void judge(const Block *block, const Net *net, const Replay *replay, Lanes *broken) {
+    judge_with(block, net, replay, false, broken);
 }
 
 /* A relay takes an empty lock, so it must wait while that is meant for the other value. Clears the lanes of
@@ -248,10 +297,17 @@ static inline int count_late(const Block *block, const Net *net, const uint8_t *
     for (const uint8_t *slot = order; *slot; slot++)
         fired[*slot] = (Lanes){0};
     rounds[0][0] = rounds[1][0] = ~(Lanes){0};
-    for (int round = 1; round < steps; fired = rounds[round++ % 2])
+    for (int round = 1; round < steps; fired = rounds[round++ % 2]) {
         for (const uint8_t *slot = order; *slot; slot++)
             fire(&net->gate[*slot], fired, block->helps[net->owner[*slot]], &rounds[round % 2][*slot],
                  &unused);
+        EACH_SLOT (first, round > 1 ? one_of_each(net, net->wiring.following) : 0) {
+            int node = net->owner[first];
+            fire(&net->gate[delivery_of(net, node)], fired, block->helps[node], &any, &unused);
+            EACH_SLOT (slot, net->wiring.following & net->own[node])
+                rounds[round % 2][slot] |= any;
+        }
+    }
     for (int node = 0; node < net->group.size; node++) {
         fire(&net->gate[delivery_of(net, node)], fired, block->helps[node], &any, &unused);
         Lanes waiting = ~any & block->correct[node] & block->honest;

@@ -30,9 +30,12 @@ typedef struct {
 
 static inline void index_readers(Refuter *r) {
     memset(r->readers, 0, sizeof r->readers);
-    EACH_SLOT (slot, signals_of(r->net))
-        EACH_SLOT (signal, r->net->gate[slot].reads)
+    const Net *net = r->net;
+    EACH_SLOT (slot, signals_of(net)) {
+        const Gate *gate = &net->gate[slot], *delivery = &net->gate[delivery_of(net, net->owner[slot])];
+        EACH_SLOT (signal, gate->reads | (gate->follows ? delivery->reads : 0))
             r->readers[signal] |= one_slot(slot);
+    }
 }
 
 static inline int holding(const Gate *gate, Slots heard) {
@@ -40,6 +43,13 @@ static inline int holding(const Gate *gate, Slots heard) {
     EACH_TERM (T, gate)
         ways |= term_holds(T, heard) << T->relay;
     return ways;
+}
+
+/* The ways in which a signal is sent with value 0. */
+static inline int sending(const Net *net, int slot, Slots heard) {
+    const Gate *gate = &net->gate[slot];
+    bool follows = gate->follows && gate_holds(&net->gate[delivery_of(net, net->owner[slot])], heard);
+    return holding(gate, heard) | follows * BY_RELAY;
 }
 
 static inline int ways_in(const Slots sets[2], int slot) {
@@ -55,13 +65,14 @@ static inline Slots delivered_by(const Net *net, Slots judged, Slots sent, const
 }
 
 /* Closes `sent` under all rules but the barred ones. Only `pending` gates may hold at first. */
-static inline Slots close_run(const Refuter *r, Slots sent, Slots pending, const Slots *helps, Slots no_send,
-                              Slots no_relay) {
+static inline Slots close_run(const Refuter *r, int value, Slots sent, Slots pending, const Slots *helps,
+                              Slots no_send, Slots no_relay) {
     const Slots barred[2] = {no_send, no_relay};
     for (Slots later = 0; pending &= ~sent; pending = later, later = 0)
         for (; pending; pending &= pending - 1) {
             int slot = __builtin_ctzll(pending);
-            int ways = holding(&r->net->gate[slot], helps ? sent & helps[r->net->owner[slot]] : sent);
+            Slots heard = helps ? sent & helps[r->net->owner[slot]] : sent;
+            int ways = value ? holding(&r->net->gate[slot], heard) : sending(r->net, slot, heard);
             Slots fires = -(Slots)((ways & ~ways_in(barred, slot)) > 0);
             sent |= one_slot(slot) & fires, later |= r->readers[slot] & fires & ~pending;
         }
@@ -71,7 +82,7 @@ static inline Slots close_run(const Refuter *r, Slots sent, Slots pending, const
 /* Works out what value 1 can do. Returns the locks that it has lost since the last call. */
 static inline Slots forge(const Refuter *r, Branch *branch) {
     Slots before = branch->contested, kept = with_lock_mates(r->net, branch->promised[0]);
-    Slots sent = close_run(r, r->placement.liars, before | (before ? kept : 0), NULL, kept, 0);
+    Slots sent = close_run(r, 1, r->placement.liars, before | (before ? kept : 0), NULL, kept, 0);
     branch->contested = with_lock_mates(r->net, sent) & ~kept;
     branch->forged = branch->forged && delivered_by(r->net, r->counted, sent, NULL);
     return before & ~branch->contested;
@@ -81,9 +92,9 @@ static inline Slots forge(const Refuter *r, Branch *branch) {
 static inline bool raise_least(const Refuter *r, Branch *branch, Slots pending) {
     const Net *net = r->net;
     Slots before = branch->least, forbidden[2] = {branch->never[0] & ~branch->contested, branch->never[1]};
-    branch->least = close_run(r, before, pending, r->sure, branch->contested, 0);
+    branch->least = close_run(r, 0, before, pending, r->sure, branch->contested, 0);
     EACH_SLOT (slot, branch->least & ~before & (forbidden[0] | forbidden[1]))
-        if (holding(&net->gate[slot], branch->least & r->sure[net->owner[slot]]) & ways_in(forbidden, slot))
+        if (sending(net, slot, branch->least & r->sure[net->owner[slot]]) & ways_in(forbidden, slot))
             return false;
     EACH_SLOT (slot, branch->starved) {
         if (!gate_holds(&net->gate[slot], branch->least & r->correct)) return true;
@@ -94,7 +105,7 @@ static inline bool raise_least(const Refuter *r, Branch *branch, Slots pending) 
 
 /* After a gate is ruled out. */
 static inline bool lower_most(const Refuter *r, Branch *branch) {
-    branch->most = close_run(r, branch->least, branch->most, NULL, branch->never[0], branch->never[1]);
+    branch->most = close_run(r, 0, branch->least, branch->most, NULL, branch->never[0], branch->never[1]);
     EACH_SLOT (slot, r->counted & r->net->deliveries)
         if (gate_holds(&r->net->gate[slot], branch->most)) return true;
     return false;
@@ -111,7 +122,7 @@ static inline bool choose_help(Refuter *r, const Branch *branch, int node, int d
         Slots heard = (branch->least & r->correct) | help;
         bool fits = deliveries >> gate_holds(&net->gate[delivery_of(net, node)], heard) & 1;
         EACH_SLOT (slot, fits ? gates_at(net, node) & ~net->deliveries : 0) {
-            int ways = holding(&net->gate[slot], heard);
+            int ways = sending(net, slot, heard);
             fits &= !(ways & ways_in(forbidden, slot)) && !(ways_in(branch->promised, slot) & ~ways);
         }
         /* Supersets come first, and more help makes it likelier that the run can start at all. */
@@ -131,9 +142,9 @@ static bool has_order(const Refuter *r, const Branch *branch, const Slots *helps
     if (!(waiting & kept) || !(waiting & branch->contested)) return true;
     Slots one = r->placement.liars, zero = BROADCAST | one;
     for (Slots before = 0; zero != before;) {
-        one = close_run(r, one, signals, NULL, kept, waiting & kept & ~with_lock_mates(net, zero));
+        one = close_run(r, 1, one, signals, NULL, kept, waiting & kept & ~with_lock_mates(net, zero));
         before = zero;
-        zero = close_run(r, zero, signals, helps, branch->contested,
+        zero = close_run(r, 0, zero, signals, helps, branch->contested,
                          waiting & branch->contested & ~with_lock_mates(net, one));
     }
     return zero == sent;
@@ -169,7 +180,7 @@ static bool conclude(Refuter *r, const Branch *branch) {
             helps[node] = r->sure[node] | help | (generous ? ~offered : 0);
         }
         Slots sent =
-            close_run(r, BROADCAST | r->placement.liars, signals_of(net), helps, branch->contested, 0);
+            close_run(r, 0, BROADCAST | r->placement.liars, signals_of(net), helps, branch->contested, 0);
         Slots done = delivered_by(net, r->counted, sent, helps);
         bool broken = done && (branch->forged || r->correct & net->deliveries & ~done);
         if (broken && has_order(r, branch, helps, sent)) return true;
@@ -182,7 +193,7 @@ static bool explore(Refuter *r, const Branch *branch) {
     int slot, ways = 0;
     for (const uint8_t *next = r->order; !ways && (slot = *next); next++)
         if ((branch->most & ~branch->least) >> slot & 1)
-            ways = holding(&r->net->gate[slot], branch->least) & ~ways_in(branch->never, slot);
+            ways = sending(r->net, slot, branch->least) & ~ways_in(branch->never, slot);
     if (!ways) return conclude(r, branch);
 
     Slots gate = one_slot(slot);
@@ -216,7 +227,7 @@ static inline int count_steps(const Refuter *r) {
     for (; waiting &= ~delivered_by(r->net, waiting, sent, NULL); steps++) {
         Slots arrived = sent;
         EACH_SLOT (slot, signals_of(r->net) & r->correct & ~sent)
-            sent |= (Slots)gate_holds(&r->net->gate[slot], arrived) << slot;
+            sent |= (Slots)(sending(r->net, slot, arrived) > 0) << slot;
     }
     return steps;
 }

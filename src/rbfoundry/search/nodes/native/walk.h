@@ -4,11 +4,12 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 26, GATE_TRAITS = 13, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
-/* One or two tests, "count of these signals". A second count of 0 means that there is one. */
+/* One or two tests, "count of these signals". A second count of 0 means that there is one, and the second set
+   then holds those of its signals that are doubled: they count twice. */
 typedef struct {
     uint64_t from[2];
     int8_t count[2];
@@ -19,7 +20,9 @@ typedef struct {
    unless others of its node have the same `lock` and that is not 0. No node may read two that share one. */
 typedef struct {
     Term term[TERMS];
-    int16_t terms, lock;
+    int16_t lock;
+    int8_t terms;
+    bool follows; /* a signal that is also relayed when its node delivers */
     float worth;
     uint64_t reads;
 } Gate;
@@ -86,6 +89,7 @@ typedef struct {
     float focus;       /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
+    bool all_follow;   /* otherwise a signal can only cease to follow */
     float gate_value[GATE_TRAITS];
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
