@@ -6,7 +6,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.core.model import Model
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Net, Quorum, Term, delivery

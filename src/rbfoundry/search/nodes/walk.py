@@ -290,7 +290,11 @@ def _written(group: Group, net: Net) -> Any:
     gates = ffi.new("Gate[]", lib.SLOTS)
     for slot, gate in alive.gates.items():
         terms = [
-            ([*(q.signals for q in term.quorums), term.doubled][:2], [q.least for q in term.quorums], term.relay)
+            (
+                [*(q.signals for q in term.quorums), term.doubled][:2],
+                [q.least for q in term.quorums],
+                term.relay,
+            )
             for term in renumbered(gate, places.get)
         ]
         gates[places[slot]] = terms, len(terms), gate[0].lock
