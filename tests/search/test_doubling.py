@@ -4,12 +4,11 @@ from itertools import product
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
 from rbfoundry.search.nodes.export import to_protocol
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Net, Quorum, Term, delivery
-from rbfoundry.search.nodes.tactics import Tactics, Values, for_following
+from rbfoundry.search.nodes.tactics import Tactics, Values
 from rbfoundry.search.nodes.walk import Group, Walk
 from tests.search.support import goal_for
 from tests.search.test_nets import STARTS, proved_by, two_rounds, verdicts
@@ -38,8 +37,7 @@ def test_a_doubled_signal_is_found_again_in_the_text():
 
 def started(n, faults, counts, following):
     walk = Walk(Group(goal_for(n, faults, 0).models, n), DOUBLING, None, 1)
-    if following:
-        walk.follow_deliveries(for_following(DOUBLING))
+    walk.roam(DOUBLING, following=following)
     assert walk.start(two_rounds(n, counts))
     return walk
 
@@ -59,8 +57,8 @@ def test_what_such_a_walk_proves_the_checker_verifies(n, faults, counts, followi
 
 def test_following_keeps_a_net_right_against_liars():
     for one in proved_by(started(*STARTS[0], following=False), 100)[::5]:
-        walk = Walk(one.group, replace(DOUBLING, heat=0), None, 2)
-        walk.follow_deliveries(DOUBLING)
+        walk = Walk(one.group, DOUBLING, None, 2)
+        walk.roam(DOUBLING, following=True)
         walk.resume(one)
         walk.prove()
         while not (walk.progress.proofs or walk.progress.refutations):

@@ -139,10 +139,12 @@ def _folded(gate: Gate, doubling: bool) -> Gate:
 
 
 def _doublings(quorums: tuple[Quorum, ...]) -> list[Term]:
-    """Each way to add them up into one, with the signals of one of them doubled."""
-    least, signals = sum(q.least for q in quorums), reduce(or_, (q.signals for q in quorums))
+    """Ways to make one of them, whether they are apart or nested, with the signals of one doubled."""
+    signals, counts = reduce(or_, (q.signals for q in quorums)), [q.least for q in quorums]
     return [
-        Term((Quorum(least + q.least, signals),), doubled=q.signals) for q in quorums if q.signals != signals
+        Term((Quorum(least + q.least, signals),), doubled=q.signals)
+        for q, least in product(quorums, (sum(counts), max(counts)))
+        if q.signals != signals
     ]
 
 

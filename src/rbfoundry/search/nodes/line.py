@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from rbfoundry.search.nodes.tactics import Tactics, for_following
+from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import LATE, Proved, Symmetry, Walk
 
 SLICE = 4000
@@ -27,19 +27,17 @@ class Line:
         self.best: Proved | None = None  # within the limit on steps
         self.bar = LATE  # the fewest messages of any line with this limit
         self.ceiling = LATE  # the most messages that an answer could have, and be news
-        self.idle = 0  # excursions since it last gained
         self.dropped = False  # the checker has failed one of its nets, or too many of its nodes send
+
+    def drop(self) -> None:
+        self.dropped = True
 
     def excursion(self) -> Slices:
         """A line's first excursion starts with a descent, and may find nothing."""
-        if self.best and self._random.random() < self._tactics.follow_share:
-            self._tactics = for_following(self._tactics)
-            self.walk.follow_deliveries(self._tactics)
         tactics = self._tactics
-        self.idle += 1
         if self.best:
             yield from self._drift(self.best, tactics.keep, tactics.kick, tactics.drift)
-            yield from self._descend(tactics.stall * self.idle**tactics.persistence)
+            yield from self._descend(tactics.stall)
         elif self._symmetry.cycles:
             yield from self._search_symmetric()
         else:
@@ -101,9 +99,7 @@ class Line:
         self.walk.run(SLICE, self.ceiling)
         found = self.walk.take_cheapest()
         for proved in filter(self._is_timely, found):
-            if self.best is None or proved.messages < self.best.messages:
-                self.best, self.idle = proved, 0
-            elif proved.messages == self.best.messages and proved.fits >= self.best.fits:
+            if not self.best or (proved.messages, -proved.fits) <= (self.best.messages, -self.best.fits):
                 self.best = proved
             if proved.fits:
                 self.ceiling = min(self.ceiling, LATE if proved.brief else proved.messages - 1)

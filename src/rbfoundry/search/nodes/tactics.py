@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from rbfoundry.core.model import Model
 
+_NEVER = 1 << 30
+
 
 class Values(Struct, frozen=True):
     """The messages that each trait adds to a net's price. `degree` is the fewest that a node can hear."""
@@ -31,7 +33,7 @@ class Values(Struct, frozen=True):
     relay_count: float = 0.24
     easy_deliveries: float = 0  # for each doubling of the odds that half of the signals fire it
     doubling_terms: float = 0  # a term in which a signal counts twice
-    further_doubled: float = 0.1  # each further signal that does
+    further_doubled: float = 0.15  # each further signal that does
     follows: float = 0  # a signal that is relayed when its node delivers
     # Of a signal, by its readers.
     broadcast_readers: float = -0.34
@@ -132,9 +134,7 @@ class Tactics(Struct, frozen=True):
     hope: float = 0.12  # a descent that is this share above the best has 1/e of the stall
     least_stall: float = 0.3  # but no less than this share
     late_stall: float = 40_000  # for one that is over the limit on steps
-    persistence: float = 0.3  # the stall grows with a line's idle excursions to this power
     keep: float = 0.78  # how much dearer than its line's best an excursion may end, and be gone on from
-    follow_share: float = 0.5  # the odds that from this excursion on, all its signals follow the deliveries
 
     # A line may begin among symmetric nets, with short excursions of its own.
     symmetric_share: float = 0.6  # of lines
@@ -163,15 +163,19 @@ class Tactics(Struct, frozen=True):
     spare_for_liars: float = 2  # the most nodes in a core, beyond the fewest, for each liar
     spare_for_crashes: float = 0.35  # and for each other fault
 
-    # The choice of a line, and of a new line's start.
+    # New lines, and the archive that takes over from them.
     trial: float = 48_000  # that a new line is given
     fresh_share: float = 0.42  # of the work, for such trials
-    tolerance: float = 1.3  # a line that is this much dearer than the best gets 1/e as many excursions
-    shared_idleness: float = 0.19  # what an excursion of another line of the same cost counts for
+    visit: float = 8_000  # to an entry
+    visit_heat: float = 0.35
+    tolerance: float = 1  # an entry that is this much dearer than the cheapest is drawn 1/e as often
+    novelty: float = 1  # its odds fall with its visits to this power
+    renewal: float = 0.3  # how much higher a net's price may be than that of the like one which it replaces
+    follow_share: float = 0.85  # of lineages, whose signals are all relayed when their nodes deliver
 
     # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.
     reuse: float = 0.7  # the first odds of another line's best, at a new size or limit
-    seeded: float = 1  # and of the ledger's, against 1 for each kind of start from the role search
+    seeded: float = 1  # and of the ledger's, against 1 for each kind of start from a scout
     start_tolerance: float = 2
     layer_odds: float = 0.8  # for each signal that a node has
     large_odds: float = 1  # for a group that is not one of the two smallest
@@ -179,16 +183,6 @@ class Tactics(Struct, frozen=True):
     outsize_scout_odds: float = 0.05
     late_odds: float = 0.5  # for each step over the limit, which the walk has to repair
     scout_spare: float = 1.1  # the odds that the scout climbs in a group, for each of its nodes
-
-    # Time for the role search, and for its scout, against 1 for the walks.
-    role_share: float = 0.029
-    leading_role_share: float = 0.79  # in its place, while no walk has beaten the role search
-    scout_share: float = 0.03
-    first_scout_share: float = 0.12  # in its place, until there are more than `first_starts`
-    first_starts: float = 5
-    scout_ceiling: float = 1  # the most that its candidates may cost at first, in rounds of all to all
-    role_start: float = 0.01  # seconds that each has before the first walk
-    scout_start: float = 0.01
 
 
 _THREE_FAULTS = Tactics(
@@ -212,6 +206,9 @@ _THREE_FAULTS = Tactics(
         swap_input=0.9,
         drop_term=0.94,
         borrow_gate=1.2,
+        double_message=4,
+        undouble_message=1,
+        toggle_double=1.5,
     ),
     heat=0.1,
     raise_=0.73,
@@ -228,7 +225,8 @@ _THREE_FAULTS = Tactics(
     drift_heat=1.7,
     drift_weight=1.9,
     first_stall=24_000,
-    follow_share=0,
+    follow_share=0.5,
+    visit_heat=0.3,
     symmetric_share=0.8,
     symmetric_heat=0.45,
     symmetric_weight=0.52,
@@ -246,9 +244,6 @@ _THREE_FAULTS = Tactics(
     layer_odds=0.12,
     outsize_start_odds=0.33,
     outsize_scout_odds=0.3,
-    scout_ceiling=0.45,
-    role_start=0.001,
-    scout_start=0.035,
 )
 """Or more, with a liar among them. An edit is slow and a descent long, so the walk is colder."""
 
@@ -295,11 +290,6 @@ _NO_LIARS = Tactics(
     outsize_start_odds=0.6,
     outsize_scout_odds=0.6,
     scout_spare=0.78,
-    role_share=0.098,
-    leading_role_share=0.3,
-    scout_share=0.04,
-    first_scout_share=0.06,
-    role_start=0.013,
 )
 """A line reaches its end quickly, so many short ones do better than a few long ones."""
 
@@ -324,18 +314,18 @@ _PATIENT = Tactics(
     tight_odds=0.3,
     fresh_share=0.49,
     layer_odds=1,
-    scout_ceiling=1.5,
 )
 """For the nets that have no symmetry, which long plain descents find sooner."""
 
 
-_FOLLOWING = {"drift": 6_000, "stall": 10_000, "kick": 8}
-
-
-def for_following(tactics: Tactics) -> Tactics:
-    """Signals that follow the deliveries need few relays of their own, so a bonus would only be farmed."""
-    values = replace(tactics.values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
-    return replace(tactics, values=values, **_FOLLOWING)
+def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
+    """For the archive's walks, which prove nothing unasked and never go over the limit on steps."""
+    values = tactics.values
+    if following:  # Such signals need few relays of their own, so a bonus for them would only be farmed.
+        values = replace(values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
+    return replace(
+        tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER, late_price=math.inf
+    )
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:

@@ -142,6 +142,7 @@ class Proved:
         self.group, self._copy = group, ffi.new("Proved *", native)
         self.messages: int = native.messages
         self.steps: int = native.steps
+        self.outline: int = native.outline
         self.most_sends: int = native.most_sends
         self.price: float = native.messages + native.worth
         self.fits: bool = native.senders <= group.models[0].n
@@ -211,17 +212,19 @@ class Walk:
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
 
-    def follow_deliveries(self, tactics: Tactics) -> None:
-        """From the next start, a node that delivers also relays all its signals, and `tactics` prices gates.
+    def roam(self, tactics: Tactics, *, following: bool) -> None:
+        """From the next start it has these tactics and no symmetry, and reports its `sightings`.
 
-        Against liars alone this keeps a right net right, since every correct node is then bound to deliver.
+        If `following`, a node that delivers also relays all its signals. Against liars alone that keeps a
+        right net right, since every correct node is then bound to deliver.
         """
-        self._tactics.all_follow = True
-        self._tactics.gate_value = astuple(tactics.values)[: lib.GATE_TRAITS]
+        native = _native_tactics(tactics, self.group.degree, self._tactics.steps)
+        self._tactics[0] = native[0]
+        self._tactics.sighting, self._tactics.all_follow = True, following
 
-    def prove(self) -> None:
-        """Begins a full proof of the net, which the next run carries on."""
-        lib.walk_prove(self._walk)
+    def prove(self, *, brief: bool = False) -> None:
+        """Begins a proof of the net, which the next run carries on."""
+        lib.walk_prove(self._walk, brief)
 
     @property
     def delay(self) -> int:
@@ -262,6 +265,11 @@ class Walk:
                 native.messages = 0
         return taken
 
+    def sightings(self, most: int) -> list[Proved]:
+        """Anchors of the last run with at most so many messages. They are unproved, and have no `steps`."""
+        sighted = self.progress.sightings[0 : self.progress.sighted]
+        return [Proved(self.group, native) for native in sighted if native.messages <= most]
+
     def last_refuted(self) -> Net | None:
         progress = self.progress
         return _read(self.group, progress.refuted) if progress.refutations or progress.probe_hits else None
@@ -297,7 +305,7 @@ def _written(group: Group, net: Net) -> Any:
             )
             for term in renumbered(gate, places.get)
         ]
-        gates[places[slot]] = terms, len(terms), gate[0].lock
+        gates[places[slot]] = {"term": terms, "terms": len(terms), "lock": gate[0].lock}
     return gates
 
 

@@ -19,6 +19,7 @@
 #include "link_moves.h"
 
 #include "editing.h"
+#include "outline.h"
 #include "pool.h"
 #include "refute.h"
 
@@ -78,9 +79,8 @@ static void record_proof(Walk *walk) {
     last->most_sends = 0;
     for (int node = 0; node < net->group.size; node++)
         last->most_sends = larger(last->most_sends, sends_of(net, node));
-    memcpy(last->gate, walk->net.gate, sizeof last->gate);
-    last->messages = walk->messages, last->steps = walk->steps, last->worth = shape_value(&walk->net);
-    last->senders = how_many(one_of_each(&walk->net, signals_of(&walk->net))), last->brief = walk->brief;
+    describe(net, walk->messages, last);
+    last->steps = walk->steps, last->brief = walk->brief;
     if (!cheapest->messages || last->messages < cheapest->messages ||
         (last->messages == cheapest->messages &&
          (last->brief == cheapest->brief ? last->worth <= cheapest->worth : cheapest->brief)))
@@ -180,6 +180,7 @@ static void try_anchor(Walk *walk) {
                        tactics->audit_states))
             return;
     drop_anchor(walk);
+    if (tactics->sighting && !walk->late) sight(&walk->net, walk->messages, progress);
     walk->punctual = walk->net.group.links && !walk->late;
     walk->anchored = walk->clock, walk->unprobed = false;
     walk->price = price_of(walk, walk->messages);
@@ -205,6 +206,7 @@ void walk_run(Walk *walk, int work) {
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST)
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
+    progress->sighted = 0;
     for (int64_t end = walk->clock + work; walk->clock < end;) {
         bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
         if (walk->proving != NOT_PROVING) {
@@ -244,11 +246,13 @@ int walk_delay(const Walk *walk) {
     return slowest_run(&walk->net, walk->order).delay;
 }
 
-void walk_prove(Walk *walk) {
+void walk_prove(Walk *walk, bool brief) {
     reassess(walk);
     while (is_late_after_all(walk))
         ;
+    if (brief && walk->penalty > 0) return; /* so short a search might miss what the pool knows */
     begin_proof(walk);
+    walk->brief = brief;
 }
 
 /* The group, the tactics and the progress must outlive the walk. NULL if there is no memory. */

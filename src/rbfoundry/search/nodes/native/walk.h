@@ -4,7 +4,7 @@
    Slot 0 is the origin's broadcast. Nothing names a receiver: a signal is sent to the nodes that read it. */
 
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
-enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256 };
+enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256, SIGHTINGS = 8 };
 enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
 enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
 
@@ -89,6 +89,7 @@ typedef struct {
     float focus;       /* the odds that an edit of a wrong net is near the edits that made it wrong */
     float promotion;   /* the odds that a scenario which stops an edit moves to the first block */
     int cycle, cycles; /* from node 1 on, this many runs of `cycle` nodes, whose rotation keeps the net */
+    bool sighting;     /* whether anchors are reported */
     bool all_follow;   /* otherwise a signal can only cease to follow */
     float gate_value[GATE_TRAITS];
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
@@ -101,11 +102,14 @@ typedef struct {
     Gate gate[SLOTS];
     int messages, steps, senders, most_sends;
     float worth;
-    bool brief; /* the proof */
+    bool brief;       /* the proof */
+    uint64_t outline; /* see outline.h */
 } Proved;
 
 typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
+    Proved sightings[SIGHTINGS];           /* unproved anchors of different outlines, from the last run */
+    int sighted;
     Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
     int fewest, lowest; /* the least rank in this descent of a proved net, and of an anchor; or 0 */
     bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
@@ -117,6 +121,6 @@ typedef struct Walk Walk;
 Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, uint64_t seed);
 void walk_free(Walk *walk);
 void walk_start(Walk *walk, const Gate *gates);
-void walk_prove(Walk *walk);
+void walk_prove(Walk *walk, bool brief);
 int walk_delay(const Walk *walk);
 void walk_run(Walk *walk, int work);
