@@ -39,8 +39,8 @@ def test_visits_yield_ever_cheaper_nets_that_are_right_and_within_the_limit():
     archive, finds = stocked(limit=4), []
     for _ in range(60):
         for found in archive.visit(lambda net: not finds or net.messages < finds[-1].messages):
-            finds += [net for net, _ in found]
-    assert len(finds) > 2
+            finds.extend(net for net, _ in found)
+    assert finds[-1].messages < finds[0].messages - 10
     for net in finds[-3:]:
         [verdict] = verdicts(net.net(), GROUP.models)
         assert verdict.outcome == "verified"
