@@ -142,6 +142,7 @@ class Proved:
         self.group, self._copy = group, ffi.new("Proved *", native)
         self.messages: int = native.messages
         self.steps: int = native.steps
+        self.outline: int = native.outline
         self.most_sends: int = native.most_sends
         self.price: float = native.messages + native.worth
         self.fits: bool = native.senders <= group.models[0].n
@@ -211,9 +212,19 @@ class Walk:
         native.weight = tactics.weight * length**tactics.symmetric_weight
         native.slack = round(tactics.slack * tactics.unit * length**tactics.symmetric_slack)
 
-    def prove(self) -> None:
-        """Begins a full proof of the net, which the next run carries on."""
-        lib.walk_prove(self._walk)
+    def roam(self, tactics: Tactics, *, following: bool) -> None:
+        """From the next start it has these tactics and no symmetry, and reports its `sightings`.
+
+        If `following`, a node that delivers also relays all its signals. Against liars alone that keeps a
+        right net right, since every correct node is then bound to deliver.
+        """
+        native = _native_tactics(tactics, self.group.degree, self._tactics.steps)
+        self._tactics[0] = native[0]
+        self._tactics.sighting, self._tactics.all_follow = True, following
+
+    def prove(self, *, brief: bool = False) -> None:
+        """Begins a proof of the net, which the next run carries on."""
+        lib.walk_prove(self._walk, brief)
 
     @property
     def delay(self) -> int:
@@ -254,6 +265,11 @@ class Walk:
                 native.messages = 0
         return taken
 
+    def sightings(self, most: int) -> list[Proved]:
+        """Anchors of the last run with at most so many messages. They are unproved, and have no `steps`."""
+        sighted = self.progress.sightings[0 : self.progress.sighted]
+        return [Proved(self.group, native) for native in sighted if native.messages <= most]
+
     def last_refuted(self) -> Net | None:
         progress = self.progress
         return _read(self.group, progress.refuted) if progress.refutations or progress.probe_hits else None
@@ -271,9 +287,9 @@ def _written(group: Group, net: Net) -> Any:
         room = range(node * stride + (node == 0), (node + 1) * stride - 1) if node < group.core else ()
         places.update(zip(signals, room, strict=False))
         places[delivery(node)] = (node + 1) * stride - 1
-    net = group.layout.within_links(net) if group.layout else net
+    net = group.layout.within_links(net.undoubled()) if group.layout else net
     fitting = {
-        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: group.terms]
+        slot: tuple(term for term in gate if max(term.quorums).least <= lib.MOST_COUNT)[: lib.TERMS]
         for slot, gate in net.gates.items()
         if slot in places
     }
@@ -282,10 +298,14 @@ def _written(group: Group, net: Net) -> Any:
     gates = ffi.new("Gate[]", lib.SLOTS)
     for slot, gate in alive.gates.items():
         terms = [
-            ([q.signals for q in term.quorums], [q.least for q in term.quorums], term.relay)
+            (
+                [*(q.signals for q in term.quorums), term.doubled][:2],
+                [q.least for q in term.quorums],
+                term.relay,
+            )
             for term in renumbered(gate, places.get)
         ]
-        gates[places[slot]] = terms, len(terms), gate[0].lock
+        gates[places[slot]] = {"term": terms, "terms": len(terms), "lock": gate[0].lock}
     return gates
 
 
@@ -297,17 +317,21 @@ def _read(group: Group, gates: Any) -> Net:
         return delivery(node) if offset == stride - 1 else node * WIDTH + offset
 
     def term_of(lock: int, native: Any) -> Term:
-        tests = zip(native.count, getattr(native, "from"), strict=True)
-        quorums = (
-            Quorum(least, sum(1 << place(s) for s in slots(signals))) for least, signals in tests if least
-        )
-        return Term(tuple(quorums), native.relay, lock)
+        sets = [sum(1 << place(slot) for slot in slots(signals)) for signals in getattr(native, "from")]
+        first, second = map(Quorum, native.count, sets)
+        if second.least:
+            return Term((first, second), native.relay, lock)
+        return Term((first,), native.relay, lock, second.signals)
 
     live = (slot for slot in range(lib.SLOTS) if gates[slot].terms)
     read = {
         place(slot): tuple(map(partial(term_of, gates[slot].lock), gates[slot].term[0 : gates[slot].terms]))
         for slot in live
     }
+    for signal in (place(slot) for slot in range(lib.SLOTS) if gates[slot].follows):
+        others = {slot: slot for slot in (0, *read) if slot != signal}
+        done, lock = renumbered(read[delivery(signal // WIDTH)], others.get), read[signal][0].lock
+        read[signal] += tuple(term._replace(relay=group.liars > 0, lock=lock) for term in done)
     return Net(group.size, read).pruned()
 
 
