@@ -58,6 +58,8 @@ class Candidate:
     job: PlanJob | None = None
     saved_at: int | None = None
     """The version of the catalog that shows what came of its job."""
+    computed: float = 0.0
+    """The seconds of computing that its proof has had, in the try that got furthest."""
 
 
 @dataclass(slots=True, eq=False)
@@ -70,6 +72,8 @@ class PlanWaiter(Waiter):
     installed: list[Candidate] = field(default_factory=list)
     finds_until: float | None = None
     """Once its search is over, the time of the last find that it waits for."""
+    computed: float = 0.0
+    """The seconds that proofs of unchecked finds have computed since."""
 
     @property
     def within(self) -> Limits:
@@ -93,7 +97,7 @@ class PlanSearch(Search[PlanWaiter]):
         self._prices: dict[int, int] = {}
         """By aim, the price at its last gain."""
         self._proved_at = Effort()
-        self._is_known = self._has_begun = False
+        self._is_known = self._has_begun = self._was_begun = False
 
     @property
     def title(self) -> str:
@@ -134,6 +138,7 @@ class PlanSearch(Search[PlanWaiter]):
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         self.record = current(self.record if self._is_known else state.record, generation)
+        self._was_begun |= not self._is_known and state.record.effort.cpu_seconds > 0
         self._is_known = True
 
     def doubt(self) -> None:
@@ -181,6 +186,10 @@ class PlanSearch(Search[PlanWaiter]):
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if not report.done:
+            for one in (one for one in self._candidates.values() if one.job == job and not one.checked):
+                for waiter in (waiter for waiter in self.waiters.values() if waiter.finds_until is not None):
+                    waiter.computed += max(0.0, report.computed - one.computed)
+                one.computed = max(one.computed, report.computed)
             return
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
             waiter.pricing = None
@@ -228,7 +237,7 @@ class PlanSearch(Search[PlanWaiter]):
             one
             for one in self._fitting(waiter.within)
             if one.found_at <= until and all(_rank(one) < rank(charges) for charges in proven)
-            if not (has_plan and one.job and not (one.job.local or one.checked))
+            if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(rank, proven))[0])
         ]
         since = self.record.effort - self._proved_at
         is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= timing.SAVE_CPU
@@ -250,9 +259,13 @@ class PlanSearch(Search[PlanWaiter]):
         return bool(hopeful)
 
     def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
-        """A search that waits in line is priced when its turn comes. The atlas has more to offer by then."""
+        """A search that waits in line is priced when its turn comes. The atlas has more to offer by then.
+
+        One that an earlier coordinator had begun is priced again only when it ends.
+        """
         for waiter in self.waiters.values():
-            is_due = self._has_begun or waiter.phase is Phase.PROVING or waiter.record.question.first
+            is_new = self._has_begun and not (waiter.request.inherited and self._was_begun)
+            is_due = is_new or waiter.phase is Phase.PROVING or waiter.record.question.first
             if waiter.pricing and is_due:
                 yield waiter.pricing, True
         for one in self._all_candidates() if self.waiters else ():
@@ -369,6 +382,12 @@ class PlanSearch(Search[PlanWaiter]):
 
     def _all_candidates(self) -> list[Candidate]:
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
+
+
+def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, price: int) -> bool:
+    """For a request that has a proven plan at that price."""
+    gain = 1.0 if waiter.record.question.seconds else 1 - _rank(unchecked)[0] / max(1, price)
+    return (unchecked.job is None or unchecked.job.local) and waiter.computed < stretches.for_proofs(gain)
 
 
 def _rank(candidate: Candidate) -> tuple[int, int]:

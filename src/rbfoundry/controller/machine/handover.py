@@ -54,6 +54,10 @@ class Named:
         self.vouchers = 0
         self.probes, self.probe_at = 0, math.inf
 
+    def awaits(self, peer: Peer) -> bool:
+        """Whether it has yet to be tried on that peer's word, which ends with the connection."""
+        return bool(self.vouchers & peer.bit) and not self.want.tried and self.probes <= 1
+
 
 class _Reading:
     """How far this member is in one peer's list for one lane."""
@@ -324,16 +328,13 @@ class Handovers:
         for owner, wants in by_peer.items():
             self._fetching.pursue(lane, ("handover", *owner), wants)
         if all(want.tried for wants in by_peer.values() for want in wants):
-            self._report(lane)
+            self._report(lane, bool(by_peer or paging))
         unread = False
         for link, readings in self._reading.items():
             if reading := readings.get(lane):
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
-            if lane.state.unsure:
-                lane.state.unsure = False
-                lane.changed()
 
     def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
@@ -347,10 +348,10 @@ class Handovers:
             and not (chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref))
         ]
 
-    def _report(self, lane: Lane) -> None:
+    def _report(self, lane: Lane, busy: bool) -> None:
         """Not while a batch that may bring them as ancestors is on its way to delivery."""
         context = self._context
-        if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane):
+        if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane, busy):
             return
         due = max(min(named.since for named in batches), context.quorum_since) + context.timing.overdue
         highest = max(batches, key=lambda named: named.want.ref)
@@ -383,7 +384,7 @@ class Handovers:
         if reading.rest and not reading.asked:
             its = [ref for ref, each in waiting.items() if each.first is link.peer]
             if len(its) > context.limits.heads // 2:
-                if not all(waiting[ref].want.tried or waiting[ref].probes > 1 for ref in its):
+                if any(waiting[ref].awaits(link.peer) for ref in its):
                     return True
                 for ref in its:
                     for peer in waiting.pop(ref).want.sources:
