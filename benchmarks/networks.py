@@ -159,7 +159,8 @@ def main() -> None:
 @team_options
 def known(names, save, unlimited, workers, seconds, seeds, cores) -> None:
     print(
-        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | First plans, s | Longest proof, s | Most lines | Within 5%, s |"
+        "| Network | Limit, ms | Bracha | Threshold | Best known | Prices | First plans, s |",
+        "Longest proof, s | Most lines | Within 5%, s |",
     )
     for name, problem, limits, goal in _cases(names):
         limits = Limits() if unlimited else limits

@@ -45,7 +45,10 @@ def solvable(rng):
 
 def anneal(problem, limits, rng, slices):
     layout = Layout(problem, limits.max_delay)
-    annealer, vote = Annealer(layout, limits.max_sends or 0, Cooling(), rng), finished(Voting(layout, rng).draw())
+    annealer, vote = (
+        Annealer(layout, limits.max_sends or 0, Cooling(), rng),
+        finished(Voting(layout, rng).draw()),
+    )
     start = Annealed(vote, fitted(blank(problem.n), vote.voters, layout, rng))
     return annealer, finished(annealer.run(start, slices))
 

@@ -15,7 +15,7 @@
 #endif
 
 typedef uint64_t Lanes __attribute__((vector_size(LANES / 8)));
-typedef uint64_t Wires; /* a wire is one effect that sends, at one node that does not lie */
+typedef uint64_t Wires;          /* a wire is one effect that sends, at one node that does not lie */
 typedef unsigned __int128 Extra; /* four bits for each of a node's counters: its faulty messages */
 
 #define EACH_WIRE(wire, set)                                                                                 \

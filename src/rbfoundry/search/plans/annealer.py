@@ -72,7 +72,10 @@ class Annealer:
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
-        cooled, ending = Annealed(start.vote, self._copy(progress.now), energy), round(cooling.least_ending + cooling.ending * slices)
+        cooled, ending = (
+            Annealed(start.vote, self._copy(progress.now), energy),
+            round(cooling.least_ending + cooling.ending * slices),
+        )
         is_hopeful = progress.flaws <= cooling.most_flaws and progress.price < bar() * cooling.doubt
         for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
             if done >= ending and progress.best_price <= progress.price + unit:
@@ -101,7 +104,9 @@ class Annealer:
                 for kind in kinds:
                     gates[WIDTH * node + kind] = unique
                     if kind != lib.UNIQUE:
-                        gates[WIDTH * node + kind] += yield from self._terms(first + kind, relay=False, thin=spare)
+                        gates[WIDTH * node + kind] += yield from self._terms(
+                            first + kind, relay=False, thin=spare
+                        )
         if self._layout.sure_of_itself:
             gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
         return Net(self._layout.n, gates).pruned()
@@ -142,7 +147,10 @@ class Annealer:
         """The price of a usual message from another site."""
         layout = self._layout
         far = [
-            sorted(layout.prices[node][other] for other in ranks(linked & ~layout.near[node] or linked ^ 1 << node))
+            sorted(
+                layout.prices[node][other]
+                for other in ranks(linked & ~layout.near[node] or linked ^ 1 << node)
+            )
             for node, linked in enumerate(layout.linked)
         ]
         return geometric_mean(price for prices in far for price in prices[: len(prices) // 2 + 1])
@@ -151,7 +159,11 @@ class Annealer:
         forgeries = annealed.vote.forgeries
         honest = sum(not liars & ORIGIN for liars, _ in forgeries)
         native = ffi.new("Forgery[]", forgeries)
-        return bool(lib.annealer_start(self._native, ffi.new("Wiring *", annealed.wiring), native, honest, len(forgeries)))
+        return bool(
+            lib.annealer_start(
+                self._native, ffi.new("Wiring *", annealed.wiring), native, honest, len(forgeries)
+            )
+        )
 
     def _slice(self, unit: float, heat: float, pressure: float) -> Iterator[None]:
         self._steer(unit, heat, pressure)

@@ -79,7 +79,9 @@ class Annealing:
         least = self._lineages[0].best.energy
         lineage = min(
             self._lineages,
-            key=lambda one: math.log(one.idle + 1) + (one.best.energy / least - 1) / tactics.lineage_tolerance,
+            key=lambda one: (
+                math.log(one.idle + 1) + (one.best.energy / least - 1) / tactics.lineage_tolerance
+            ),
         )
         wiring, voters = lineage.best.wiring, lineage.best.vote.voters
         if not voters or random.random() >= tactics.revote_share:

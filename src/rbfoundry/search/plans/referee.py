@@ -97,8 +97,9 @@ class PlanReferee:
     ) -> Charges | None:
         """Checks and harvests it if it is an improvement. None if it proves wrong, or cannot be served.
 
-        A plan that the checker cannot verify quickly would hold up the answer, so it is refused. Only a seed, a first
-        plan, or one under very many placements, is then handed over as oversized, and a first one bars no other.
+        A plan that the checker cannot verify quickly would hold up the answer, so it is refused. Only a
+        seed, a first plan, or one under very many placements is then handed over, as oversized. Such a
+        first plan bars no other.
         """
         problem = self._problem.ranked(ranks)
         price, _, most_sends = undelayed(protocol, problem.network)

@@ -18,7 +18,6 @@ from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.plans.voting import Voting
 
-
 _BUILD_EFFORT = 30  # about what building a start takes, in the annealer's slices
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
@@ -55,7 +54,11 @@ class PlanSearch:
     def step(self) -> None:
         """One slice of the annealer, of one walk, or of building a start."""
         tactics = self._tactics
-        share = tactics.idle_share if self._walk_leads and self._idle > tactics.patience else tactics.annealed_share
+        share = (
+            tactics.idle_share
+            if self._walk_leads and self._idle > tactics.patience
+            else tactics.annealed_share
+        )
         if share * self._owed > 0 and next(self._annealer_steps, True) is None:
             self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:

@@ -78,11 +78,13 @@ class Voting:
             order.append(min(rest, key=remoteness))
         return order
 
-    def draw(self, first: Sequence[int] = (), last: Sequence[int] = (), by_units: bool | None = None) -> Generator[None, None, Vote]:
-        """Voters of whom none can be spared: the `first` if it can, then near nodes, and only then the `last`.
+    def draw(
+        self, first: Sequence[int] = (), last: Sequence[int] = (), by_units: bool | None = None
+    ) -> Generator[None, None, Vote]:
+        """Voters of whom none can be spared: the `first` by choice, then near nodes, and then the `last`.
 
-        It yields every few milliseconds. With `by_units`, a quorum is most of the voters in most of the units,
-        if the faults allow that.
+        It yields every few milliseconds. With `by_units`, a quorum is most of the voters in most of the
+        units, if the faults allow that.
         """
         order = [*first, *(node for node in self.by_distance() if node not in (*first, *last)), *last]
         voters = next(filter(self.can_vote, accumulate((1 << node for node in order), or_)))
@@ -92,10 +94,14 @@ class Voting:
         singles = [1 << node for node in order if voters >> node & 1]
         units = list(dict.fromkeys(self._fellows[node] & voters for node in order if voters >> node & 1))
         by_units = self._random.random() < _UNITS_SHARE if by_units is None else by_units
-        by_units = by_units and sum(units) == voters and all(
-            self._minorities([unit & ~liars for unit in units]) & silent == silent
-            for liars in self._false
-            for silent in [self._silent & self._within(voters & ~liars)]
+        by_units = (
+            by_units
+            and sum(units) == voters
+            and all(
+                self._minorities([unit & ~liars for unit in units]) & silent == silent
+                for liars in self._false
+                for silent in [self._silent & self._within(voters & ~liars)]
+            )
         )
         blocs = units if by_units else singles
         losing = cache(lambda honest: self._losing([bloc & honest for bloc in blocs]))

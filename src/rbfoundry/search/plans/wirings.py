@@ -39,7 +39,9 @@ def read(net: Net, layout: Layout) -> Wiring:
     kinds = {slot: _kind(gate, gates[delivery(slot // WIDTH)]) for slot, gate in gates.items()}
 
     def inputs(gate: Gate) -> int:
-        return mask({KINDS * (slot // WIDTH) + kinds[slot] if slot >= WIDTH else 0 for slot in slots(reads(gate))})
+        return mask(
+            {KINDS * (slot // WIDTH) + kinds[slot] if slot >= WIDTH else 0 for slot in slots(reads(gate))}
+        )
 
     (heard, flipped), used = blank(net.size), [0] * KINDS * net.size
     for slot, gate in gates.items():
@@ -58,8 +60,8 @@ def read(net: Net, layout: Layout) -> Wiring:
 def fitted(wiring: Wiring, voters: int, layout: Layout, random: Random) -> Wiring:
     """With all that the annealer cannot do without.
 
-    A voter that nobody hears is told by the origin and heard by all, and each node hears as many near nodes as
-    Theorem N3 asks for. Of its own signals, a node hears only its vote.
+    A voter that nobody hears is told by the origin and heard by all, and each node hears as many near nodes
+    as Theorem N3 asks for. Of its own signals, a node hears only its vote.
     """
     unheard, heard = mask(node for node in ranks(voters) if not wiring.readers(_vote(node))), []
     for node, before in enumerate(wiring.heard):

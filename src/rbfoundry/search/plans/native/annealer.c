@@ -1,5 +1,5 @@
-/* Anneals a wiring. Its energy is its price, and the weight of the known scenarios that beat it. An exact search
-   adds scenarios as it goes, and each gains weight for as long as it wins. */
+/* Anneals a wiring. Its energy is its price, and the weight of the known scenarios that beat it. An exact
+   search adds scenarios as it goes, and each gains weight for as long as it wins. */
 
 #include <math.h>
 #include <stdbool.h>
@@ -16,7 +16,14 @@
 
 #include "flaws.h"
 
-enum { MOST_WEIGHTS = 20, BLOCKS = 6, REWEIGH_PERIOD = 8000, EVICTION_DRAWS = 8, LATE_SHARES = 16, MOST_LATENESS = 8 };
+enum {
+    MOST_WEIGHTS = 20,
+    BLOCKS = 6,
+    REWEIGH_PERIOD = 8000,
+    EVICTION_DRAWS = 8,
+    LATE_SHARES = 16,
+    MOST_LATENESS = 8
+};
 enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */
 enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
 
@@ -47,14 +54,14 @@ struct Annealer {
     Progress *progress;
     int filled, pinned; /* lanes; the first `pinned` placements with a correct origin always have one */
     int stopper;        /* the lane that stopped the edit on trial */
-    int current; /* the side of `fired` that is not for the edit on trial */
+    int current;        /* the side of `fired` that is not for the edit on trial */
     int next_placement, next_clock;
     int late, trial_late; /* as `count_excess` has them */
-    int64_t reweighed; /* the work at which that was last done */
+    int64_t reweighed;    /* the work at which that was last done */
     float late_weight, penalty;
 };
 
-#define EACH_LANE(lane, lanes)                                                                               \
+#define EACH_RUN(lane, lanes)                                                                                \
     for (int word_ = 0, lane; word_ < WORDS; word_++)                                                        \
         for (uint64_t bits_ = (lanes)[word_]; bits_ && (lane = 64 * word_ + __builtin_ctzll(bits_), 1);      \
              bits_ &= bits_ - 1)
@@ -116,11 +123,11 @@ WIDE static int count_excess(Annealer *a) {
     int shift = 31 - __builtin_clz(network->limit / LATE_SHARES | 1);
     int16_t grace = network->limit - (1 << shift) + 1;
     for (int node = 0; node < network->n; node++)
-        EACH_CLOCK (lane) {
+        EACH_TIME (lane) {
             int16_t time = delivered[node].at[lane];
             late.at[lane] += sooner(later(time - grace, 0) >> shift, MOST_LATENESS);
         }
-    EACH_CLOCK (lane)
+    EACH_TIME (lane)
         excess += late.at[lane];
     return excess;
 }
@@ -148,7 +155,7 @@ static float assess(Annealer *a, float limit) {
         Lanes *fired = pool->fired[!a->current];
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
         a->progress->replays++, a->progress->work += replay_work(a);
-        EACH_LANE (lane, pool->trial) {
+        EACH_RUN (lane, pool->trial) {
             pool->entry[lane].useful = a->progress->edits, a->stopper = (pool - a->pools) * LANES + lane;
             pool->lack[!a->current][lane] = count_lack(a, pool, fired, lane);
             if ((sum += weight_of(a, pool, !a->current, lane)) > limit) return INFINITY;
@@ -160,7 +167,7 @@ static float assess(Annealer *a, float limit) {
 static void add_up_penalty(Annealer *a) {
     a->penalty = a->late * a->late_weight, a->progress->flaws = a->late > 0;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
-        EACH_LANE (lane, pool->broken)
+        EACH_RUN (lane, pool->broken)
             a->penalty += weight_of(a, pool, a->current, lane), a->progress->flaws++;
 }
 
@@ -180,7 +187,8 @@ static void store(Annealer *a, int place, const Entry *entry, float weight, bool
     int lane = place % LANES;
     store_scenario(&pool->block, lane, a->network->n, &entry->scenario);
     pool->entry[lane] = *entry, pool->weight[lane] = weight, set_lane(&pool->broken, lane, is_broken);
-    pool->lack[a->current][lane] = lack, set_lane(&pool->unplayed, lane, true), a->progress->work += STORE_WORK;
+    pool->lack[a->current][lane] = lack, set_lane(&pool->unplayed, lane, true),
+    a->progress->work += STORE_WORK;
 }
 
 /* Of a few places below `end`, the one that has made no difference for longest. */
@@ -199,7 +207,8 @@ static void promote(Annealer *a, int place) {
     Entry entry = first->entry[idle];
     float weight = first->weight[idle];
     bool is_broken = has_lane(&first->broken, idle);
-    store(a, idle, &pool->entry[lane], pool->weight[lane], has_lane(&pool->broken, lane), pool->lack[a->current][lane]);
+    store(a, idle, &pool->entry[lane], pool->weight[lane], has_lane(&pool->broken, lane),
+          pool->lack[a->current][lane]);
     store(a, place, &entry, weight, is_broken, lack);
 }
 
@@ -208,7 +217,8 @@ static void remember(Annealer *a, int placement) {
     if (a->filled < room)
         a->filled++;
     else
-        do place = idle_place(a, a->filled);
+        do
+            place = idle_place(a, a->filled);
         while ((unsigned)(entry_at(a, place)->placement - a->network->hostile) < (unsigned)a->pinned);
     store(a, place, &(Entry){a->refuter.found, a->progress->edits, placement}, a->tactics->weight, true, 0);
     a->progress->refutations++, add_up_penalty(a);
@@ -228,7 +238,7 @@ static bool passes(Annealer *a, int placement, int states) {
 static bool audit(Annealer *a) {
     int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
-        EACH_LANE (lane, pool->broken)
+        EACH_RUN (lane, pool->broken)
             if (pool->entry[lane].placement == placement) return false;
     return !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
 }
@@ -239,13 +249,14 @@ static int time_fully(Annealer *a) {
     int delay = 0, slowest = 0;
     for (int first = 0; first < network->silent_set_count; first += CLOCKS) {
         Times silent[NODES], delivered[NODES];
-        EACH_CLOCK (lane)
+        EACH_TIME (lane)
             set_clock(network, silent, lane, first + lane);
         time_circuit(silent, &a->circuit, &a->editor.wiring, delivered);
         a->progress->work += 2 * replay_work(a);
         for (int node = 0; node < network->n; node++)
-            EACH_CLOCK (lane)
-                if (delivered[node].at[lane] > delay) delay = delivered[node].at[lane], slowest = first + lane;
+            EACH_TIME (lane)
+                if (delivered[node].at[lane] > delay)
+                    delay = delivered[node].at[lane], slowest = first + lane;
     }
     if (network->limit && delay > network->limit) {
         set_clock(network, a->silent, a->next_clock = (a->next_clock + 1) % CLOCKS, slowest);
@@ -263,7 +274,8 @@ static int prove(Annealer *a) {
     for (int index = network->hostile + a->pinned; index < network->placement_count; index++)
         if (!passes(a, index, 1)) return -1;
     for (int left = network->hostile; left--;)
-        if (!passes(a, a->next_placement = (a->next_placement + 1) % network->hostile, a->tactics->proof_states))
+        if (!passes(a, a->next_placement = (a->next_placement + 1) % network->hostile,
+                    a->tactics->proof_states))
             return -1;
     return delay;
 }
@@ -274,13 +286,15 @@ static void examine(Annealer *a) {
     prepare(&a->refuter);
     bool is_simpler = a->tactics->tidying && size_of_rules(&a->circuit.version) < progress->best_size;
     if (progress->flaws || progress->price >= progress->best_price + is_simpler) {
-        for (int left = AUDITS; a->network->hostile && left-- && audit(a);) continue;
+        for (int left = AUDITS; a->network->hostile && left-- && audit(a);)
+            continue;
         return;
     }
     int delay = prove(a);
     if (delay < 0) return;
     progress->best = progress->now, progress->best_price = progress->price;
-    progress->best_delay = delay, progress->best_sends = 0, progress->best_size = size_of_rules(&a->circuit.version);
+    progress->best_delay = delay, progress->best_sends = 0,
+    progress->best_size = size_of_rules(&a->circuit.version);
     for (int node = 0; node < a->network->n; node++)
         progress->best_sends = later(progress->best_sends, sends_of(&progress->now, node));
 }
@@ -297,7 +311,7 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
     float sum = 0;
     int place = -1;
     for (int index = 0; index < pools_in_use(a); index++)
-        EACH_LANE (lane, a->pools[index].broken) {
+        EACH_RUN (lane, a->pools[index].broken) {
             float weight = a->pools[index].weight[lane];
             if (roll_unit(&a->dice) * (sum += weight) <= weight) place = index * LANES + lane;
         }
@@ -315,8 +329,9 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
     Slots unique = sent & of_kind(UNIQUE);
     Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
     sent |= unique >> 1 | unique >> 2;
-    *flaw = (Flaw){owners(correct & ~sent & of_kind(FINAL)), owners(holding(&a->refuter, unique << 1 & counted, sent)),
-                   correct & sent, correct & ~sent};
+    *flaw =
+        (Flaw){owners(correct & ~sent & of_kind(FINAL)),
+               owners(holding(&a->refuter, unique << 1 & counted, sent)), correct & sent, correct & ~sent};
     return flaw->starved &= ~(unsigned)a->network->sure_of_itself;
 }
 
@@ -331,7 +346,8 @@ static bool try_edit(Annealer *a) {
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(roll_unit(&a->dice));
-    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight))) return false;
+    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight)))
+        return false;
     Version before = a->circuit.version;
     progress->derived++, progress->work += DERIVE_WORK;
     a->stopper = 0;
@@ -350,12 +366,15 @@ static bool try_edit(Annealer *a) {
 WIDE static void reweigh(Annealer *a) {
     const Tactics *tactics = a->tactics;
     float usual = tactics->weight, decay = tactics->decay;
-    a->late_weight += decay * (tactics->late_weight - a->late_weight) + (a->late ? tactics->late_rise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
+    a->late_weight +=
+        decay * (tactics->late_weight - a->late_weight) +
+        (a->late ? tactics->late_rise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
         for (int lane = 0; lane < LANES; lane++)
             pool->weight[lane] += decay * (usual - pool->weight[lane]);
-        EACH_LANE (lane, pool->broken)
-            pool->weight[lane] += tactics->rise + tactics->growth * fminf(pool->weight[lane], MOST_WEIGHTS * usual);
+        EACH_RUN (lane, pool->broken)
+            pool->weight[lane] +=
+                tactics->rise + tactics->growth * fminf(pool->weight[lane], MOST_WEIGHTS * usual);
     }
     add_up_penalty(a);
 }
@@ -395,7 +414,8 @@ static bool implies(const Condition *strong, const Condition *weak) {
     return true;
 }
 
-/* Keeps a stricter condition for one signal if the circuit is still right. No edit may follow, but a start. */
+/* Keeps a stricter condition for one signal if the circuit is still right. No edit may follow, but a start.
+ */
 bool annealer_narrow(Annealer *a, int slot, const Condition *condition) {
     if (slot % KINDS == UNIQUE && !implies(&rule_at(&a->circuit, slot + 1)->when, condition)) return false;
     a->circuit.version.rule_side ^= one(slot);
@@ -423,7 +443,7 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
         Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
         store(a, a->filled++, &entry, 0, false, 0), a->pinned++;
     }
-    EACH_CLOCK (lane)
+    EACH_TIME (lane)
         set_clock(network, a->silent, lane, lane);
     return a;
 }

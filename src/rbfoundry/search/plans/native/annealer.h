@@ -1,7 +1,8 @@
 /* What Python sees of the annealer over wirings. cffi reads this file, so it has no directives.
 
    A wiring says only who hears which signal. Node i owns slots 4i to 4i+3, one for each kind of signal, and
-   slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears. */
+   slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears.
+ */
 
 enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 15, TABLE_WORDS = 512, FORGERY_WORDS = 128 };
 enum { NEVER = 16000 }; /* ticks, as for the walk */
@@ -45,16 +46,16 @@ typedef struct {
 
 /* Heat and weights are prices. It may change between calls. */
 typedef struct {
-    uint8_t edits[ODDS_TABLE]; /* an edit is drawn evenly from this table */
-    float heat, again;         /* again: the odds of one more edit */
+    uint8_t edits[ODDS_TABLE];        /* an edit is drawn evenly from this table */
+    float heat, again;                /* again: the odds of one more edit */
     float toll, flip_toll, step_toll; /* for each message, each exception, and each step of a rule */
-    float weight, rise; /* of a scenario: at first, and more for each period in which it wins */
-    float late_weight, late_rise; /* the same for each part by which a limit is missed */
-    float growth, decay; /* a share of a weight that it gains besides, and its return to the first */
-    float starving; /* a share more, for each vote or delivery that a correct origin's run lacks */
-    float promotion; /* the odds that a scenario which stops an edit moves to the first block */
+    float weight, rise;               /* of a scenario: at first, and more for each period in which it wins */
+    float late_weight, late_rise;     /* the same for each part by which a limit is missed */
+    float growth, decay;    /* a share of a weight that it gains besides, and its return to the first */
+    float starving;         /* a share more, for each vote or delivery that a correct origin's run lacks */
+    float promotion;        /* the odds that a scenario which stops an edit moves to the first block */
     float focus, restraint; /* the odds that an edit is aimed at a flaw, and then at a node that delivers */
-    float hope; /* the share of the scenarios' weight that any other edit is expected to save, at most */
+    float hope;   /* the share of the scenarios' weight that any other edit is expected to save, at most */
     bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
 } Tactics;
@@ -74,7 +75,8 @@ typedef struct Annealer Annealer;
 
 Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress *progress, uint64_t seed);
 void annealer_free(Annealer *annealer);
-bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest, int count);
+bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest,
+                    int count);
 void annealer_run(Annealer *annealer, int work);
 const Condition *annealer_condition(const Annealer *annealer, int slot);
 bool annealer_narrow(Annealer *annealer, int slot, const Condition *condition);

@@ -11,7 +11,7 @@ typedef struct {
 
 typedef struct {
     unsigned starved, witnesses; /* the nodes that do not deliver, and with a faulty origin those that do */
-    Slots sent, unsent; /* by correct nodes, if anyone listened */
+    Slots sent, unsent;          /* by correct nodes, if anyone listened */
 } Flaw;
 
 static inline bool add(Editor *e, int node, int slot) {
@@ -51,7 +51,8 @@ static bool drop_message(Editor *e) {
     return drop(e, e->node, e->slot);
 }
 static bool add_message(Editor *e) {
-    return add(e, e->node, draw_signal(e, e->node, roll_below(e->dice, 3) ? ~(Slots)0 : e->circuit->near[e->node]));
+    return add(e, e->node,
+               draw_signal(e, e->node, roll_below(e->dice, 3) ? ~(Slots)0 : e->circuit->near[e->node]));
 }
 static bool change_sender(Editor *e) {
     return replace(e, ~(Slots)0);
@@ -68,12 +69,14 @@ static bool rely_on_site(Editor *e) {
 
 static bool change_receiver(Editor *e) {
     int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
-    return other >= 0 && add(e, other, e->slot) && (roll_coin(e->dice) ? drop_message(e) : replace(e, own(other)));
+    return other >= 0 && add(e, other, e->slot) &&
+           (roll_coin(e->dice) ? drop_message(e) : replace(e, own(other)));
 }
 
 static bool trade_messages(Editor *e) {
     int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
-    int slot = other < 0 ? -1 : draw(e, e->wiring.heard[other] & e->audible[e->node] & ~e->wiring.heard[e->node]);
+    int slot =
+        other < 0 ? -1 : draw(e, e->wiring.heard[other] & e->audible[e->node] & ~e->wiring.heard[e->node]);
     return add(e, e->node, slot) && add(e, other, e->slot) && drop(e, other, slot) && drop_message(e);
 }
 
@@ -114,7 +117,8 @@ static bool reverse_message(Editor *e) {
 static bool forward(Editor *e) {
     int mate = draw_mate(e, e->node), signal = KINDS * mate + HEARD;
     if (mate <= 0 || e->circuit->near[mate] >> e->slot & 1 || !drop_message(e)) return false;
-    Slots *heard = &e->wiring.heard[mate], *flipped = &e->wiring.flipped[signal], sender = own(e->slot / KINDS);
+    Slots *heard = &e->wiring.heard[mate], *flipped = &e->wiring.flipped[signal],
+          sender = own(e->slot / KINDS);
     if (!(*heard & sender) && !add(e, mate, e->slot)) return false;
     if (!(e->circuit->version.sent >> signal & 1)) *flipped = *heard & ~e->circuit->near[mate];
     *flipped &= ~one(draw(e, *heard & sender)), e->edited |= 1 << mate;
@@ -124,7 +128,8 @@ static bool forward(Editor *e) {
 
 static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
     drop_message,    add_message,    change_sender, change_sender_in_site, change_kind,   rely_on_site,
-    change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message, forward};
+    change_receiver, trade_messages, flip_input,    change_signal,         trade_readers, reverse_message,
+    forward};
 
 /* One of the nodes hears one of the `wanted` signals, perhaps in place of another, or of another node. */
 static bool mend(Editor *e, unsigned nodes, Slots wanted) {
@@ -143,7 +148,8 @@ static bool mend(Editor *e, unsigned nodes, Slots wanted) {
 
 /* A node that the run leaves out hears more of it, or a node that delivers waits for more than it holds. */
 static bool repair(Editor *e, const Tactics *tactics, const Flaw *flaw) {
-    if (flaw->witnesses && roll_chance(e->dice, tactics->restraint)) return mend(e, flaw->witnesses, flaw->unsent);
+    if (flaw->witnesses && roll_chance(e->dice, tactics->restraint))
+        return mend(e, flaw->witnesses, flaw->unsent);
     return mend(e, flaw->starved, flaw->sent);
 }
 
@@ -153,7 +159,9 @@ static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     e->edited = 0, e->node = roll_below(e->dice, network->n);
     for (;; e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
-        if (!(flaw && !e->edited ? repair(e, tactics, flaw) : EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e))) return false;
+        if (!(flaw && !e->edited ? repair(e, tactics, flaw)
+                                 : EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e)))
+            return false;
         if (!roll_chance(e->dice, tactics->again)) break;
     }
     EACH (node, e->edited) {

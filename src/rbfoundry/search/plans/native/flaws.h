@@ -1,8 +1,8 @@
 /* Looks for a run under one placement in which a node is left out. Like every screen, it is untrusted.
 
    With a faulty origin it searches depth first over the signals that are sent in the end. It works backwards,
-   from a delivery to the signals that it needs and then to theirs, and either promises that one is sent or rules
-   that out. A branch ends when the least that follows has every node deliver, or the most has none. */
+   from a delivery to the signals that it needs and then to theirs, and either promises that one is sent or
+   rules that out. A branch ends when the least that follows has every node deliver, or the most has none. */
 
 typedef struct {
     const Circuit *circuit;
@@ -69,7 +69,8 @@ static inline bool promise(const Refuter *r, Branch *branch, Slots fresh) {
 
 /* All of the `allowed` signals that can follow from these, if every message arrives. */
 static inline Slots closure(const Refuter *r, Slots sent, Slots allowed) {
-    for (Slots due = allowed, fresh; (fresh = holding(r, due & allowed & ~sent, sent)); due = readers_of(r, fresh))
+    for (Slots due = allowed, fresh; (fresh = holding(r, due & allowed & ~sent, sent));
+         due = readers_of(r, fresh))
         sent |= fresh = with_relays(r, fresh);
     return sent;
 }
@@ -102,11 +103,13 @@ static bool conclude(Refuter *r, Slots sent) {
         if (!(sent >> slot & 1) && !choose_help(r, sent, slot / KINDS)) return false;
     }
     Slots unique = sent & of_kind(UNIQUE);
-    r->found.blocked = ~(sent | unique >> 1 | unique >> 2) & r->correct, r->found.eager = sent & of_kind(FINAL);
+    r->found.blocked = ~(sent | unique >> 1 | unique >> 2) & r->correct,
+    r->found.eager = sent & of_kind(FINAL);
     return true;
 }
 
-/* The one with the most readers, if there is any. A correct node's goes first, since more must follow from it. */
+/* The one with the most readers, if there is any. A correct node's goes first, since more must follow from
+ * it. */
 static inline Slots busiest(const Refuter *r, Slots slots) {
     int best = 0;
     EACH (slot, slots & r->correct ? slots & r->correct : slots) {
@@ -116,7 +119,8 @@ static inline Slots busiest(const Refuter *r, Slots slots) {
     return slots & one(best % SLOTS);
 }
 
-/* The undecided inputs of the gate that has fewest. A node's UNIQUE signal counts as an input of its others. */
+/* The undecided inputs of the gate that has fewest. A node's UNIQUE signal counts as an input of its others.
+ */
 static inline Slots scarcest_inputs(const Refuter *r, const Branch *branch, Slots gates) {
     Slots open = branch->most & ~branch->least, fewest = open;
     EACH (slot, gates) {
@@ -128,7 +132,8 @@ static inline Slots scarcest_inputs(const Refuter *r, const Branch *branch, Slot
 
 static bool explore(Refuter *r, Branch *branch) {
     if (--r->states < 0) return false;
-    Slots least = branch->least, witnesses = (branch->most & of_kind(UNIQUE)) << 1 & r->counted & ~branch->never;
+    Slots least = branch->least,
+          witnesses = (branch->most & of_kind(UNIQUE)) << 1 & r->counted & ~branch->never;
     Slots unfounded = least & ~(branch->founded = closure(r, branch->founded, least)), wanting;
     if (!holding(r, witnesses & least << 1, least))
         wanting = holding(r, witnesses, branch->most);
@@ -139,7 +144,8 @@ static bool explore(Refuter *r, Branch *branch) {
     Slots choice = busiest(r, scarcest_inputs(r, branch, wanting));
     for (int turn = 0, fires = roll_coin(r->dice); choice && turn < 2; turn++, fires ^= 1) {
         Branch next = *branch;
-        if ((fires ? promise(r, &next, choice) : rule_out(r, &next, choice)) && explore(r, &next)) return true;
+        if ((fires ? promise(r, &next, choice) : rule_out(r, &next, choice)) && explore(r, &next))
+            return true;
     }
     return false;
 }

@@ -76,7 +76,8 @@ typedef struct {
 typedef struct {
     const Network *network;
     Slots all, near[NODES], voters;
-    int honest_words, words; /* of forgeries, one to a bit; those in which the origin does not lie are first */
+    int honest_words,
+        words; /* of forgeries, one to a bit; those in which the origin does not lie are first */
     uint64_t used[FORGERY_WORDS], lying[FORGERY_WORDS][SLOTS], barred[FORGERY_WORDS][NODES];
     uint64_t forged[2][FORGERY_WORDS][SLOTS];
     Version version;
@@ -115,16 +116,19 @@ typedef struct {
     Part part[MOST_INPUTS + 1][MOST_STEPS];
 } Drawn;
 
-/* The value for the part of the table from bit `first` that varies with the `inputs`; negative if too large. */
+/* The value for the part of the table from bit `first` that varies with the `inputs`; negative if too large.
+ */
 static int draw_diagram(Rule *rule, Drawn *drawn, Slots inputs, int first) {
     const uint64_t *table = rule->when.table;
     int count = size_of(inputs), bits = 1 << count, last = first + bits - 1;
     if (table[first / 64] >> first % 64 & 1) return 1;
     if (!(table[last / 64] >> last % 64 & 1)) return 0;
-    uint64_t word = bits < 64 ? table[first / 64] >> first % 64 & (one(bits) - 1) : table[(first + bits / 2) / 64];
+    uint64_t word =
+        bits < 64 ? table[first / 64] >> first % 64 & (one(bits) - 1) : table[(first + bits / 2) / 64];
     for (int index = drawn->count[count]; index--;)
         if (drawn->part[count][index].word == word &&
-            (bits <= 64 || !memcmp(table + first / 64, table + drawn->part[count][index].first / 64, bits / 8)))
+            (bits <= 64 ||
+             !memcmp(table + first / 64, table + drawn->part[count][index].first / 64, bits / 8)))
             return drawn->part[count][index].value;
     int input = 63 - __builtin_clzll(inputs), low = draw_diagram(rule, drawn, inputs ^ one(input), first);
     int high = low < 0 ? low : draw_diagram(rule, drawn, inputs ^ one(input), first + bits / 2);
@@ -145,7 +149,8 @@ static int strike(uint64_t *table, const uint64_t *inputs, int count, unsigned p
     table[pattern / 64] &= ~one(pattern % 64);
     int struck = 1;
     while (count--)
-        if (lanes & inputs[count]) struck += strike(table, inputs, count, pattern | 1 << count, lanes & inputs[count]);
+        if (lanes & inputs[count])
+            struck += strike(table, inputs, count, pattern | 1 << count, lanes & inputs[count]);
     return struck;
 }
 
@@ -153,13 +158,15 @@ static void tabulate_unforged(const Circuit *circuit, Condition *when, int slot,
     for (int word = 0; word < words; word++) {
         uint64_t inputs[MOST_INPUTS], count = 0;
         EACH (input, when->reads) /* the origin has no doubt of its own broadcast */
-            inputs[count++] = input || slot >= KINDS ? circuit->forged[circuit->version.forged_side][word][input] : 0;
+            inputs[count++] =
+                input || slot >= KINDS ? circuit->forged[circuit->version.forged_side][word][input] : 0;
         *circuit->work += 1 + strike(when->table, inputs, count, 0, circuit->used[word]) / 16;
     }
 }
 
 /* Adds what is left if the `silent` nodes fail, and if any of the `others` do too. */
-static void add_remainders(const Circuit *circuit, Condition *when, int node, unsigned silent, unsigned others) {
+static void add_remainders(const Circuit *circuit, Condition *when, int node, unsigned silent,
+                           unsigned others) {
     Slots left = when->reads & ~slots_of(silent);
     if (!holds(&rule_at(circuit, KINDS * node + UNIQUE)->when, left)) return;
     uint64_t pattern = packed(left, when->reads);

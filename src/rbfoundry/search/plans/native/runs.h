@@ -67,7 +67,8 @@ static inline void apply(const Rule *rule, const Lanes *inputs, Lanes *result) {
 static inline void contest(const Block *block, const Circuit *circuit, Lanes *contested) {
     Slots sent = circuit->version.sent;
     EACH (slot, sent)
-        contested[slot] = block->lying[slot / KINDS] | block->lying[slot % KINDS == AUTHENTIC ? 0 : slot / KINDS];
+        contested[slot] =
+            block->lying[slot / KINDS] | block->lying[slot % KINDS == AUTHENTIC ? 0 : slot / KINDS];
     EACH (slot, sent & of_kind(HEARD)) {
         Slots sources = rule_at(circuit, slot)->when.reads;
         for (Slots seen = 0, fresh; (fresh = sources & of_kind(HEARD) & ~seen); seen |= fresh)
@@ -78,7 +79,8 @@ static inline void contest(const Block *block, const Circuit *circuit, Lanes *co
     }
 }
 
-static inline void deliver(const Block *block, const Circuit *circuit, const Lanes *fired, int node, Lanes *result) {
+static inline void deliver(const Block *block, const Circuit *circuit, const Lanes *fired, int node,
+                           Lanes *result) {
     const Rule *rule = rule_at(circuit, KINDS * node + FINAL);
     Lanes inputs[SLOTS];
     EACH (slot, rule->when.reads)
@@ -131,7 +133,7 @@ WIDE static void replay(const Block *block, const Circuit *circuit, const Wiring
     *broken = starved & witnessed;
 }
 
-#define EACH_CLOCK(lane) for (int lane = 0; lane < CLOCKS; lane++)
+#define EACH_TIME(lane) for (int lane = 0; lane < CLOCKS; lane++)
 
 typedef struct {
     _Alignas(2 * CLOCKS) int16_t at[CLOCKS];
@@ -146,26 +148,27 @@ static inline int16_t later(int16_t a, int16_t b) {
 
 static inline void time_rule(const Rule *rule, const Times *arrivals, Times *result) {
     Times value[MOST_STEPS + 2];
-    EACH_CLOCK (lane)
+    EACH_TIME (lane)
         value[0].at[lane] = NEVER, value[1].at[lane] = 0;
     for (int i = 0; i < rule->steps; i++) {
         Step step = rule->step[i];
         Times time;
-        EACH_CLOCK (lane)
-            time.at[lane] =
-                sooner(value[step.low].at[lane], later(arrivals[step.input].at[lane], value[step.high].at[lane]));
+        EACH_TIME (lane)
+            time.at[lane] = sooner(value[step.low].at[lane],
+                                   later(arrivals[step.input].at[lane], value[step.high].at[lane]));
         value[i + 2] = time;
     }
     *result = value[rule->root];
 }
 
 /* When each node delivers, or 0 where it is silent. `silent` is NEVER there, and otherwise 0. */
-WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring, Times *delivered) {
+WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring,
+                              Times *delivered) {
     const Network *network = circuit->network;
     Slots sent = circuit->version.sent & ~BROADCAST;
     Times fired[SLOTS], arrivals[SLOTS], unique, now;
     EACH (slot, sent | BROADCAST)
-        EACH_CLOCK (lane)
+        EACH_TIME (lane)
             fired[slot].at[lane] = slot ? NEVER : 0;
     for (Slots news = 0, first = BROADCAST; news | first; first = 0)
         for (int node = 0; node < network->n; node++) {
@@ -173,7 +176,7 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
             news &= ~own(node);
             if (!is_due) continue;
             EACH (slot, wiring->heard[node])
-                EACH_CLOCK (lane)
+                EACH_TIME (lane)
                     arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
             time_rule(rule_at(circuit, KINDS * node + UNIQUE), arrivals, &unique);
             int16_t change = 0;
@@ -182,24 +185,24 @@ WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const
                 now = unique;
                 if (slot % KINDS != UNIQUE) time_rule(rule_at(circuit, slot), arrivals, &now);
                 if (slot % KINDS < UNIQUE)
-                    EACH_CLOCK (lane)
+                    EACH_TIME (lane)
                         now.at[lane] = sooner(now.at[lane], unique.at[lane]);
-                EACH_CLOCK (lane) {
+                EACH_TIME (lane) {
                     now.at[lane] = later(now.at[lane], silent[node].at[lane]);
                     changes.at[lane] |= now.at[lane] ^ fired[slot].at[lane];
                 }
                 fired[slot] = now;
             }
-            EACH_CLOCK (lane)
+            EACH_TIME (lane)
                 change |= changes.at[lane];
             news |= change ? own(node) & sent : 0;
         }
     for (int node = 0; node < network->n; node++) {
         EACH (slot, wiring->heard[node])
-            EACH_CLOCK (lane)
+            EACH_TIME (lane)
                 arrivals[slot].at[lane] = fired[slot].at[lane] + network->delay[node][slot / KINDS];
         time_rule(rule_at(circuit, KINDS * node + FINAL), arrivals, &now);
-        EACH_CLOCK (lane)
+        EACH_TIME (lane)
             now.at[lane] = silent[node].at[lane] ? 0 : now.at[lane];
         delivered[node] = node || !network->sure_of_itself ? now : (Times){0};
     }
