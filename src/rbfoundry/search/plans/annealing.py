@@ -16,6 +16,7 @@ from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
 _KEPT = 8
+_LARGE_VOTE = 400  # forgeries
 
 
 @dataclass
@@ -33,6 +34,12 @@ class Annealing:
         self._lineages: list[_Lineage] = []
         self._leader: tuple[int, Net] | None = None  # the cheapest seed that is right, until it is taken up
         self._guesses: deque[Net] = deque(maxlen=_KEPT)
+        self._failures = 0.0
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether it has had many runs, and proved none. Runs with a large vote count as several."""
+        return self._failures >= self._tactics.failures
 
     def add_seed(self, net: Net, price: int | None) -> None:
         """It has a `price` if it is thought to be right, and keeps the limits."""
@@ -55,6 +62,9 @@ class Annealing:
             yield from self._take_up_leader(annealer)
             lineage, warmth = yield from self._choose()
             ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
+            self._failures += (
+                -math.inf if ended.charges else 1 + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 2
+            )
             slices = min(slices * tactics.lengthening, tactics.most_slices)
             is_news = ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar()
             if is_news and (net := (yield from annealer.net(ended))) and not offer(net, ended.charges):

@@ -42,27 +42,29 @@ class PlanSearch:
         self._annealer_steps = self._annealing.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
-        self._idle = 0  # the annealer's slices since it last gained
-        self._walk_leads = False  # the last gain was a walk's
+        self._idle = 0  # the annealer's slices since it, or another worker, last gained
 
     def add_seed(self, net: Net, charges: Charges | None) -> None:
         """It has `charges` if it is this origin's and is thought to be right."""
         charges = charges if charges and self._limits.admit(charges) else None
+        self._idle *= not charges
         self._annealing.add_seed(net, charges.price if charges else None)
         self._add_start(net, charges)
 
     def step(self) -> None:
         """One slice of the annealer, of one walk, or of building a start."""
-        tactics = self._tactics
-        share = (
-            tactics.idle_share
-            if self._walk_leads and self._idle > tactics.patience
-            else tactics.annealed_share
-        )
+        share = self._annealed_share()
         if share * self._owed > 0 and next(self._annealer_steps, True) is None:
             self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:
             next(self._walk_steps)
+
+    def _annealed_share(self) -> float:
+        """The walks are the surer way to a first plan, and the better one where wirings must be dense."""
+        tactics = self._tactics
+        if self._referee.cheapest(self._limits)[0] == math.inf or self._annealing.is_failing:
+            return tactics.failing_share
+        return tactics.idle_share if self._idle > tactics.patience else tactics.annealed_share
 
     def _add_start(self, net: Net, charges: Charges | None) -> None:
         if not charges:
@@ -94,7 +96,7 @@ class PlanSearch:
         if charges:
             if not (charges := self._referee.judge(net)):
                 return False
-            self._idle, self._walk_leads = 0, False
+            self._idle = 0
         self._add_start(net, charges)
         return True
 
@@ -139,7 +141,6 @@ class PlanSearch:
 
     def _offer(self, proved: Proved, line: PlanLine) -> None:
         charges = Charges(proved.messages, proved.steps * self._layout.tick, proved.most_sends)
-        self._walk_leads |= charges.price < self._referee.cheapest(self._limits)[0]
         self._referee.offer(Candidate(charges, proved.net, partial(self._drop, line)))
 
     def _drop(self, line: PlanLine) -> None:

@@ -117,7 +117,9 @@ class PlanTactics(Struct, frozen=True):
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
     annealed_share: float = 0.88
     idle_share: float = 0.5
-    patience: float = 400  # slices
+    patience: float = 300  # slices
+    failing_share: float = 0.2
+    failures: float = 5  # runs, with none proved
 
     # The annealer's runs grow longer. Each is from a new start, or from one of the best wirings so far.
     first_slices: float = 55
