@@ -64,6 +64,10 @@ class Found(Struct, frozen=True):
     proofs: tuple[Proof, ...]
     optimal: bool = False
 
+    @property
+    def lines(self) -> int:
+        return len(self.source.splitlines())
+
 
 class Plan(Struct, frozen=True):
     """One origin's proven plan, with its costs on the request's network. `ranks` start with the origin.
@@ -100,8 +104,9 @@ class PlanFront(Struct, frozen=True):
 
 
 class Answer(Struct, frozen=True):
-    """`protocols` is the front of messages against steps, cheapest first. The first is the winner.
+    """`protocols` is the front of messages against steps, cheapest first.
 
+    `winner_key` names the one of those, or `simplest`, that the question prefers. That one is run live.
     Every protocol in it comes from the atlas, which holds no file that was only checked.
     `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
@@ -119,6 +124,12 @@ class Answer(Struct, frozen=True):
     simplest: Found | None = None
     searched: Effort = Effort()
     origin: str | None = None
+    winner_key: str | None = None
+
+    @property
+    def winner(self) -> Found | None:
+        named = (one for one in (*self.protocols, self.simplest) if one and one.key == self.winner_key)
+        return next(named, self.protocols[0] if self.protocols else None)
 
 
 class Unproven(Struct, frozen=True):

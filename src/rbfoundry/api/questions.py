@@ -2,6 +2,7 @@
 
 import os
 from functools import lru_cache
+from typing import Literal, get_args
 
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
@@ -26,6 +27,9 @@ MAX_FAULT = 64
 MAX_NETWORK_MODELS = 64
 MAX_NETWORK_FAULT = 1024
 
+Preference = Literal["cheapest", "fastest", "simplest"]
+PREFERENCES: tuple[Preference, ...] = get_args(Preference)
+
 
 class Engineer(Struct, frozen=True):
     """Whom a token speaks for. An operator may also withdraw builds and cancel anyone's request."""
@@ -46,6 +50,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 
     With the text of a `network` file, it asks for a plan from each of `origins`, by default all the nodes.
     Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
+    `prefer` chooses the winner among all that is within the limits. By default that is the cheapest.
     """
 
     n: int = 0
@@ -61,6 +66,17 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     max_delay: int | UnsetType | None = UNSET
     max_sends: int | UnsetType | None = UNSET
     installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
+    prefer: Preference | UnsetType = UNSET
+
+    @property
+    def preference(self) -> Preference:
+        return self.prefer or "cheapest"
+
+    def rank(self, cost: int, time: int, lines: int = 0) -> tuple[int, int, int]:
+        """The least wins. Cost and time are messages and steps, or on a network price and delay."""
+        if self.prefer == "fastest":
+            return time, cost, 0
+        return (lines, cost, time) if self.prefer == "simplest" else (cost, time, 0)
 
     @property
     def is_on_network(self) -> bool:
@@ -94,6 +110,8 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         require_within("seconds", self.seconds, 0, MAX_SECONDS)
         require_within("seed", self.seed, -(2**63), 2**63 - 1)
         require_within("the label's length", len(self.label), 0, MAX_LABEL)
+        if self.prefer is not UNSET and self.prefer not in PREFERENCES:
+            raise InputError(f"prefer is {self.prefer!r:.40}: expected one of {', '.join(PREFERENCES)}")
 
     def problem(self) -> Problem:
         """All questions with one problem share one search and one front, whatever their limits.

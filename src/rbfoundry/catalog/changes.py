@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from rbfoundry.catalog import audits, plans, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts, problems_after
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyLiveJob, CheckJob, Staff, encode
+from rbfoundry.catalog.records import BACKGROUND_AUDIT, AnyLiveJob, CheckJob, Indexed, Staff, encode
 from rbfoundry.catalog.tables import CHANGES_KEPT, Table, Tables, place
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 
@@ -151,13 +151,19 @@ class _Page:
         return None
 
     def _state(self, problem: Problem) -> ProblemState:
-        front = []
-        for entry in self._fronts.front(problem):
-            if found := self._fronts.found(entry.digest, problem.thresholds):
-                front.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
-                for proof in found.proofs:
-                    self.add("live", proof.key)
+        front = self._proven(self._fronts.front(problem), problem)
+        is_awaited = next(self._tables.open.values(f"{problem.id}/"), None) is not None
+        brief = self._proven(self._fronts.brief(problem), problem) if is_awaited else ()
         shown = {proven.entry.digest for proven in front}
         others = (entry for entry in self._fronts.indexed(problem) if entry.digest not in shown)
         reserve = tuple(entry for entry in others if not self._fronts.is_disputed(entry.digest, problem))
-        return ProblemState(problems.load(self._tables, problem.id), tuple(front), reserve)
+        return ProblemState(problems.load(self._tables, problem.id), front, reserve, brief)
+
+    def _proven(self, entries: list[Indexed], problem: Problem) -> tuple[Proven, ...]:
+        proven = []
+        for entry in entries:
+            if found := self._fronts.found(entry.digest, problem.thresholds):
+                proven.append(Proven(entry, found.source, tuple(proof.key for proof in found.proofs)))
+                for proof in found.proofs:
+                    self.add("live", proof.key)
+        return tuple(proven)

@@ -191,6 +191,14 @@ class Fronts:
         hopeful = carries(models, self.front(problem), held, regrow=self._tables.format >= 6)
         return [carry for carry in hopeful if not self.is_disputed(carry.digest, sizes[carry.n])]
 
+    def brief(self, problem: Problem) -> list[Indexed]:
+        """Those off the front that are the simplest within some limits."""
+        best: list[Indexed] = []
+        for entry in sorted(self.indexed(problem), key=lambda entry: entry.lines):
+            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, problem):
+                best.append(entry)
+        return [entry for entry in best if entry not in self.front(problem)]
+
     def simplest(self, question: api.Question) -> Indexed | None:
         problem = question.problem()
         admitted = [entry for entry in self.indexed(problem) if question.admits(entry.messages, entry.steps)]

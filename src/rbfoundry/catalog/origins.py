@@ -11,7 +11,7 @@ from rbfoundry.language.canonical import key_of
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
-from rbfoundry.language.plan_bounds import lowest_price
+from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.refusal import impossible_plans
 
 
@@ -36,7 +36,9 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
             adversary = problem.ranked(plan.ranks).adversary
             key = key_of(parse(plan.source, adversary), adversary)
             kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
-        each.append(Origin(one.id, nodes, lowest_price(one, limits.max_delay, limits.max_sends), kept))
+        bound = lowest_price(one, limits.max_delay, limits.max_sends)
+        delay = floors(one).slowest.delay if question.prefer == "fastest" and bound is not None else 0
+        each.append(Origin(one.id, nodes, bound, kept, least_delay=delay))
     question = replace(question, n=problem.n, faults=problem.faults)
     reason, ruled_out = (refusal.reason, refusal.origin) if refusal else (None, None)
     return Submit(

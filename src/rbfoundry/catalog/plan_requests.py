@@ -9,10 +9,9 @@ from rbfoundry import api
 from rbfoundry.catalog import fronts, plan_runs, plans, problems
 from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord, text_digest
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.language.tariff import Limits
 
 WORTH_A_CHANGE = 5
-"""The percent by which a plan must be cheaper than an installed one, to take its place."""
+"""The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
 ATLAS_PAGE = 16
 _DESIGNS = "networks/"
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
@@ -36,7 +35,7 @@ def as_it_stands(tables: Tables, record: RequestRecord) -> RequestRecord:
     each, effort, searched = dict[str, Origin](), api.Effort(), api.Effort()
     for problem_id, alike in origins.by_problem().items():
         entries, spent = plans.standing(tables, problem_id), problems.load(tables, problem_id).effort
-        each |= {one.name: replace(one, plan=_chosen(entries, record.question.limits, one)) for one in alike}
+        each |= {one.name: replace(one, plan=_chosen(entries, record.question, one)) for one in alike}
         effort, searched = _beside(effort, spent - alike[0].began), _beside(searched, spent)
     origins = replace(origins, each=tuple(each[one.name] for one in origins.each))
     outcome: api.Outcome = "found" if all(one.plan for one in origins.each) else "none-found"
@@ -56,10 +55,14 @@ def _beside(one: api.Effort, other: api.Effort) -> api.Effort:
     return replace(one + other, seconds=max(one.seconds, other.seconds))
 
 
-def _chosen(entries: list[IndexedPlan], limits: Limits, origin: Origin) -> IndexedPlan | None:
-    admitted = [entry for entry in entries if limits.admit(entry.charges)]
+def _chosen(entries: list[IndexedPlan], question: api.Question, origin: Origin) -> IndexedPlan | None:
+    def rank(entry: IndexedPlan) -> tuple[int, ...]:
+        return question.rank(*plans.rank(entry.charges), entry.lines)
+
+    limits = question.limits
+    admitted = sorted((entry for entry in entries if limits.admit(entry.charges)), key=rank)
     for entry in admitted:
-        is_close = 100 * admitted[0].charges.price > (100 - WORTH_A_CHANGE) * entry.charges.price
+        is_close = 100 * rank(admitted[0])[0] > (100 - WORTH_A_CHANGE) * rank(entry)[0]
         if is_close and (entry.digest, entry.order) == origin.installed:
             return entry
     return admitted[0] if admitted else None

@@ -34,7 +34,10 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
         return False
     name = f"{command.problem_id}/{digest}/{bytes(command.order).hex()}"
     if tables.plans.get(name) is None:
-        tables.plans.put(name, IndexedPlan(digest, command.order, command.charges, tables.meta.version))
+        lines = len(command.source.splitlines())
+        tables.plans.put(
+            name, IndexedPlan(digest, command.order, command.charges, tables.meta.version, lines)
+        )
         family, latest = family_of(command.problem_id), (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
@@ -59,7 +62,7 @@ def standing(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
 
 
 def rank(charges: Charges) -> tuple[int, int]:
-    """An answer takes the least."""
+    """Price and delay. By default an answer takes the least."""
     return charges.price, charges.delay or 0
 
 

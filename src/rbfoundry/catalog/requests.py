@@ -2,13 +2,13 @@
 
 The scheduler says when a request has had enough search. Whatever it says, none is closed while a protocol of
 another size might yet do better, or while its only protocol awaits a proof, or before a live run has
-confirmed the cheapest protocol that the atlas then holds.
+confirmed the protocol that it prefers, of all that the atlas then holds.
 
 On a network, the scheduler's word fixes the plans. The request is then `confirming` until their live run has
 a result. If one of them no longer stands by then, it goes back to `searching`.
 """
 
-from itertools import islice
+from itertools import islice, starmap
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from rbfoundry.catalog import jobs, plan_requests, plan_runs, problems, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, Submit
 from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     Indexed,
@@ -115,6 +116,8 @@ class Requests:
         if self._needs_no_search(question, self._search(problem)) and self._may_close(question):
             return self._answered(record, "done")
         self._open(record)
+        if question.prefer == "simplest":  # The scheduler is told of short texts only while a request waits.
+            self._tables.touch("cell", problem.id)
         problems.note_wanted(self._tables, problem.family)
         self._resume(problem.id, other_sizes(problem.family), BACKGROUND_AUDIT)
         return record
@@ -184,14 +187,15 @@ class Requests:
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
     def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:
-        has_protocol = bool(self._admitted(question))
-        if question.seconds == 0 or (question.first and has_protocol):
+        costs = [(entry.messages, entry.steps) for entry in self._admitted(question)]
+        if question.seconds == 0 or (question.first and costs):
             return True
-        if _awaits_proof(question, search):
+        if question.seconds is not None or _awaits_proof(question, search):
             return False
-        aim = search.aims.get(aim_of(question))
-        return (
-            question.seconds is None and aim is not None and aim.is_over(question.most_messages, has_protocol)
+        return all(
+            (aim := search.aims.get(aim_of(goal)))
+            and aim.is_over(goal.most_messages, any(starmap(goal.admits, costs)))
+            for goal in goals(question, costs)
         )
 
     def _may_close(self, question: api.Question) -> bool:
@@ -199,8 +203,8 @@ class Requests:
         hopeful = [c for c in self._fronts.carries(problem) if question.admits(c.messages, c.steps)]
         if hopeful and untried(hopeful, set(self._search(problem).carried)):
             return False
-        admitted = self._admitted(question)
-        winner = self._fronts.found(admitted[0].digest, models) if admitted else None
+        entry = self._winner(question)
+        winner = self._fronts.found(entry.digest, models) if entry else None
         if winner is None:
             return question.seconds == 0 or not _awaits_proof(question, self._search(problem))
         unrun = (runs.next_attempt(self._tables, proof.key) for proof in winner.proofs)
@@ -234,13 +238,19 @@ class Requests:
             record = replace(
                 record, outcome="none-found", texts=(), nearest=nearest[0].digest if nearest else None
             )
+        winner = self._winner(question)
         for text in dict.fromkeys(filter(None, (*record.texts, record.simplest, record.nearest))):
             if protocol := self._fronts.found(text, models):
                 for proof in protocol.proofs:
                     self._tables.handed.put(f"{proof.key}/{record.id}", record.id)
-                if text in record.texts[:1]:
+                if winner and text == winner.digest:
                     runs.order_live_runs(self._tables, protocol, models)
         return record
+
+    def _winner(self, question: api.Question) -> Indexed | None:
+        if question.prefer == "simplest":
+            return self._fronts.simplest(question)
+        return winner_of(question, self._fronts.front(question.problem()))
 
     def _admitted(self, question: api.Question) -> list[Indexed]:
         front = self._fronts.front(question.problem())

@@ -1,6 +1,6 @@
 """Live runs: which count, which a key still needs, and that every answer's winner gets its own.
 
-An answer's winner is the first of its texts that stands, so it changes with a dispute, a withdrawal or a
+An answer's winner is the best of its texts that stand, so it changes with a dispute, a withdrawal or a
 restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
 """
 
@@ -13,6 +13,7 @@ from rbfoundry import api
 from rbfoundry.catalog import fronts
 from rbfoundry.catalog.commands import SaveLive, SavePlansLive
 from rbfoundry.catalog.jobs import dequeue, enqueue
+from rbfoundry.catalog.preferences import winner_of
 from rbfoundry.catalog.records import AnyLiveJob, LiveJob, Models, RequestRecord
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
@@ -89,8 +90,20 @@ def next_reviewed(tables: Tables) -> list[RequestRecord]:
     return page
 
 
+def contenders(record: RequestRecord) -> tuple[str, ...]:
+    """The texts of an answer that may be its winner."""
+    is_simplest = record.question.prefer == "simplest"
+    return (record.simplest, *record.texts) if is_simplest and record.simplest else record.texts
+
+
 def order_for_winners(tables: Tables, records: Sequence[RequestRecord]) -> None:
-    answers = ((one.texts, one.question.models()) for one in records if one.texts)
-    for texts, models in dict.fromkeys(answers):
-        if winner := next(filter(None, (fronts.found(tables, text, models) for text in texts)), None):
+    answers = {
+        (contenders(one), one.question.models(), one.question.prefer): one.question
+        for one in records
+        if one.texts
+    }
+    for (texts, models, _), question in answers.items():
+        if winner := winner_of(
+            question, filter(None, (fronts.found(tables, text, models) for text in texts))
+        ):
             order_live_runs(tables, winner, models)

@@ -7,9 +7,10 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import conversion, plan_requests, problems, requests
+from rbfoundry.catalog import conversion, plan_requests, problems, requests, runs
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.preferences import winner_of
 from rbfoundry.catalog.records import RequestRecord, encode
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import lower_bound
@@ -57,7 +58,8 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         outcome, reason = None, _RETRACTED
     elif outcome in (None, "none-found") and reason is None:
         reason = _why_none(record, least, nearest)
-    simplest = named.get(record.simplest or "") or min(protocols, key=_lines, default=None)
+    simplest = named.get(record.simplest or "") or min(protocols, key=lambda one: one.lines, default=None)
+    winner = winner_of(question, filter(None, map(named.get, runs.contenders(record))))
     answer = api.Answer(
         outcome or "none-found",
         protocols,
@@ -67,6 +69,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         least,
         simplest if protocols else None,
         record.searched,
+        winner_key=winner.key if winner and protocols else None,
     )
     best = protocols[0] if protocols else nearest if nearest and question.in_time(nearest.steps) else None
     request = replace(request, front=protocols, answer=answer)
@@ -96,10 +99,6 @@ def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | Non
     )
 
 
-def _lines(protocol: api.Found) -> int:
-    return len(protocol.source.splitlines())
-
-
 def completed(record: RequestRecord, like: api.Request) -> api.Request:
     """A request's view, given that of one with the same protocols."""
     return replace(
@@ -123,7 +122,7 @@ def submitted(tables: Tables, fronts: Fronts, results: Sequence[RequestRecord | 
             batch.results.append(record)
             continue
         question = record.question
-        asked = question.n, question.faults, question.max_steps, question.seconds == 0
+        asked = question.n, question.faults, question.max_steps, question.seconds == 0, question.prefer
         answer = record.outcome, record.reason, record.texts, record.nearest, record.simplest, record.searched
         alike = (asked, record.state, answer) if record.closed and not record.origins else record.id
         if alike not in numbers:

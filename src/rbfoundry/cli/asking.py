@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
-from rbfoundry.api import Found, InstalledPlan, Question, Request
+from rbfoundry.api import PREFERENCES, Found, InstalledPlan, Question, Request
 from rbfoundry.cli.connect import Command
 from rbfoundry.cli.files import read_plans
 from rbfoundry.cli.options import file_option, group_faults_option, network_option, problem_of, size_option
@@ -20,6 +20,7 @@ from rbfoundry.explain import answers
 from rbfoundry.explain.words import counted
 
 EXIT_CODES = {"found": 0, "impossible": 10, "none-found": 20, None: 30}
+_OTHERS = {"cheapest": ", with fewer steps", "fastest": ", with fewer messages", "simplest": ""}
 
 # Both only bound the time between progress reports. A request's end cuts either wait short.
 _WATCHED_WAIT_SECONDS = 0.25
@@ -37,11 +38,19 @@ seconds_option = click.option(
     ),
 )
 seed_option = click.option("--seed", metavar="K", type=int, help="Seeds the search.")
+prefer_option = click.option(
+    "--prefer",
+    type=click.Choice(PREFERENCES),
+    help=(
+        "Which protocol within the budget wins: the fewest messages, steps or lines. On a network, the "
+        "lowest price, the lowest delay or the fewest lines.  [default: cheapest]"
+    ),
+)
 out_option = click.option(
     "--out",
     metavar="FILE",
     type=click.Path(path_type=Path),
-    help="Also save the answer's cheapest protocol to a new file. With --network, save its JSON.",
+    help="Also save the answer's winner to a new file. With --network, save its JSON.",
 )
 _QUESTION_OPTIONS = (
     size_option,
@@ -71,6 +80,7 @@ _QUESTION_OPTIONS = (
         metavar="ANSWER.json",
         help="With --network: keep these saved plans, unless another is at least 5% cheaper.",
     ),
+    prefer_option,
     click.option("--first", is_flag=True, help="Return at the first proven, saved protocol."),
     seconds_option,
     seed_option,
@@ -87,6 +97,7 @@ def question_options(command: Command) -> Command:
 
 def read_question(fields: dict[str, Any]) -> Question:
     fields["label"] = printable(fields["label"])
+    fields["prefer"] = fields["prefer"] or msgspec.UNSET
     n, network, installed = fields.pop("n"), fields.pop("network"), fields.pop("installed")
     on_network = {name: fields.pop(name) for name in ("max_delay", "max_sends", "origins")}
     if network is None and (installed or any(value not in (None, ()) for value in on_network.values())):
@@ -128,14 +139,14 @@ def wait_for(client: Client, first_call: Callable[[], Request]) -> Request:
 
 
 def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn:
-    """Print the answer, save its cheapest protocol in `out`, and exit with its code."""
+    """Print the answer, save its winner in `out`, and exit with its code."""
     answer = request.answer
     if out and answer and (answer.protocols or request.plans):
         try:
             with out.open("x", encoding="utf-8") as file:
                 file.write(
-                    answer.protocols[0].source
-                    if answer.protocols
+                    answer.winner.source
+                    if answer.winner
                     else msgspec.json.encode(answers.answer_json(request)).decode() + "\n"
                 )
         except OSError as error:
@@ -154,10 +165,10 @@ def _print_answer(request: Request) -> None:
     if answer is None:
         click.echo(f"OPEN: {asked}: {answers.progress_in_words(request)}")
         return
-    if answer.outcome == "found":
-        count, cheapest = counted(len(answer.protocols), "proven protocol"), answer.protocols[0]
-        verdict = f"{count} for {asked}; this answer's cheapest takes {answers.cost_in_words(cheapest)}."
-        verdict += f" {answers.against_bound(cheapest.messages, answer.lower_bound)}"
+    if winner := answer.winner:
+        count, best = counted(len(answer.protocols), "proven protocol"), request.question.preference
+        verdict = f"{count} for {asked}; this answer's {best} takes {answers.cost_in_words(winner)}."
+        verdict += f" {answers.merit(winner, request.question, answer.lower_bound)}"
     elif answer.outcome == "impossible":
         verdict = f"{answer.reason}."
     else:
@@ -175,20 +186,20 @@ def _print_answer(request: Request) -> None:
             f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
             "new proof. Do not use it."
         )
-    if answer.protocols:
-        click.echo()
-    for found in answer.protocols[:1]:
-        _print_protocol(found, request.question, is_winner=True)
-    if answer.simplest and answer.simplest not in answer.protocols[:1]:
+    if winner is None:
+        return
+    click.echo()
+    _print_protocol(winner, request.question, is_winner=True)
+    if answer.simplest and answer.simplest != winner:
         _print_protocol(
             answer.simplest,
             request.question,
             is_winner=False,
             title="The shortest text in the atlas that fits, ",
         )
-    if quicker := answer.protocols[1:]:
-        lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in quicker]
-        bullets("Also proven, with fewer steps", lines)
+    if others := [found for found in answer.protocols if found != winner]:
+        lines = [f"{answers.cost_in_words(found)}: `rbfoundry show {found.key[:12]}`" for found in others]
+        bullets(f"Also proven{_OTHERS[request.question.preference]}", lines)
 
 
 def _print_protocol(found: Found, question: Question, is_winner: bool, title: str = "") -> None:

@@ -35,7 +35,7 @@ _OPTIONS = (
         "key_file",
         help="The key that signs the rollout. It is made on first use.  [default: DIR/foundry.key]",
     ),
-    click.option("--renew", metavar="GROUP", multiple=True, help="Move this group to its cheapest protocol."),
+    click.option("--renew", metavar="GROUP", multiple=True, help="Move this group to its winning protocol."),
     click.option(
         "--new-key",
         "new_keys",

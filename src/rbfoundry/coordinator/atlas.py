@@ -51,7 +51,7 @@ class Atlas:
                 search, changed[family.name] = family.search(problem), None
                 known = search.unsaved or search.record.effort.seconds > state.record.effort.seconds
                 search.learn(state.front, None if family.loaded or known else state.record, self._generation)
-                search.reserve = state.reserve
+                search.reserve, search.brief = state.reserve, state.brief
                 yield ()
         for family in filter(None, map(self.families.get, changed)):
             family.loaded = True

@@ -67,7 +67,7 @@ class Family:
         for search in self.searches.values():
             search.learn((), None, generation)
             search.candidates.reconsider()
-            search.needs, search.carrying, search.reserve = Needs(), [], ()
+            search.needs, search.carrying, search.reserve, search.brief = Needs(), [], (), ()
             for waiter in search.waiters.values():
                 waiter.phase = Phase.LOADING
         self.front_changed()
@@ -187,7 +187,7 @@ class Family:
         ]
         # For each limit on steps, the budget that is next to be met, or else the loosest.
         targets: dict[int, tuple[bool, int, int | None]] = {}
-        for question in (waiter.record.question for waiter in search.needs.searching):
+        for question in search.needs.goals:
             steps = None if aim_of(question) == MOST_STEPS else question.max_steps
             target = not any(question.admits(*point) for point in best), question.most_messages, steps
             if target[:2] > targets.get(aim_of(question), (False, -1))[:2]:

@@ -80,13 +80,23 @@ class PlanWaiter(Waiter):
         """The best plan is saved even if it is over the budget, since its search is not repeated."""
         return Limits(None, *self.limits[1:])
 
+    @property
+    def wants_speed(self) -> bool:
+        return self.record.question.prefer == "fastest"
+
+    def rank(self, charges: Charges | None) -> tuple[bool, int, int]:
+        """Whether a plan is outside the limits, then the cost to lower, then the other."""
+        price, delay = rank(charges) if charges else (0, 0)
+        fits = charges is None or self.limits.admit(charges)
+        return (False, delay, price) if fits and self.wants_speed else (not fits, price, delay)
+
 
 class PlanSearch(Search[PlanWaiter]):
     def __init__(self, problem_id: ProblemId) -> None:
         super().__init__(problem_id)
         self.problem: Problem | None = None
         """In canonical order, with the names of the first request. A worker's finds may come before any."""
-        self.opened_by, self.floor = "", 0
+        self.opened_by, self.floor, self._least_delay = "", 0, 0
         self.front: list[tuple[Charges, Spelling]] | None = None
         """None until the ledger has told of it. Nothing is decided before."""
         self.best: list[tuple[Charges, Spelling]] = []
@@ -95,7 +105,7 @@ class PlanSearch(Search[PlanWaiter]):
         self._advice = PlanAdvice(problem_id)
         self._candidates: dict[Spelling, Candidate] = {}
         self._prices: dict[int, int] = {}
-        """By aim, the price at its last gain."""
+        """By aim, the price or delay at its last gain."""
         self._proved_at = Effort()
         self._is_known = self._has_begun = self._was_begun = False
 
@@ -124,6 +134,7 @@ class PlanSearch(Search[PlanWaiter]):
             self.problem, self.opened_by = own, record.id
         # Sites are no part of a problem, so alike origins can have unequal bounds. Each of them holds.
         self.floor = max(self.floor, *(origin.lower_bound or 0 for origin in origins))
+        self._least_delay = max(self._least_delay, *(origin.least_delay for origin in origins))
         rotations = tuple(
             tuple(map(origin.nodes.index, nodes[(at := nodes.index(origin.name)) :] + nodes[:at]))
             for origin in origins
@@ -175,7 +186,7 @@ class PlanSearch(Search[PlanWaiter]):
             return False
         self._candidates[spelling] = Candidate(*spelling, find.charges, find.checked, now)
         if len(spare := [one for one in self._candidates.values() if not one.job]) > MOST_CANDIDATES:
-            wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter.within)[:1]]
+            wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter)[:1]]
             if worst := max(
                 (one for one in spare if one not in wanted),
                 key=lambda one: (not one.checked, _rank(one)),
@@ -235,9 +246,10 @@ class PlanSearch(Search[PlanWaiter]):
             until = -math.inf if waiter.record.question.first else waiter.finds_until
         hopeful = [
             one
-            for one in self._fitting(waiter.within)
-            if one.found_at <= until and all(_rank(one) < rank(charges) for charges in proven)
-            if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(rank, proven))[0])
+            for one in self._fitting(waiter)
+            if one.found_at <= until
+            and all(waiter.rank(one.charges) < waiter.rank(charges) for charges in proven)
+            if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(waiter.rank, proven))[1])
         ]
         since = self.record.effort - self._proved_at
         is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= timing.SAVE_CPU
@@ -284,7 +296,7 @@ class PlanSearch(Search[PlanWaiter]):
     def order(self, now: float) -> SearchOrder | None:
         """The id names the request that opened the search, so a worker forgets finds that ended unproven."""
         waiters = self.searching()
-        targets = tuple(dict.fromkeys(waiter.limits for waiter in waiters))
+        targets = tuple(dict.fromkeys(limits for waiter in waiters for limits in self._targets(waiter)))
         if now >= self.advised_at + self.workers / ADVICE_A_SECOND or targets != self._advice.targets:
             seeds = [*(spelling for _, spelling in self.best), *(s for w in waiters for s in self._seeds(w))]
             self.advised_at = now
@@ -297,10 +309,24 @@ class PlanSearch(Search[PlanWaiter]):
             )
         return self._order(self.problem, self._advice, self.opened_by) if self.problem else None
 
+    def _targets(self, waiter: PlanWaiter) -> list[Limits]:
+        """For speed, those are the lowest delay so far, any lower one, and the lowest that could be."""
+        if (
+            not waiter.wants_speed
+            or (best := self._best_for(waiter)) is None
+            or not waiter.limits.admit(best)
+        ):
+            return [waiter.limits]
+        delays = (best.delay or 0), (best.delay or 0) - 1, self._least_delay
+        return [waiter.limits._replace(max_delay=delay) for delay in delays if delay >= self._least_delay]
+
+    def _best_for(self, waiter: PlanWaiter) -> Charges | None:
+        return min((one for one, _ in self.best if waiter.within.admit(one)), key=waiter.rank, default=None)
+
     def _seeds(self, waiter: PlanWaiter) -> Iterator[Spelling]:
         """Its cheapest find if that is unchecked, the installed plans, and the other origins' best."""
         nodes, within = waiter.origins[0].nodes, waiter.within
-        yield from ((one.source, one.order) for one in self._fitting(within)[:1] if not one.checked)
+        yield from ((one.source, one.order) for one in self._fitting(waiter)[:1] if not one.checked)
         for plan in waiter.record.question.installed or ():
             if plan.ranks[0] == nodes[0] and sorted(plan.ranks) == sorted(nodes):
                 yield plan.source, tuple(map(nodes.index, plan.ranks))
@@ -316,7 +342,10 @@ class PlanSearch(Search[PlanWaiter]):
         if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
             return False
         earlier = self.record.aims.get(name := aim_of(question), Aim())
-        aim = self._with_gain(name, earlier, self._price(waiter.within))
+        cost = self._price(waiter.within)
+        if waiter.wants_speed:
+            cost = best.delay if met and (best := self._best_for(waiter)) else None
+        aim = self._with_gain(name, earlier, cost)
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
             aim = replace(
@@ -348,12 +377,15 @@ class PlanSearch(Search[PlanWaiter]):
         return min((charges.price for charges in known if charges and limits.admit(charges)), default=None)
 
     def _is_optimal(self, waiter: PlanWaiter) -> bool:
-        return any(waiter.within.admit(charges) and charges.price <= self.floor for charges, _ in self.best)
+        if (best := self._best_for(waiter)) is None:
+            return False
+        return best.price <= self.floor and not (waiter.wants_speed and (best.delay or 0) > self._least_delay)
 
-    def _fitting(self, limits: Limits) -> list[Candidate]:
-        """Cheapest first."""
+    def _fitting(self, waiter: PlanWaiter) -> list[Candidate]:
+        """Best first."""
+        limits = waiter.within
         fitting = (one for one in self._candidates.values() if one.charges and limits.admit(one.charges))
-        return sorted(fitting, key=lambda one: (*_rank(one), not one.checked))
+        return sorted(fitting, key=lambda one: (*waiter.rank(one.charges), not one.checked))
 
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
@@ -384,9 +416,9 @@ class PlanSearch(Search[PlanWaiter]):
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
 
 
-def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, price: int) -> bool:
-    """For a request that has a proven plan at that price."""
-    gain = 1.0 if waiter.record.question.seconds else 1 - _rank(unchecked)[0] / max(1, price)
+def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, cost: int) -> bool:
+    """For a request that has a proven plan at that price, or with that delay if it wants speed."""
+    gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(unchecked.charges)[1] / max(1, cost)
     return (unchecked.job is None or unchecked.job.local) and waiter.computed < stretches.for_proofs(gain)
 
 

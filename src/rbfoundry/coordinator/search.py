@@ -164,7 +164,8 @@ class Search(ABC, Generic[W]):
     def _used(self, waiter: W) -> float:
         """The CPU time that has gone into what a request waits for."""
         question = waiter.record.question
-        if question.seconds is None and (aim := self.record.aims.get(aim_of(question))):
+        has_one_aim = question.is_on_network or question.prefer != "fastest"
+        if question.seconds is None and has_one_aim and (aim := self.record.aims.get(aim_of(question))):
             return aim.cpu_seconds
         return max(0.0, self.record.effort.cpu_seconds - waiter.began.cpu_seconds)
 

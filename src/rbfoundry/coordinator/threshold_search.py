@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from rbfoundry.api import Effort, Question
 from rbfoundry.catalog.carrying import Carry, bounds, is_beaten
 from rbfoundry.catalog.commands import Proven
+from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     MOST_STEPS,
@@ -83,8 +84,9 @@ class Needs:
     """What a problem's requests need now."""
 
     searching: list[ThresholdWaiter] = field(default_factory=list)
+    goals: list[Question] = field(default_factory=list)
     aims: set[int] = field(default_factory=set)
-    """Theirs."""
+    """What they need searched for, and the names of its limits."""
     following: list[tuple[ThresholdWaiter, ProblemId]] = field(default_factory=list)
     """Those that wait for the search of another size, with its id."""
     closing: list[ThresholdWaiter] = field(default_factory=list)
@@ -111,6 +113,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         self.front: tuple[Proven, ...] = ()
         self.entries: list[Indexed] = []
         self.reserve: tuple[Indexed, ...] = ()
+        self.brief: tuple[Proven, ...] = ()
         self.candidates = Candidates()
         self._lost: dict[tuple[int, int], float] = {}
         """The costs of finds that an earlier coordinator had, each with the seconds of search then."""
@@ -194,7 +197,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         return best[0] - least[0] if best and least else None
 
     def asked_aims(self) -> set[int]:
-        return {aim_of(w.record.question) for w in self.waiters.values() if w.record.question.seconds != 0}
+        questions = (w.record.question for w in self.waiters.values() if w.record.question.seconds != 0)
+        return {aim_of(goal) for question in questions for goal in goals(question, self._best)}
+
+    def _winner(self, question: Question) -> Proven | None:
+        texts = (*self.front, *self.brief) if question.prefer == "simplest" else self.front
+        entry = winner_of(question, (proven.entry for proven in texts))
+        return next((proven for proven in texts if proven.entry is entry), None)
 
     def assess(self, moment: Moment, untried: Sequence[Carry], kin: Kin) -> None:
         """Work out `needs`, and each request's phase. `untried` might still be carried here."""
@@ -206,11 +215,15 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         needs = self.needs = Needs()
         for waiter in self.waiters.values():
             question = waiter.record.question
-            admitted = [p for p in self.front if question.admits(p.entry.messages, p.entry.steps)]
-            winner = admitted[0] if admitted else None
+            winner = self._winner(question)
+            lefts = [(self._search_left(waiter, goal), goal) for goal in goals(question, self._best)]
+            lefts.append((again := self._search_again(question, winner), question))
             carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
-            if (left := max(self._search_left(waiter), again := self._search_again(question, winner))) > 0:
-                self._keep_searching(waiter, left, None if again else kin.leads.get(aim_of(question)))
+            if (left := max(seconds for seconds, _ in lefts)) > 0:
+                wanted = [goal for seconds, goal in lefts if seconds > 0]
+                self._keep_searching(
+                    waiter, wanted, left, None if again else kin.leads.get(aim_of(wanted[0]))
+                )
             else:
                 needs.closing.append(waiter)
             needs.ending |= left <= timing.HEAD_START
@@ -222,8 +235,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
                     coming = []  # They may not come in time, and then this run is the one that counts.
                 rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
-                own = winner.entry.messages, winner.entry.steps
-                if not any(rival < own and question.in_time(rival[1]) for rival in rivals):
+                own = question.rank(winner.entry.messages, winner.entry.steps)
+                if not any(question.rank(*rival) < own and question.admits(*rival) for rival in rivals):
                     needs.live |= {job.id: job for job in runs}
             if left <= 0:
                 waiter.phase = (
@@ -256,7 +269,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         again = 0.0 if question.first else question.seconds or timing.LONG_STRETCH
         return max(0.0, lost_at + again - self.record.effort.seconds)
 
-    def _keep_searching(self, waiter: ThresholdWaiter, left: float, lead: ProblemId | None) -> None:
+    def _keep_searching(
+        self, waiter: ThresholdWaiter, wanted: list[Question], left: float, lead: ProblemId | None
+    ) -> None:
         needs, question = self.needs, waiter.record.question
         waiter.phase, waiter.searched, waiter.decided_at = Phase.SEARCHING, True, None
         needs.left = min(needs.left, left)
@@ -264,8 +279,10 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             needs.following.append((waiter, lead))
             return
         needs.searching.append(waiter)
-        needs.aims.add(aim_of(question))
-        if question.first or left == math.inf or left <= self.roomy * timing.HEAD_START:
+        needs.goals += wanted
+        needs.aims.update(map(aim_of, wanted))
+        is_unmet = left == math.inf and not (question.prefer == "fastest" and self._winner(question))
+        if question.first or is_unmet or left <= self.roomy * timing.HEAD_START:
             self.candidates.owe(question.admits)
 
     def _note_awaited(
@@ -307,9 +324,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             one.held = not goes_on and one.held_since is not None and now < one.held_since + timing.HELD
             one.started &= not one.held
 
-    def _search_left(self, waiter: ThresholdWaiter) -> float:
-        """The seconds for which it should still be searched: 0 for none, and infinite if nobody can tell."""
-        question = waiter.record.question
+    def _search_left(self, waiter: ThresholdWaiter, question: Question) -> float:
+        """The seconds for which one of its goals should still be searched. Infinite if nobody can tell."""
         met = any(question.admits(*point) for point in self._best)
         if question.seconds == 0 or (met and (question.first or self._is_optimal_for(question))):
             return 0.0
@@ -364,7 +380,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             if entry not in waiter.in_time and not any(
                 is_beaten(old.messages, old.steps, [entry]) for old in replaced
             ):  # It came after the request's time was up.
-                slight = winner is not None and _gain(entry, winner) <= SLIGHT_GAIN
+                slight = winner is not None and _gain(question, entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
             has_turn = one.checked or one.carried or one.held or entry in in_line
             is_due = fits and waiter.searched and not one.large
@@ -380,7 +396,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             return 0.0
         if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
             return timing.GAIN_GRACE
-        return min(timing.SLIGHT_GRACE * max(1.0, _gain(entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE)
+        return min(
+            timing.SLIGHT_GRACE * max(1.0, _gain(question, entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE
+        )
 
     def proof_id(self, find: Candidate) -> str:
         return f"prove/{self.id}/{find.entry.digest}"
@@ -407,8 +425,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         texts = self.best_texts() if wanted else []
         if self.waiters:  # The search needs the workers, so only what would win now is worth one.
             questions = [waiter.record.question for waiter in self.waiters.values()]
-            winners = {next((point for point in self._best if one.admits(*point)), None) for one in questions}
-            texts = [text for text in texts if (text[0].messages, text[0].steps) in winners]
+            winners = {winner_of(one, (entry for entry, _ in texts)) for one in questions}
+            texts = [text for text in texts if text[0] in winners]
         for entry, source in texts:
             tries = self.polished[entry.messages, entry.steps]
             if entry.lines > SHORT_LINES and tries < len(timing.POLISH):
@@ -450,8 +468,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             self.change(aims=aims)
 
 
-def _gain(entry: Indexed, winner: Proven) -> float:
-    return 1 - entry.messages / max(1, winner.entry.messages)
+def _gain(question: Question, entry: Indexed, winner: Proven) -> float:
+    new, old = (question.rank(one.messages, one.steps, one.lines)[0] for one in (entry, winner.entry))
+    return 1 - new / max(1, old)
 
 
 def _cheapest(front: list[tuple[int, int]], steps: int) -> tuple[int, int] | None:

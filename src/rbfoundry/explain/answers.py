@@ -13,6 +13,7 @@ from rbfoundry.explain.facts import facts
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.explain.words import counted, protocol_in_words
 from rbfoundry.language.parse import parse
+from rbfoundry.language.theorems import lower_bound
 
 ATLAS = (
     "The atlas holds the protocols that this cluster's search has found and proved. "
@@ -48,6 +49,7 @@ def answer_json(request: Request) -> dict[str, object]:
         "outcome": outcome,
         "reason": " ".join(none_found(request)) if outcome == "none-found" else reason,
         "protocols": [entry(found) for found in (answer.protocols if answer else request.front)],
+        "winner": entry(answer.winner) if answer and answer.winner else None,
         "lower_bound": answer.lower_bound if answer else request.lower_bound,
         "simplest": entry(answer.simplest) if answer and answer.simplest else None,
         "cheaper": entry(request.cheaper) if request.cheaper else None,
@@ -72,13 +74,21 @@ def state_in_words(request: Request) -> str:
         return request.state
     if request.plans:
         return f"{request.answer.outcome}: {plans.plans_in_words(request)}"
-    cheapest = f": {cost_in_words(request.answer.protocols[0])}" if request.answer.protocols else ""
-    return request.answer.outcome + cheapest
+    winner = request.answer.winner
+    return request.answer.outcome + (f": {cost_in_words(winner)}" if winner else "")
+
+
+def leader(request: Request) -> Found | None:
+    """The winner, or while the request is open, the best so far."""
+    if request.answer:
+        return request.answer.winner
+    rank = request.question.rank
+    return min(request.front, key=lambda one: rank(one.messages, one.steps, one.lines), default=None)
 
 
 def progress_in_words(request: Request) -> str:
     effort = request.effort
-    best = f", best {cost_in_words(request.front[0])}" if request.front else ""
+    best = f", best {cost_in_words(found)}" if (found := leader(request)) else ""
     best += f", {plans.plans_in_words(request)}" if request.plans else ""
     delay = f"; {request.delay}" if request.delay else ""
     return (
@@ -106,7 +116,8 @@ def question_in_words(question: Question) -> str:
             [f"n={question.n} on a network", " or ".join(question.faults), *plans.limits_in_words(question)]
         )
     steps = f", at most {counted(question.max_steps, 'step')}" if question.max_steps is not None else ""
-    return f"n={question.n}, {' or '.join(question.faults)}, budget {question.most_messages:,}{steps}"
+    prefer = f", {question.prefer} preferred" * (question.preference != "cheapest")
+    return f"n={question.n}, {' or '.join(question.faults)}, budget {question.most_messages:,}{steps}{prefer}"
 
 
 def cost_in_words(found: Found) -> str:
@@ -134,6 +145,18 @@ def against_bound(messages: int, lower_bound: int | None) -> str:
         f"No protocol within these limits can send fewer than {counted(lower_bound, 'message')}, so at most "
         f"{messages - lower_bound:,} could be saved."
     )
+
+
+def merit(winner: Found, question: Question, least: int | None) -> str:
+    """How near a winner is to the best that could be, in what its question prefers."""
+    if question.prefer == "simplest":
+        return f"Its {counted(winner.lines, 'line')} are the fewest of any text in the atlas that fits."
+    if question.prefer != "fastest":
+        return against_bound(winner.messages, least)
+    bound = lower_bound(question.models(), winner.steps - 1) if winner.steps else None
+    if bound is None or bound > question.most_messages:
+        return "No protocol within this budget can take fewer steps."
+    return f"One with fewer steps may exist, and would send at least {counted(bound, 'message')}."
 
 
 def cheaper_in_words(request: Request) -> str | None:

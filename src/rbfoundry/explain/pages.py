@@ -12,6 +12,7 @@ _HELPERS = (
     answers.cheaper_in_words,
     answers.cost_in_words,
     answers.explain,
+    answers.leader,
     answers.live_result,
     answers.moment,
     answers.none_found,

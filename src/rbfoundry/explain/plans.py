@@ -76,6 +76,7 @@ def limits_in_words(question: Question) -> list[str]:
     limits = [
         form.format(limit) for form, limit in zip(forms, question.limits, strict=True) if limit is not None
     ]
+    limits += [f"{question.prefer} preferred"] * (question.preference != "cheapest")
     return [*limits, f"from {', '.join(question.origins)}"] if question.origins else limits
 
 

@@ -19,7 +19,7 @@ class Result:
     refusal: str | None = None
     """Why the cluster could not serve the request, which was then cancelled."""
     deployed: api.Found | None = None
-    """What a rollout keeps in place of the cheapest protocol. It was confirmed when it was signed."""
+    """What a rollout keeps in place of the winner. It was confirmed when it was signed."""
     deployed_plans: tuple[api.Plan, ...] = ()
     """The same on a network."""
 
@@ -35,7 +35,13 @@ class Result:
 
     @property
     def winner(self) -> api.Found | None:
+        if self.answer and self.preference != "cheapest":  # Its request had the group's own budget.
+            return self.deployed or self.answer.winner
         return self.deployed or next(iter(self.front), None)
+
+    @property
+    def preference(self) -> api.Preference:
+        return self.request.question.preference if self.request else "cheapest"
 
     @property
     def plans(self) -> tuple[api.Plan, ...]:

@@ -42,7 +42,7 @@ class Change(NamedTuple):
 class Orders(NamedTuple):
     """What the operator asks of one group, whether or not it has changed."""
 
-    renew: bool  # move it to its cheapest protocol
+    renew: bool  # move it to its winning protocol
     upgrade: bool  # if its files are an earlier release's
     close: bool  # the epochs before its latest
     new_keys: frozenset[str]  # for these controllers
@@ -128,7 +128,7 @@ class Rollout:
         return [changes[result.group] for result in results] + unlisted
 
     def deployed(self, epoch: Path | None) -> Bundle | None:
-        """What an epoch runs, which need not be the cheapest protocol known."""
+        """What an epoch runs, which need not be the best protocol known."""
         with suppress(InputError):  # Its group has been told so.
             if epoch:
                 return epochs.bundle_of(epoch, epochs.roster_of(epoch))
@@ -195,7 +195,13 @@ class Rollout:
             _require_continuity(running, plan.roster)
             return plan
         hints = ["this ledger has no proof of its protocol, so it was proved again"] * ("unknown" in trusts)
-        if winner and winner.messages < bundle.proofs[0].messages:
+        if (
+            winner
+            and result.preference == "fastest"
+            and winner.steps < max(one.steps or 0 for one in bundle.proofs)
+        ):
+            hints.append(f"--renew would move it to {winner.steps} steps and {winner.messages} messages")
+        elif winner and winner.messages < bundle.proofs[0].messages:
             hints.append(f"--renew would move it to {winner.messages} messages")
         elif winner and {one.key for one in winner.proofs} != {one.key for one in bundle.proofs}:
             hints.append(f"it keeps its earlier protocol, with the key {bundle.proofs[0].key[:12]}")

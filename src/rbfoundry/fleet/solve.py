@@ -4,6 +4,8 @@ A request improves its whole cell whatever its budget, so each shape is asked fo
 Most of the time then goes to the few sizes from which the others are carried. At the end each shape is asked
 again, to get what has been found for the other sizes since.
 
+Unless the cheapest is preferred, the winner depends on the budget, so each budget gets its own request.
+
 Groups on networks are asked for once, with a request's usual effort. The cluster recognizes one design under
 any names, and searches it once.
 """
@@ -11,6 +13,7 @@ any names, and searches it once.
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -38,12 +41,14 @@ def solve(
     seed: int | None = None,
     on_progress: Callable[[int, str | None], None] = lambda waiting_groups, delay: None,
     installed: Mapping[Group, tuple[api.InstalledPlan, ...]] | None = None,
+    prefer: api.Preference = "cheapest",
 ) -> list[Result]:
     """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
     results = {group: Result(group, None) for group in groups}
     plan_seconds, seconds = seconds, DEFAULT_SECONDS if seconds is None else seconds
     designs: dict[api.Question, list[Group]] = {}
     shapes: dict[api.Question, list[Group]] = {}
+    preferred = UNSET if prefer == "cheapest" else prefer
     for group in groups:
         if (group.problem and not group.provisional) or group.n is None:
             continue
@@ -55,6 +60,7 @@ def solve(
                 network=group.network.network_text,
                 max_delay=group.max_delay and min(group.max_delay, api.MAX_PRICE),
                 installed=(installed or {}).get(group, ()),
+                prefer=preferred,
             )
             designs.setdefault(question, []).append(group)
             continue
@@ -64,7 +70,8 @@ def solve(
             answer = api.Answer("impossible", reason=reason)
             results[group] = Result(group, api.Request("", "", question, "done", 0, answer=answer))
         else:
-            shapes.setdefault(replace(question, budget=0), []).append(group)
+            shape = replace(question, prefer=preferred) if preferred else replace(question, budget=0)
+            shapes.setdefault(shape, []).append(group)
     sized = {
         replace(shape, budget=max(map(budget_of, some)), label=_label(some)): some
         for shape, some in shapes.items()
@@ -82,7 +89,10 @@ def solve(
     ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
     if seconds:
         surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
-        ids |= ask(_worth_more_time(surveyed), seconds * (1 - _SURVEY))
+        ids |= ask(
+            (_worth_more_time if prefer != "fastest" else _one_for_each_speed)(surveyed),
+            seconds * (1 - _SURVEY),
+        )
     ids |= ask(networked, plan_seconds)
     for _ in range(_MOST_REPEATS):
         ids |= ask(stale, min(seconds, _AGAIN_SECONDS))
@@ -95,7 +105,25 @@ def solve(
         for question in members
         for group in members[question]
     }
+    # A search on a network limits no messages. The cheapest plans may fit a budget that these do not.
+    if over := [
+        g
+        for question in networked
+        if preferred and not requests[question].unserved
+        for g in networked[question]
+        if not results[g].plans
+    ]:
+        results |= zip(over, solve(client, over, plan_seconds, seed, on_progress, installed), strict=True)
     return [results[group] for group in groups]
+
+
+def _one_for_each_speed(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:
+    """Of a shape's budgets that have reached the same steps, the loosest is the first to allow fewer."""
+    loosest = {}
+    for question in sorted(requests, key=lambda question: question.most_messages):
+        winner = answer.winner if (answer := requests[question].answer) else None
+        loosest[question.problem(), question.max_steps, winner and winner.steps] = question
+    yield from loosest.values()
 
 
 def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:

@@ -167,11 +167,15 @@ class Proven(Record, frozen=True):
 
 
 class ProblemState(Record, frozen=True):
-    """`reserve` are its other undisputed texts, which are beaten or await new proofs."""
+    """`reserve` are its other undisputed texts, which are beaten or await new proofs.
+
+    While a request is open, `brief` are those of them that are the simplest within some limits.
+    """
 
     record: SearchRecord
     front: tuple[Proven, ...]
     reserve: tuple[Indexed, ...] = ()
+    brief: tuple[Proven, ...] = ()
 
 
 class PlanState(Record, frozen=True):

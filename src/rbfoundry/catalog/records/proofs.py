@@ -125,6 +125,7 @@ class IndexedPlan(Record, frozen=True):
     order: Order
     charges: Charges
     number: int = 0
+    lines: int = 0
 
 
 class Bearings(Record, frozen=True):

@@ -3,7 +3,7 @@
 from msgspec import field
 
 from rbfoundry.api import MAX_BUDGET, Effort, Outcome, Question, RequestState
-from rbfoundry.catalog.records.encoding import Record
+from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import IndexedPlan, Order
 from rbfoundry.core.problem import ProblemId
 
@@ -24,6 +24,8 @@ class Origin(Record, frozen=True):
     installed: tuple[str, Order] | None = None
     began: Effort = Effort()
     plan: IndexedPlan | None = None
+    least_delay: int = 0
+    """What the theorems allow. It is worked out only if the fastest plan is preferred."""
 
     @property
     def name(self) -> str:
@@ -125,5 +127,8 @@ def aim_of(question: Question) -> int:
     """Names the limits, other than the budget, under which a problem's search has made its progress."""
     if question.is_on_network:
         _, delay, sends = question.limits
-        return (delay or 0) * (MAX_BUDGET + 1) + (sends or 0)
+        name = (delay or 0) * (MAX_BUDGET + 1) + (sends or 0)
+        if question.prefer == "fastest":  # Which delays are worth trying depends on the budget.
+            return -1 - int(text_digest(f"{name}/{question.budget}")[:15], 16)
+        return name
     return MOST_STEPS if question.max_steps is None else min(question.max_steps, MOST_STEPS)

@@ -119,8 +119,8 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
             whole = 0 < run.report["placements"] == run.report["placements_covered"]
             finding.demand(whole, f"the live run in {run.folder} was confirmed without all its drills")
     for request in facts.end.requests if facts.end else ():
-        winner = request.answer.protocols[:1] if request.answer and not request.answer.retracted else ()
-        ran = all(proof.live for found in winner for proof in found.proofs)
+        winner = request.answer.winner if request.answer and not request.answer.retracted else None
+        ran = winner is None or all(proof.live for proof in winner.proofs)
         finding.demand(ran, f"the winner of request {request.id} was never run")
     awaited = [
         request
@@ -129,7 +129,8 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
         if request.question.seconds != 0
     ]
     for request in awaited:
-        confirmed = all(proof.live and proof.live.outcome == "confirmed" for proof in request.front[0].proofs)
+        winner = (request.answer and request.answer.winner) or request.front[0]
+        confirmed = all(proof.live and proof.live.outcome == "confirmed" for proof in winner.proofs)
         finding.demand(
             confirmed, f"request {request.id} was answered with a winner that no run had confirmed"
         )

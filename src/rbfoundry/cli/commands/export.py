@@ -210,8 +210,8 @@ def _saved(client: Client, key: str, request: Request | None) -> list[tuple[str,
 
 
 def _chosen(request: Request, answer: Answer, key: str) -> Found:
-    """The answer's first protocol that has a key with this prefix. The cheapest comes first."""
-    for found in (*answer.protocols, answer.simplest):
+    """The answer's first protocol that has a key with this prefix. The winner comes first."""
+    for found in (answer.winner, *answer.protocols, answer.simplest):
         if found is not None and any(proof.key.startswith(key) for proof in found.proofs):
             return found
     raise InputError(f"the answer to request {request.id} holds no protocol {key}".rstrip())

@@ -12,8 +12,8 @@ from typing import Any
 import click
 from msgspec.structs import asdict
 
-from rbfoundry.api import InstalledPlan
-from rbfoundry.cli.asking import EXIT_CODES, seed_option
+from rbfoundry.api import InstalledPlan, Preference
+from rbfoundry.cli.asking import EXIT_CODES, prefer_option, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
 from rbfoundry.cli.rollouts import (
@@ -106,6 +106,7 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     type=float,
     help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
 )
+@prefer_option
 @seed_option
 @cluster_options
 @workers_option
@@ -123,6 +124,7 @@ def command(
     close: tuple[str, ...],
     upgrade: bool,
     seconds: float | None,
+    prefer: Preference | None,
     seed: int | None,
     cluster: str | None,
     data: Path | None,
@@ -156,7 +158,7 @@ def command(
         client = stack.enter_context(connected(cluster, data, workers))
         writer = make_rollout(client, rollout, key) if rollout and key else None
         installed = installed_plans(writer, inventory.groups, orders) if writer else {}
-        results = _solve(client, inventory, seconds, seed, installed)
+        results = _solve(client, inventory, seconds, seed, installed, prefer or "cheapest")
         try:
             results, changes = roll_out(client, writer, results, orders) if writer else (results, [])
             answers = write_report(folder, printable(file.name), inventory, results, changes)
@@ -196,6 +198,7 @@ def _solve(
     seconds: float | None,
     seed: int | None,
     installed: dict[Group, tuple[InstalledPlan, ...]],
+    prefer: Preference,
 ) -> list[Result]:
     noted: set[str] = set()
     with status_line() as show:
@@ -207,7 +210,7 @@ def _solve(
             why = f"; {delay}" if delay else ""
             show(f"waiting for {waiting:,} of {counted(len(inventory.groups), 'group')}{why}")
 
-        return solve(client, inventory.groups, seconds, seed, progress, installed)
+        return solve(client, inventory.groups, seconds, seed, progress, installed, prefer)
 
 
 def _writable(folder: Path, file: Path) -> Path:

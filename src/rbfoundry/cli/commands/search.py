@@ -32,7 +32,7 @@ def command(
     """Find proven protocols within a message budget, or plans for a network.
 
     With several --fault options, each answer is one text that is verified under each of them. With --network,
-    the answer is the cheapest proven plan from each origin.
+    the answer is a proven plan from each origin.
     Exits with 0 if found, 10 if a theorem rules the request out, and 20 if none was found.
     """
     question = read_question(fields)

@@ -326,6 +326,8 @@ const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(s
 
 const optional = (text) => (text === "" ? null : Number(text));
 
+const preference = ({ prefer }) => (prefer === "cheapest" ? undefined : prefer);
+
 function installedPlans(text) {
   try {
     return text.trim() ? JSON.parse(text).plans.map(({ source, ranks }) => ({ source, ranks })) : [];
@@ -374,6 +376,7 @@ const forms = {
       ...Object.fromEntries(limits),
       origins: values.origins.match(/[^\s,]+/g) ?? [],
       installed: installedPlans(values.installed),
+      prefer: preference(values),
       first: "first" in values,
       label: values.label,
     };
@@ -385,6 +388,7 @@ const forms = {
       faults: faultModels(values),
       budget: Number(values.budget),
       max_steps: optional(values.max_steps),
+      prefer: preference(values),
       seconds: optional(values.seconds),
       first: "first" in values,
       label: values.label,
