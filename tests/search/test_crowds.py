@@ -141,7 +141,7 @@ def test_an_archive_forgets_a_refuted_circuit_and_starts_again_when_it_stalls():
 
 def test_each_phase_replaces_only_values_that_the_table_has():
     tactics = draw(TABLE, 5, Random(1))
-    for phase in ("climb", "hurry", "mend", "mature", "simplify"):
+    for phase in ("climb", "coarse", "hurry", "mend", "mature", "simplify"):
         assert during(phase, tactics).keys() == tactics.keys()
         assert during(phase, tactics) != tactics
 

@@ -5,6 +5,7 @@ to the ledger. So an improvement that nobody awaits is held back for a moment, i
 """
 
 import math
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -22,12 +23,12 @@ from rbfoundry.search.goal import Checked, Found, Goal, Harvest
 from rbfoundry.search.tidy import polish
 
 HOLD_SECONDS = 0.15
-"""The longest that an improvement waits. Like all times here, it is in seconds of search."""
+"""The longest that an improvement waits if checks are quick. It is in seconds of search."""
 FAILURE_SECONDS = 60.0
 """One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
 _CHECK_SECONDS = 0.25
-_LONG_HOLD_SECONDS = 0.75  # in place of HOLD_SECONDS after a check that ran out of time
+_SLOW_SECONDS, _REST = 0.05, 4  # after a check that slow, the search has so many times as long to itself
 _CHECK_STATES = 1_000_000
 _SHORT_CHECK_STATES = 20_000
 
@@ -52,7 +53,7 @@ class Referee:
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
-        self._failure_due, self._hold = 0.0, HOLD_SECONDS
+        self._failure_due = self._rested = 0.0
 
     def reject(self, source: str) -> None:
         self._rejected.add(source)
@@ -72,7 +73,7 @@ class Referee:
             return
         beaten = [held for held in self._held if messages <= held.messages and steps <= held.steps]
         due = min(
-            (held.due for held in beaten), default=self.clock + self._hold * self._random.uniform(0.5, 1)
+            (held.due for held in beaten), default=self.clock + HOLD_SECONDS * self._random.uniform(0.5, 1)
         )
         self._held = [held for held in self._held if held not in beaten] + [replace(candidate, due=due)]
 
@@ -83,7 +84,7 @@ class Referee:
             if (
                 not wanted
                 or everything
-                or held.due <= self.clock
+                or max(held.due, self._rested) <= self.clock
                 or self.front.is_awaited(held.messages, held.steps)
             ):
                 self._held.remove(held)
@@ -110,10 +111,11 @@ class Referee:
             form = canonical(parse(source, models[0]))
             if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
                 return False
-            outcome = self._verdicts(form)[-1].outcome
+            began, outcome = time.thread_time(), self._verdicts(form)[-1].outcome
+            if (taken := time.thread_time() - began) > _SLOW_SECONDS:
+                self._rested = self.clock + _REST * taken
         except InputError:  # It is past a limit of the language.
             return False
-        self._hold = _LONG_HOLD_SECONDS if outcome is Outcome.INCONCLUSIVE else HOLD_SECONDS
         if outcome is Outcome.FAILED or not self.front.wants(messages, steps):
             return False
         found = Found(source, messages, steps, tuple(form.key(model) for model in models))

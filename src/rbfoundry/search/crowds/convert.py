@@ -100,7 +100,8 @@ def _types(circuit: Circuit) -> dict[int, int]:
 
 def to_circuit(protocol: Protocol) -> Circuit | None:
     """Like nodes become a crowd. Of two tests joined by `and` only their sum is kept, so it may be wrong."""
-    net = to_net(replace(protocol, rules=tuple(rule._replace(next=0) for rule in protocol.rules)))
+    flooded = replace(protocol, rules=tuple(rule._replace(next=0) for rule in protocol.rules))
+    net = to_net(flooded, doubling=True)
     if not net or len(crowds := [[0], *net.like_nodes(net.size)]) > MOST_CROWDS:
         return None
     slots = {0: 0}
@@ -120,10 +121,14 @@ def to_circuit(protocol: Protocol) -> Circuit | None:
                 return None
             slots |= dict(zip(signals, places, strict=False)) | {per_node.delivery(node): delivery_of(crowd)}
 
+    def moved(signals: int) -> int:
+        return mask(slots[slot] for slot in ranks(signals) if slot in slots)
+
     def gathered(term: per_node.Term) -> Term:
-        masks = [mask(slots[slot] for slot in ranks(one.signals) if slot in slots) for one in term.quorums]
-        doubled = masks[0] & masks[-1] if masks[1:] else 0
-        return Term(masks[0] | masks[-1], doubled, sum(quorum.least for quorum in term.quorums), term.relay)
+        inputs, doubled = 0, term.doubled
+        for quorum in term.quorums:
+            inputs, doubled = inputs | quorum.signals, doubled | inputs & quorum.signals
+        return Term(moved(inputs), moved(doubled), sum(quorum.least for quorum in term.quorums), term.relay)
 
     gates = {slots[slot]: tuple(map(gathered, gate)) for slot, gate in net.gates.items() if slots.get(slot)}
     if not all(gates.get(delivery_of(crowd)) for crowd in range(len(crowds))):

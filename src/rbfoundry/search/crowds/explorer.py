@@ -89,6 +89,8 @@ class Explorer:
                 and self._random.random() * (self.archive.work + tactics["youth"]) > tactics["youth"]
             ):
                 tactics = during("mature", tactics)
+            elif self._random.random() * (self.work + tactics["infancy"]) < tactics["infancy"]:
+                tactics = during("coarse", tactics)
             excursion = self._shares.choose(
                 {
                     self._from_seed: tactics["share.seeds"] * bool(self.seeds),

@@ -188,7 +188,9 @@ typedef enum { REFUTED, TOO_LONG, PROVED } Proof;
 static Proof attempt_proof(Walk *walk) {
     Placements *unproved = &walk->unproved;
     int states = walk->panel->tactics.proof_states;
-    list_placements(unproved, &walk->draft, min(states / 2, MOST_PLACEMENTS));
+    int liars = walk->draft.group.liars, fee = 1 + 3 * liars * liars / 2; /* the checker's, for a placement */
+    list_placements(unproved, &walk->draft, min(states / fee, MOST_PLACEMENTS));
+    states -= fee * unproved->count;
     walk->steps = 0, walk->panel->clock += unproved->count / STATES_AN_EDIT;
     if (unproved->count == unproved->most) return TOO_LONG;
     for (index_circuit(&walk->refuter); unproved->count;) {
