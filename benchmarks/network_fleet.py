@@ -55,26 +55,27 @@ def write_fleet(folder: Path, groups: int, seed: int) -> list[tuple[Problem, int
     return asked
 
 
-def watch(process: subprocess.Popen) -> tuple[int, int]:
-    """Until it ends. The most resident bytes of a worker with its children, and of any other process."""
-    worker = other = 0
+def watch(process: subprocess.Popen) -> Counter[str]:
+    """Until it ends. The most MiB of each kind of process. Pages that forked ones share are counted once."""
+    peaks = Counter[str]()
     while process.poll() is None:
         with suppress(psutil.Error):
-            root, sizes = psutil.Process(process.pid), Counter()
-            owners = {}  # for each process, the worker that it is or descends from
+            root, families, owners = psutil.Process(process.pid), Counter[int](), {}
             for one in (root, *root.children(recursive=True)):
                 with suppress(psutil.Error):
-                    owners[one.pid] = owners.get(one.ppid()) or (one.pid if is_worker(one) else None)
-                    size = one.memory_info().rss
-                    sizes[owners[one.pid]] += size
-                    other = other if owners[one.pid] else max(other, size)
-            worker = max([worker, *(size for owner, size in sizes.items() if owner)])
-        time.sleep(0.5)
-    return worker, other
-
-
-def is_worker(process: psutil.Process) -> bool:
-    return bool(re.match(r"rbfoundry worker-\d", " ".join(process.cmdline())))
+                    is_worker = re.match(r"rbfoundry worker-\d", " ".join(one.cmdline()))
+                    owner = owners[one.pid] = owners.get(one.ppid()) or (one.pid if is_worker else None)
+                    if owner:
+                        families[owner] += one.memory_full_info().pss
+                    if owner in (None, one.pid):
+                        peaks |= Counter(
+                            {"a worker" if owner else "any other process": one.memory_info().rss >> 20}
+                        )
+            peaks |= Counter(
+                {"a worker with its live nodes and children": max(families.values(), default=0) >> 20}
+            )
+        time.sleep(1)
+    return peaks
 
 
 def flaw(plan: dict, problem: Problem, max_delay: int | None) -> str | None:
@@ -98,13 +99,14 @@ def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
 @click.option("--groups", default=400, show_default=True)
 @click.option("--workers", type=int, help="Of the cluster, and for the check.  [default: all cores]")
 @click.option("--seed", default=0, show_default=True, help="Another seed has other one-offs.")
+@click.option("--time", "effort", type=float, help="Search for this long, in place of the usual effort.")
 @click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
-def main(groups: int, workers: int | None, seed: int, rollout: bool) -> None:
+def main(groups: int, workers: int | None, seed: int, effort: float | None, rollout: bool) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         asked = write_fleet(folder, groups, seed)
 
-        def fleet(*options: str) -> tuple[dict, float, int, int]:
+        def fleet(*options: str) -> tuple[dict, float, Counter[str]]:
             command = [
                 sys.executable,
                 "-m",
@@ -122,9 +124,9 @@ def main(groups: int, workers: int | None, seed: int, rollout: bool) -> None:
                         command + [f"--workers={workers}"] * bool(workers), cwd=folder, stdout=output
                     )
                 )
-            return json.loads((folder / "printed").read_text()), time.monotonic() - began, *memory
+            return json.loads((folder / "printed").read_text()), time.monotonic() - began, memory
 
-        printed, seconds, worker, other = fleet()
+        printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
         for _ in range(2 * rollout):
             again, its_seconds, *_ = fleet("--rollout=rollout")
             click.echo(
@@ -141,7 +143,7 @@ def main(groups: int, workers: int | None, seed: int, rollout: bool) -> None:
     click.echo(
         f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
         f"All {sum(len(one['plans']) for one in answers)} plans were proved again. "
-        f"Peak memory: {worker >> 20} MiB for a worker with its children, {other >> 20} MiB for any other."
+        f"Peak MiB: {', '.join(f'{size} for {what}' for what, size in sorted(peaks.items()))}."
     )
 
 
