@@ -1,0 +1,180 @@
+"""Explores the circuits of crowds for one group, set of fault models and limit on steps.
+
+Its unit of effort is an excursion: a start, and a descent from there. The start is a climb from nothing, a
+seed, or a circuit of the archive after a drift. With many liars it may also be scaled up from the same
+search for fewer, which is much quicker.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
+from random import Random
+
+from rbfoundry.core.model import Model
+from rbfoundry.search.crowds.archive import Archive
+from rbfoundry.search.crowds.circuit import MOST_NODES, Circuit
+from rbfoundry.search.crowds.tactics import Table, Tactics, draw, during
+from rbfoundry.search.crowds.walk import Snapshot, Walk, degree_of
+from rbfoundry.search.goal import Goal
+from rbfoundry.search.shares import Shares
+
+SLICE = 5_000
+"""The most work in one native call, which is about a millisecond."""
+_LADDER_LIARS = 3  # from here on, the search for one liar fewer runs too
+_LEAST_HOPE = 0.3
+
+OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
+"""It is given where a descent ended, its messages in the request's group, and what to call if it is wrong."""
+
+
+class Explorer:
+    def __init__(self, goal: Goal, table: Table, random: Random, on_find: OnFind | None = None) -> None:
+        self._goal, self._table, self._random, self._on_find = goal, table, random, on_find
+        self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
+        self._smallest = goal.smallest_group(goal.max_steps)
+        self._walk, self._climber = (
+            Walk(goal.models, goal.max_steps, random.getrandbits(64)) for _ in range(2)
+        )
+        self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
+        self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
+        self._steps, self._work_below = self._run(), 0
+
+    @property
+    def work(self) -> int:
+        return int(self._walk.panel.clock + self._climber.panel.clock + self._work_below)
+
+    def step(self) -> int:
+        """Returns its work."""
+        before = self.work
+        next(self._steps)
+        return self.work - before
+
+    def take_near_miss(self) -> Circuit | None:
+        missed = self._walk.take_near_miss() or self._climber.take_near_miss()
+        return missed.circuit.resized(self._goal.n, Random(0)) if missed else None
+
+    def draw_tactics(self) -> Tactics:
+        """A young search keeps to short proofs, so that the checker's time stays in proportion to its own."""
+        tactics = draw(self._table, self._degree, self._random)
+        states = tactics["proof_states"] * ((self.work + 4 * SLICE) / 1e6) ** tactics["proof_growth"]
+        return tactics | {"proof_states": min(states, tactics["most_proof_states"])}
+
+    def climb(self, nodes: int, tactics: Tactics) -> Snapshot | None:
+        """One slice of a climb from nothing, and the circuit at which it arrived, if it did."""
+        self._climber.steer(during("climb", tactics))
+        return self._climber.best if self._climber.climb(nodes, SLICE) else None
+
+    @cached_property
+    def _below(self) -> "Explorer | None":
+        if (liars := max(model.liars for model in self._goal.models)) < _LADDER_LIARS:
+            return None
+        ratio = (liars - 1) / liars
+        n = 1 + math.ceil((self._goal.n - 1) * ratio)
+        models = (
+            Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models
+        )
+        return Explorer(Goal(n, tuple(models), max_steps=self._goal.max_steps), self._table, self._random)
+
+    def _run(self) -> Iterator[None]:
+        while True:
+            tactics, below, before = self.draw_tactics(), self._below, self.work
+            excursion = self._shares.choose(
+                {
+                    self._from_seed: bool(self.seeds),
+                    self._from_nothing: tactics["share.fresh"],
+                    self._from_archive: bool(self.archive),
+                    self._from_below: tactics["share.lift"] if below and below.archive else 0,
+                    self._search_below: tactics["share.below"] if below else 0,
+                }
+            )
+            yield from excursion(tactics)
+            self._shares.charge(self.work - before + 1)
+            self.archive.age(self.work - before, tactics["restart"])
+            yield
+
+    def _from_nothing(self, tactics: Tactics) -> Iterator[None]:
+        largest = MOST_NODES if self.archive.fewest < math.inf else self._goal.n
+        nodes = min(self._smallest + round(tactics["climb_room"] * self._faults), largest)
+        for _ in range(math.ceil(tactics["climb_work"] / SLICE)):
+            if start := self.climb(nodes, tactics):
+                yield from self._set_out(start, tactics)
+                return
+            yield
+
+    def _from_seed(self, tactics: Tactics) -> Iterator[None]:
+        if start := self.seeds.pop()():
+            self._walk.steer(tactics := tactics | {"imagined": 0})
+            if self._start(start, tactics) and self._walk.prove():
+                self._keep_best()
+            yield from self._set_out(start, tactics)
+
+    def _search_below(self, tactics: Tactics) -> Iterator[None]:
+        for _ in range(4):
+            self._work_below += self._below.step() if self._below else 0
+            yield
+
+    def _from_below(self, tactics: Tactics) -> Iterator[None]:
+        if below := self._below:
+            entry, _ = below.archive.draw(tactics | {"fatigue": 0}, self._random)
+            ratio = (self._degree - 1) / (below._degree - 1)
+            guesses = (entry.snapshot.circuit.scaled(ratio, self._random) for _ in range(6))
+            if start := next(filter(self._walk.start, guesses), None):
+                yield from self._set_out(start, tactics)
+
+    def _from_archive(self, tactics: Tactics) -> Iterator[None]:
+        (entry, bar), walk = self.archive.draw(tactics, self._random), self._walk
+        entry.visits += 1
+        if not self._start(entry.snapshot, tactics):
+            return
+        height = walk.panel.best.messages + 1 + int(self._random.random() * tactics["kick"])
+        walk.steer(tactics | {"heat": tactics["heat"] * tactics["drift_heat"]}, height)
+        walk.run(tactics["drift"])
+        yield
+        yield from self._descend(tactics, bar)
+
+    def _start(self, start: Circuit | Snapshot, tactics: Tactics) -> bool:
+        """In the request's group or, for room to move, a larger one."""
+        imagined = round(tactics["imagined"] * self._faults) if self.archive.fewest < math.inf else 0
+        nodes = min(max(self._goal.n, start.senders) + imagined, MOST_NODES)
+        if start.nodes == nodes:
+            return self._walk.start(start)
+        resized = (start.circuit if isinstance(start, Snapshot) else start).resized(nodes, self._random)
+        return resized is not None and self._walk.start(resized)
+
+    def _set_out(self, start: Circuit | Snapshot, tactics: Tactics) -> Iterator[None]:
+        """Mends a start, which may be wrong, and descends from it."""
+        walk = self._walk
+        walk.steer(during("mend", tactics))
+        if not self._start(start, tactics):
+            return
+        for work in (1, *[tactics["mend_work"] / 4] * 4):
+            walk.run(work)
+            if walk.has_best:
+                yield from self._descend(tactics, math.inf)
+                return
+            yield
+
+    def _descend(self, tactics: Tactics, bar: float) -> Iterator[None]:
+        """Until it stalls, which is the sooner the further it is above `bar`."""
+        walk, panel = self._walk, self._walk.panel
+        surplus = self._surplus()
+        walk.steer(tactics)
+        while True:
+            above = max((panel.rank - surplus) / max(bar, 1) - 1, 0)
+            hope = max(math.exp(-above / tactics["hope"]), _LEAST_HOPE)
+            if (left := panel.gained + hope * tactics["stall"] - panel.clock) < 1:
+                break
+            walk.run(min(left, SLICE))
+            yield
+        self._keep_best()
+
+    def _surplus(self) -> int:
+        """The messages of the walk's imagined listeners."""
+        return int(sum(self._walk.panel.best.size) - self._goal.n) * self._degree
+
+    def _keep_best(self) -> None:
+        if self._walk.has_best and (best := self._walk.best).senders <= self._goal.n + self._faults:
+            self.archive.add(best, messages := best.messages - self._surplus())
+            if self._on_find and best.senders <= self._goal.n:
+                self._on_find(best, messages, partial(self.archive.remove, best))
