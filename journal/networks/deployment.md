@@ -45,6 +45,10 @@ uvloop's `sock_connect` looks even a numeric address up on a pool of four thread
 `python -m testbed.controller.sparse --seeds 6000` ran the simulator's faults on the examples' plans and two tiny networks, and 5,010 seeds relayed a connection. One seed
 tripped the simulator's own guard against livelock, when a liar sent 30,000 pieces at one instant. No promise was broken. That simulator models routes, and does not run the relay's code.
 
+The first `chaos controllers` on `ring-15`, at 50 broadcasts a second, failed after 74 faults. Besides the routes above it showed two faults of the machine. Members did not get level
+between a liar's rounds. And a member with an empty folder and a clock set back signed before it had fetched its own chain, so its broadcasts came `late`. With all three
+fixed, the same command held all ten promises through 79 faults.
+
 ## Bytes
 
 On `ring-15` as real processes, with a counting proxy on each link, idle bytes were 0.9999 of the computed figure. Fifteen alarms took 87% to 88% of theirs between
@@ -57,3 +61,6 @@ Statuses dominate: 27 pairs cross each link of the ring, for 44 MB a day, or 205
 
 An inventory's budget is in messages, and a search on a network limits prices. Reading the column as a price would have changed its meaning in silence, so it is applied to the answer.
 A network file must list exactly the group's controllers, which settles three things that the reader would otherwise ask about: odd names, names that are in several groups, and groups that span sites.
+
+`python -m benchmarks.network_fleet --groups 20 --workers 4` took 161 s for 62 searches on a loaded machine, and confirmed 19 groups. The other has a limit on delay that no plan met.
+A coordinator needs 0.3 s for each request's bounds, and the command submits one at a time, so 400 groups cannot take under two minutes even if nothing has changed.
