@@ -98,12 +98,12 @@ class Cooling(Struct, frozen=True):
 
     # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
     ending: float = 0.12  # as a share of the cooling
-    least_ending: float = 5  # slices more
+    least_ending: float = 7  # slices more
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
     quench: float = 0.05
     quench_heat: float = 0.01
-    most_flaws: float = 20  # of a wiring that is worth an ending
+    most_flaws: float = 30  # of a wiring that is worth an ending
     flaw_price: float = 0.5  # where wirings are ranked
     doubt: float = 1.06  # a wiring that was not proved counts as this many times its price
 

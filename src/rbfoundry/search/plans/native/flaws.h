@@ -4,6 +4,8 @@
    from a delivery to the signals that it needs and then to theirs, and either promises that one is sent or
    rules that out. A branch ends when the least that follows has every node deliver, or the most has none. */
 
+enum { LEAF_TRIES = 8 };
+
 typedef struct {
     const Circuit *circuit;
     const Wiring *wiring;
@@ -86,22 +88,41 @@ static inline bool rule_out(const Refuter *r, Branch *branch, Slots slots) {
     return false;
 }
 
-/* Faulty messages on which a node sends its locked signals, and does not learn that the value is unique. */
+/* Draws faulty messages on which a node sends just its locked signals in `sent`, but for those that another
+   value can block. Larger sets come first, since a signal may need help before it can support itself. */
 static bool choose_help(Refuter *r, Slots sent, int node) {
-    Slots heard = r->wiring->heard[node], offered = heard & sent & ~r->correct, help = 0;
-    Slots signals = sent & own(node);
+    Slots heard = r->wiring->heard[node], offered = heard & sent & ~r->correct, help = offered, chosen = 0;
+    Slots signals = sent & own(node), watched = signals | (r->gates & own(node) & ~r->contested);
+    int fitting = 0;
     do {
-        if (holding(r, signals | one(KINDS * node + UNIQUE), (sent & r->correct) | help) == signals)
-            return r->found.helps[node] = help | (slots_of(owners(help)) & ~heard), true;
-    } while ((help = (help - offered) & offered));
-    return false;
+        if ((!fitting || help & ~chosen) && holding(r, watched, (sent & r->correct) | help) == signals &&
+            !roll_below(r->dice, ++fitting))
+            chosen = help;
+    } while ((help = (help - 1) & offered) != offered);
+    r->found.helps[node] = chosen | (slots_of(owners(chosen)) & ~heard);
+    return fitting;
 }
 
+/* Whether the chosen help gets all of `sent` going. */
+static bool can_start(const Refuter *r, Slots sent) {
+    Slots started = BROADCAST | slots_of(r->found.placement.liars);
+    for (Slots before = 0; started != before;)
+        EACH (slot, sent & ~(before = started))
+            if (holds(r->when[slot], started & (r->correct | r->found.helps[slot / KINDS])))
+                started |= with_relays(r, one(slot));
+    return started == sent;
+}
+
+/* All is decided but the faulty messages. A node that knows the value to be unique may as well get them all. */
 static bool conclude(Refuter *r, Slots sent) {
-    EACH (slot, r->correct & of_kind(UNIQUE)) {
-        r->found.helps[slot / KINDS] = ~(Slots)0;
-        if (!(sent >> slot & 1) && !choose_help(r, sent, slot / KINDS)) return false;
-    }
+    unsigned knowing = owners((sent & of_kind(UNIQUE)) | ~r->correct), tries = LEAF_TRIES;
+    for (int node = 0; node < NODES; node++)
+        r->found.helps[node] = -(Slots)(knowing >> node & 1);
+    do {
+        if (!tries--) return false;
+        EACH (node, owners(sent) & ~knowing)
+            if (!choose_help(r, sent, node)) return false;
+    } while (!can_start(r, sent));
     Slots unique = sent & of_kind(UNIQUE);
     r->found.blocked = ~(sent | unique >> 1 | unique >> 2) & r->correct,
     r->found.eager = sent & of_kind(FINAL);
