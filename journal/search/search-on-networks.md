@@ -145,3 +145,5 @@ are still refuted once they are in a walk. In the one that I looked at, the walk
 3. Re-fitting a node's counts from the pool after a message is dropped, where now a coin decides whether they follow.
 4. A bound for a cut that holds the origin. If the origin and one other node separate the rest, a liar leaves no protocol, but no theorem says so, and the search runs out its time.
 5. `polish` for plans.
+
+The first of these became [the annealer](annealing-wirings.md).

@@ -79,3 +79,20 @@ def test_promises_that_only_keep_each_other_leave_no_state_open():
     record = next(record for record in RECORDS if record.name == "byzantine2-n8-76-at-2")
     model = record.models[0]
     assert check(parse(record.source, model), model, order=SWEEPING).states < 100
+
+
+def test_nodes_that_count_many_sets_of_senders_are_swept_and_keep_every_violating_state():
+    rng, model, roles = random.Random(1), Model.parse(5, "byzantine:1,crash:1"), ["origin", *"pqrs"]
+
+    def test(kind):
+        senders = rng.sample(roles, rng.randint(2, 4))
+        return f"{kind} from {rng.randint(2, len(senders))} of {'+'.join(senders)}"
+
+    results = []
+    for _ in range(20):
+        lines = ["protocol wide", *(f"role {role} = 1" for role in roles[1:]), "on broadcast: send I to all"]
+        lines += ["on I from origin: send A to all", *(f"on {test('A')}: send B to all" for _ in range(3))]
+        for action in ["relay A to all", "send B to all", "deliver"] * 4:
+            lines.append(f"on {test('A')} and {test('B')}: {action}")
+        results.append(compared(parse("\n".join(lines), model), model))
+    assert all(sum(counts) > 100 for counts in zip(*results, strict=True))

@@ -113,7 +113,8 @@ static bool can_start(const Refuter *r, Slots sent) {
     return started == sent;
 }
 
-/* All is decided but the faulty messages. A node that knows the value to be unique may as well get them all. */
+/* All is decided but the faulty messages. A node that knows the value to be unique may as well get them all.
+ */
 static bool conclude(Refuter *r, Slots sent) {
     unsigned knowing = owners((sent & of_kind(UNIQUE)) | ~r->correct), tries = LEAF_TRIES;
     for (int node = 0; node < NODES; node++)
