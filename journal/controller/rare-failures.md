@@ -21,6 +21,7 @@ So the list was a sample of the causes, and each cure had to be for a kind. `tes
 | 2326430 | A liar served one body just fast enough, and sources were compared only between requests | One body earns credit for 24 s at most | |
 | 7004945 | Our first rule for new members waited for a peer to make the same report, but the peers had skipped that place | Any loss that a peer tells of will do, and so will having any of the lane | |
 | 2420642 | A batch that a lost folder and a dead member had named kept the new folder's list from being read | A batch holds a peer's room only while that peer vouches for it | |
+| 2463229 | The simulator took a liar's many thousand pieces at one instant for a livelock | None: it no longer counts the sending and arrival of a liar's frames | |
 | 2051876 | Two liars, where one is allowed, made true ancestors stable at forgotten places | None: that cannot be told from a fork. The judge now excuses it, as it did after an old copy | |
 
 ## Cases that scripts and real processes found

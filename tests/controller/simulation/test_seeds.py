@@ -61,6 +61,7 @@ ONCE_FAILED = {
     "a replay did not end while no program read it": 2017679,
     "a new member took a slow holder for a missing one": 2035695,
     "a stretch of a gap stayed a head": 2175480,
+    "a liar's many small pieces passed for a livelock": 2463229,
 }
 
 
