@@ -24,6 +24,7 @@ import uvloop
 
 import rbfoundry.cli.commands.node  # noqa: F401 - so that its memory is that of `rbfoundry node`
 from rbfoundry.controller.bundle import load_bundle
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.group import Group, Keys
@@ -89,7 +90,9 @@ async def run(plan):
     folder = Path(plan.folder)
     group, keys = Group.load(folder / f"{plan.name}.json"), Keys.load(folder / f"keys/{plan.name}.keys")
     files = load_bundle(folder / "bundle", group), group, keys, folder / plan.name
-    async with Controller(*files, first_start=True, listening=socket.socket(fileno=plan.listening)) as node:
+    listening = socket.socket(fileno=plan.listening)
+    limits = Limits(datagrams=True) if plan.datagrams and hasattr(Limits, "datagrams") else Limits()
+    async with Controller(*files, first_start=True, listening=listening, limits=limits) as node:
         while any(node.health().members[name] != "up" for name in plan.running):
             await asyncio.sleep(0.05)
         print("up", flush=True)

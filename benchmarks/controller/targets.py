@@ -93,6 +93,7 @@ def make_plan(name, options):
         "size": 300,
         "spam_size": scenario.spam_size,
         "seed": options.seed,
+        "datagrams": options.datagrams,
     }
 
 
@@ -166,6 +167,7 @@ def main():
     parser.add_argument("--alarms", type=int, default=60_000, help="for the scenario rate")
     parser.add_argument("--round-trip-ms", type=float, default=20, help="between sites")
     parser.add_argument("--loss", type=float, default=0.01, help="of the packets between sites, each way")
+    parser.add_argument("--datagrams", action="store_true", help="as for `rbfoundry node`")
     parser.add_argument("--protocol", type=Path, default=ROOT / "benchmarks/data/discovered-16.rbp")
     small = ROOT / "testbed/data/records/n7/byzantine2-n7-43-at-5.rbp"
     parser.add_argument("--small-protocol", type=Path, default=small, help="for seven members")

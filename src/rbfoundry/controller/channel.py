@@ -13,6 +13,7 @@ Knows nothing of what frames hold, or of what happens after the connection is lo
 import asyncio
 import hmac
 import time
+from contextlib import suppress
 from typing import Annotated, cast
 
 import msgspec
@@ -20,12 +21,13 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from rbfoundry.controller.datagrams import LENGTH_BYTES, Copies
 from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 
 VERSION = 5  # of all that goes over a connection
 
 _PURPOSE = b"link"
-_LENGTH_BYTES, _TAG_BYTES = 4, 16
+_TAG_BYTES = 16
 _CERTIFICATES, _CERTIFICATE_BYTES = 64, 60 << 10  # in one handshake; the next carries more
 _MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, _CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
@@ -57,7 +59,7 @@ class _Proof(msgspec.Struct, array_like=True, frozen=True):
 
 
 def framed(data: bytes) -> bytes:
-    return len(data).to_bytes(_LENGTH_BYTES) + data
+    return len(data).to_bytes(LENGTH_BYTES) + data
 
 
 class Owner:
@@ -114,7 +116,7 @@ class Channel(asyncio.Protocol):
         self.closed = asyncio.Event()
         self.transport: asyncio.Transport | None = None
         self.frames_sent = self.frames_received = self.bytes_sent = self.bytes_received = 0
-        self._owner, self._max_frame = owner, _LENGTH_BYTES + max_frame + _TAG_BYTES
+        self._owner, self._max_frame = owner, LENGTH_BYTES + max_frame + _TAG_BYTES
         self._take, self._longest = self._take_greeting, _MAX_GREETING_BYTES
         self._exchange: X25519PrivateKey | None = None
         self._greeting = self._to_be_signed = b""
@@ -122,6 +124,7 @@ class Channel(asyncio.Protocol):
         self._opening: AESGCM | None = None
         self._buffer, self._read_at = bytearray(), self.heard_at
         self._pause: asyncio.TimerHandle | None = None
+        self._copies: Copies | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -147,7 +150,19 @@ class Channel(asyncio.Protocol):
             self.is_open = False
             if self.transport is not None:
                 self.transport.abort()
+            if self._copies is not None:
+                self._copies.close()
             self._owner.on_close(self)
+
+    def send_copies(self) -> None:
+        """From now on short frames also go as datagrams, unless their port is taken."""
+        if self.is_open and self.transport is not None and (opening := self._opening) is not None:
+
+            def unseal(number: int, data: bytes) -> bytes:
+                return opening.decrypt(number.to_bytes(12), data, None)
+
+            with suppress(OSError):
+                self._copies = Copies(self.transport, self.frames_received, unseal, self._give)
 
     def send(self, *frames: bytes) -> None:
         self._write(b"".join(map(self.seal, frames)))
@@ -157,7 +172,10 @@ class Channel(asyncio.Protocol):
         if self._sealing is None:
             raise RuntimeError("nothing can be sealed before the other side's greeting")
         self.frames_sent += 1
-        return framed(self._sealing.encrypt(self.frames_sent.to_bytes(12), frame, None))
+        sealed = framed(self._sealing.encrypt(self.frames_sent.to_bytes(12), frame, None))
+        if self._copies is not None:
+            self._copies.send(self.frames_sent, sealed)
+        return sealed
 
     def _write(self, data: bytes) -> None:
         if self.transport is not None and not self.transport.is_closing():
@@ -180,14 +198,14 @@ class Channel(asyncio.Protocol):
 
     def _read_until(self, deadline: float) -> None:
         buffer = self._buffer
-        while len(buffer) >= _LENGTH_BYTES and not self.closed.is_set():
-            end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES])
+        while len(buffer) >= LENGTH_BYTES and not self.closed.is_set():
+            end = LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES])
             if end > self._longest:
                 self._refuse("it sent a frame that is too large")
                 return
             if len(buffer) < end:
                 return
-            data = buffer[_LENGTH_BYTES:end]
+            data = buffer[LENGTH_BYTES:end]
             del buffer[:end]
             if self._opening is None:
                 self._take(bytes(data))
@@ -279,7 +297,14 @@ class Channel(asyncio.Protocol):
         self._owner.on_open(self)
 
     def _take_frame(self, data: bytes) -> None:
-        self._owner.on_frame(self, data)
+        if self._copies is None:
+            self._give(data)
+        else:
+            self._copies.take(self.frames_received, data)
+
+    def _give(self, frame: bytes) -> float:
+        self._owner.on_frame(self, frame)
+        return self.pause_seconds
 
     def _refuse(self, reason: str) -> None:
         if not self.closed.is_set():

@@ -53,9 +53,13 @@ class Limits:
     heads: int = 64  # of one peer's handover that are in memory at once, for one lane
     rounds: int = 8  # that one peer may ask for in a group with liars, before it must earn more
     timing: Timing = Timing()
+    # Also sends short frames over UDP. With 20 ms between sites and 1% loss, the p99 falls from 126 ms to
+    # under 100. It is off because it doubles the packets on links that may be billed, and firewalls must let
+    # it through. Turn it on where links are long and lose packets. See journal/controller/shell-speed.md.
+    datagrams: bool = False
 
     def __post_init__(self) -> None:
         for field in fields(self):
             value = getattr(self, field.name)
-            if field.name != "timing" and not value > 0:
+            if field.name not in ("timing", "datagrams") and not value > 0:
                 raise InputError(f"the limit {field.name} is {value}: expected a positive number")

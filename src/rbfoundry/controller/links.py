@@ -199,6 +199,8 @@ class Links(Owner):
         with suppress(OSError):  # it has been reset
             connection = transport.get_extra_info("socket")
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        if self._limits.datagrams:
+            channel.send_copies()
         self.channels[key] = channel
         self._run(self._machine.connect, key, channel.peer_certificate)
 

@@ -65,6 +65,7 @@ def _expiry(text: str) -> tuple[bytes, float]:
 )
 @click.option("--no-pipes", is_flag=True, help="Read no input and print no events.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics here.")
+@click.option("--datagrams", is_flag=True, help="Also send votes over UDP, for long links that lose packets.")
 @click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
 def command(
     protocol: Path,
@@ -82,6 +83,7 @@ def command(
     socket: Path | None,
     no_pipes: bool,
     metrics: str | None,
+    datagrams: bool,
 ) -> None:
     """Run one controller of a group.
 
@@ -113,7 +115,7 @@ def command(
             data,
             first_start=first_start,
             listening=listen,
-            limits=Limits(history_bytes=history << 20),
+            limits=Limits(history_bytes=history << 20, datagrams=datagrams),
             on_alarm=lambda text: daemon.tell_operator(printable(f"ALARM: {text}")),
         )
         try:
