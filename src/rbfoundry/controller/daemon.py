@@ -4,6 +4,7 @@ Threads read and write the pipes, so a program that is slow on any of them never
 """
 
 import asyncio
+import ctypes
 import signal
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack
@@ -24,6 +25,7 @@ from rbfoundry.core.errors import InputError
 Load = Callable[[], tuple[Bundle, Group, Keys]]
 
 _UNWRITTEN_ALARM_BYTES = 64 << 10  # later ones are only in `health`
+_M_ARENA_MAX = -8
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,6 +43,10 @@ class Options:
 
 class Daemon:
     def __init__(self, load: Load, options: Options) -> None:
+        if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+            mallopt(
+                _M_ARENA_MAX, 1
+            )  # or each thread keeps the memory of the largest payloads that it has had
         self._load, self._options = load, options
         self._stop, self._reload = asyncio.Event(), asyncio.Event()
         self._errors = Output(2)

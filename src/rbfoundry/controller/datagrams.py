@@ -1,4 +1,4 @@
-"""Copies of a connection's short frames, over UDP between the same two ports. Knows nothing of what they hold.
+"""Copies of a connection's short frames, over UDP between the same two ports. Knows nothing of their use.
 
 TCP takes over a round trip to repair a loss, and holds back all later frames meanwhile. With copies, a frame
 counts as soon as either way has brought it and all before it. A copy is the sealed frame itself, so it can be
