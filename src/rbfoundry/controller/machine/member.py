@@ -15,7 +15,7 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
   because each begins by repeating the current state.
 - *Certificates.* The handshake passes newer ones to `take_certificate`, so that a new key can be let in.
   After that the machine passes them on itself.
-- *Back-pressure.* A tick gives each link one frame of about 64 KiB, or several with 512 KiB of bodies, and a
+- *Back-pressure.* A tick gives each link one frame of about 64 KiB, or its part of 2 MiB of bodies, and a
   congested link none. What waits is bounded, and urgent lanes go first. The runtime shares out the processor,
   by reading a costly peer more slowly, and holds the program's broadcasts back while `has_room` is false.
 - *Positions.* A reader's position is in its `Reader`. The machine saves only the one given to `handled`.

@@ -12,6 +12,7 @@ are told apart by the acknowledgements: a queue lets frames through one by one, 
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
@@ -22,7 +23,9 @@ from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Receiv
 
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
-_TICK_BYTES = 512 << 10  # for one link; they stay in memory until the socket has taken them
+# Shared among the links. A tick's bytes stay in the sender's memory until the socket has taken them, and a
+# window's in the receiver's until its next sync.
+_TICK_BYTES, _ALL_WINDOWS = 2 << 20, 6 << 20
 _SMALL_BYTES = 16 << 10
 _LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
@@ -42,7 +45,8 @@ class _Sent(NamedTuple):
 class _Flow:
     """The bodies on one link."""
 
-    def __init__(self) -> None:
+    def __init__(self, peers: int) -> None:
+        self.most = min(_MOST_WINDOW, _ALL_WINDOWS // peers)
         self.queues: tuple[_Queue, _Queue] = {}, {}  # ordinary and urgent
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self.frames: dict[int, _Sent] = {}  # in flight, by nonce
@@ -85,17 +89,18 @@ class _Flow:
             self.window, self.late_since = self.window // 2, now
         else:
             self.late_since = min(self.late_since, now)
-        self.window = min(max(self.window, _LEAST_WINDOW), _MOST_WINDOW)
+        self.window = min(max(self.window, _LEAST_WINDOW), self.most)
 
 
 class Serving:
     def __init__(self, context: Context, chains: Chains) -> None:
         self._context, self._chains = context, chains
         self._flows: dict[Link, _Flow] = {}
+        self._bodies: WeakValueDictionary[tuple[int, Ref], memoryview] = WeakValueDictionary()  # being sent
 
     def on_connect(self, link: Link) -> None:
         """One round trip is timed while the link is still empty."""
-        self._flows[link] = _Flow()
+        self._flows[link] = _Flow(max(1, self._context.chain.latest.n - 1))
         link.say(self._ping(self._flows[link], 0))
 
     def _ping(self, flow: _Flow, size: int) -> Ping:
@@ -154,7 +159,8 @@ class Serving:
             lead = Frame()
             lead.add(pack(self._ping(flow, 0)))
             yield lead
-        most = min(flow.window, flow.in_flight + _TICK_BYTES)
+        busy = sum(any(each.queues) for each in self._flows.values()) if any(flow.queues) else 1
+        most = min(flow.window, flow.in_flight + _TICK_BYTES // busy)
         while frame.room > 0 and any(flow.queues) and flow.in_flight < most:
             self._fill(flow, frame)
             yield frame
@@ -198,10 +204,11 @@ class Serving:
         yield Served(lane.id, fetch.ref)
 
     def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch]:
-        record, body = self._chains.record(lane, ref), self._chains.body(lane, ref)
-        if record and body:
+        if record := self._chains.record(lane, ref):
+            body = self._bodies.get((lane.id, ref)) or memoryview(self._chains.body(lane, ref) or b"")
+            self._bodies[lane.id, ref] = body
             at = min(offset, len(body) - 1)
             while at < len(body):
                 size = min(self._context.limits.piece_bytes, flow.portion)
-                yield Batch(record.header, len(body), at, body[at : at + size])
+                yield Batch(record.header, len(body), at, bytes(body[at : at + size]))
                 at += size
