@@ -57,3 +57,32 @@ A member used 43 to 77 MiB in every scenario, and while it took 300 payloads of 
 
 With the group on four cores that other work shared, the four sites had a p99 of 1,088, 1,760 and 792 ms, while members used a quarter of a core. Four alarms make a batch too large to ride on a vote, so they pass the link's window for bodies.
 Each stall of 60 ms halved that, down to 2 KiB, which is less than the busiest origin sends in a round trip. With a floor of 64 KiB, alternating runs gave 354, 246 and 420 ms. That floor would harm slow links, so it only shows the cause. Small batches now pass the window.
+
+## Sites that are 20 ms apart
+
+The protocol has three steps. With the benchmark's ranks and two members down, the last member delivers after two crossings for the busiest origin, and after two or three for the others. Its own delay is therefore 60 ms, and the target is 100.
+A loss costs TCP a round trip of 40 ms, and some 15 more until later frames reveal it. Every later frame on that link waits too. At 1% loss and over a hundred frames a second, a link is held up for more than 5% of the time, so one TCP connection cannot do much better than 60 + 55 ms and the members' own time.
+
+| Variant | Median, ms | p99, ms | Processor seconds |
+|---|---|---|---|
+| 0.5.0 | 70, 68, 68 | 286, 279, 277 | 50, 47, 47 |
+| TCP alone | 68, 67, 68 | 128, 132, 129 | 52, 50, 51 |
+| `--datagrams`: each short frame also goes over UDP, with the one before | 58, 59, 58 | 85, 87, 86 | 57, 57, 56 |
+
+The copies are off by default. They double the packets of a protocol that was chosen for sending few, and they need a firewall rule.
+
+## More tries on loopback
+
+An alarm passes four members in a row. Each takes a turn of about 3 ms, which gives the median of 12. Four syncs of 1 ms, one signature and three checks would take about 4.5 ms.
+These variants are in `benchmarks/alternatives/controller_delay.py`. Each run lasted six seconds.
+
+| Variant | Median, ms | p99, ms | Processor seconds |
+|---|---|---|---|
+| As kept | 12.8, 12.2, 11.9 | 25, 25, 29 | 59, 58, 59 |
+| A tick commits only if something waits for it | 12.0, 11.5, 13.5 | 26, 27, 30 | 59, 59, 62 |
+| libsodium checks a signature, in 51 µs instead of 98 | 12.7, 12.0, 13.5 | 25, 25, 28 | 59, 57, 58 |
+| No thread for syncs | 10.2, 9.7, 11.3 | 26, 23, 42 | 60, 58, 60 |
+| All three | 9.6, 8.9, 10.0 | 26, 24, 34 | 59, 55, 59 |
+| As kept, on a RAM disk, in a later set | 6.2, 6.3, 6.2 | 17, 19, 17 | 57, 57, 57 |
+
+We had guessed that a faster Ed25519 would come first. It changes nothing, and neither does any saving of processor time that we tried. Only the disk moves the p99, so the target is still missed while sixteen members share one.

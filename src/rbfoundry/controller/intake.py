@@ -16,10 +16,7 @@ from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Refused
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
 
-_AHEAD_BYTES, _URGENT_AHEAD_BYTES = (
-    1 << 20,
-    32 << 20,
-)  # of unanswered lines; an urgent one can pass the latter
+_AHEAD_BYTES, _URGENT_AHEAD_BYTES = 1 << 20, 8 << 20  # of unanswered lines; an urgent one can pass the latter
 _LINES_AT_ONCE = 1024
 _MAX_HELD_ANSWERS = 50_000
 
