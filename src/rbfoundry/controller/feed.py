@@ -5,6 +5,7 @@ has its writer's time, or else takes one when it is read, so waiting makes none 
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -32,10 +33,12 @@ class Feed:
         marks: Marks,
         on_answer: Callable[[Accepted | Refused, bool], None],
         ahead_bytes: int,
+        payload_bytes: float = math.inf,
     ) -> None:
         self.lines = 0
         self._controller, self._marks, self._on_answer = controller, marks, on_answer
         self._ahead_bytes, self._unanswered_bytes = ahead_bytes, 0
+        self._payload_room = payload_bytes
         self._room = asyncio.Event()
         self._answer_to = self._answer  # one bound method serves them all
 
@@ -65,6 +68,7 @@ class Feed:
             return
         self.lines += 1
         self._unanswered_bytes += len(payload) + _OVERHEAD_BYTES
+        self._payload_room -= len(payload)
         self._controller.offer(broadcast)
 
     def withdraw(self) -> None:
@@ -81,12 +85,13 @@ class Feed:
         await self._wait_for(0)
 
     async def _wait_for(self, most_bytes: int) -> None:
-        while self._unanswered_bytes > most_bytes:
+        while self._unanswered_bytes > most_bytes or self._payload_room < 0:
             self._room.clear()
             await self._room.wait()
 
     def _answer(self, broadcast: Broadcast, result: str | Exception) -> None:
         self._unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES
+        self._payload_room += len(broadcast.payload)
         self._room.set()
         if isinstance(result, str):
             self._on_answer(Accepted(broadcast.line, result), broadcast.confirm)

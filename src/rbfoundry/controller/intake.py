@@ -16,7 +16,8 @@ from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Refused
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
 
-_AHEAD_BYTES, _URGENT_AHEAD_BYTES = 1 << 20, 8 << 20  # of unanswered lines; an urgent one can pass the latter
+# Of unanswered lines, and of their payloads alone. An urgent line can pass the latter two.
+_AHEAD_BYTES, _URGENT_AHEAD_BYTES, _PAYLOAD_BYTES = 1 << 20, 16 << 20, 8 << 20
 _LINES_AT_ONCE = 1024
 _MAX_HELD_ANSWERS = 50_000
 
@@ -70,7 +71,7 @@ class Intake:
         self._controller, self._printer, self._binary, self._confirm = controller, printer, binary, confirm
         self._answers, self._loop = _Answers(printer.reply), asyncio.get_running_loop()
         ahead = _AHEAD_BYTES if marks.urgent is None else _URGENT_AHEAD_BYTES
-        self._feed = Feed(controller, marks, self._answers.give, ahead)
+        self._feed = Feed(controller, marks, self._answers.give, ahead, _PAYLOAD_BYTES)
         self._input, self._begins_inside_a_line = Input(0, controller.folder / "input"), False
 
     def start(self) -> None:
