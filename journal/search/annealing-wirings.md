@@ -16,7 +16,36 @@ constraints, with a weight for each known scenario that grows while it wins.
 
 The first run, with untuned numbers and voters that I had picked, reached 530 on `mesh-12-outage` in 3 CPU seconds. The walk's team had needed 288 for 563.
 
-RESULTS
+## Results
+
+`python -m benchmarks.networks known --seeds 1`: one run of 30 searchers with 8 CPU seconds each, or 2 for the last four rows. The walks alone had 32 searchers of 9 s.
+
+| Network | Limit, ms | Best known | The walks alone | Found | Within 5%, s | Longest proof, s | Most lines |
+|---|---|---|---|---|---|---|---|
+| `mesh-12` | 66 | 666 | 777 | 618 | 0.75 | 0.13 | 119 |
+| `mesh-12.fast` | 34 | 2324 | 981 | 665 | 0.25 | 0.23 | 139 |
+| `mesh-12-outage` | 47 | 522 | 563 | 547 | 1.5 | 0.07 | 89 |
+| `mesh-12-outage.fast` | 34 | 599 | 622 | 539 | 0.75 | 0.07 | 97 |
+| `ring-15` | 37 | 501 | 687 | 492 | 3.25 | 0.52 | 179 |
+| `dual-hub-16` | 74 | 798 | 817 | 803 | 1.5 | 0.09 | 112 |
+| `dual-hub-16.fast` | 50 | 814 | 841 | 826.5 | 4 | 0.05 | 91 |
+| `hard-ring-16` | | | 493 | 439.1 | | 0.10 | 115 |
+| `triangle-9` | 61 | 284 | 284 | 288.7 | 0.5 | 0.03 | 62 |
+| `triangle-9.fast` | 50 | 285 | 285.7 | 291 | 1.5 | 0.07 | 62 |
+| `pair-8` | 14 | 78 | 78 | 78 | 0.25 | 0.01 | 25 |
+| `vendors-12` | 16 | 87 | 87 | 87 | 0.5 | 0.02 | 37 |
+
+Drawn networks 24 to 35 were held out, and had 16 searchers of 4 s, with and without the annealer. Number 31 first crashed, on a built start that counted a signal which nobody sends, and was run again after the fix.
+
+| Network | Faults | Bound | The walks alone | Found |
+|---|---|---|---|---|
+| 28, mesh | `byzantine:1,crash:1@site` | 754 | 1346 | 1042 |
+| 31, vendors | `byzantine:1@vendor,crash:1` | 185 | 780.5 | 477.1 |
+| 32, mesh | `byzantine:1,outage:1@site` | 454 | 853.9 | 726.1 |
+| 33, ring | `byzantine:1,outage:1@site` | 456 | 1030 | 749.1 |
+| 35, vendors | `byzantine:1,crash:1@vendor` | 417 | 724.8 | 659 |
+
+The other seven changed by at most 1%. Both checkers together took under a second for each plan, but for one of 215 lines on number 33, which took 7.9 s. The search does not try the re-checker.
 
 ## What each change gave
 

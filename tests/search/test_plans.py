@@ -15,6 +15,7 @@ from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.nodes.net import Net, Quorum, Term, delivery
 from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
@@ -198,3 +199,11 @@ def test_another_origins_plan_is_a_start():
     searcher.add_seed(known.source, known.problem.ranks)
     found = until(searcher, lambda found: found and found[-1].charges.price <= 640, steps=100)
     assert_proven(problem, found[-1])
+
+
+def test_a_circuit_that_counts_a_signal_which_is_never_sent_is_judged_without_it():
+    known = known_plans("pair-8")[0]
+    net = to_net(parse(known.source, known.problem.adversary))
+    idle = Term((Quorum(1, 1 << delivery(0) - 1),))
+    net = Net(net.size, {**net.gates, delivery(1): (*net.gates[delivery(1)], idle)})
+    assert PlanReferee(known.problem, patient_check).judge(net) == known.costs[:3]

@@ -22,6 +22,7 @@ from rbfoundry.language.printer import render
 from rbfoundry.language.tariff import Charges, charges, undelayed
 from rbfoundry.search.goal import Found, Harvest, Limits
 from rbfoundry.search.nodes.export import to_rules
+from rbfoundry.search.nodes.fitting import without_dead_gates
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.tidy import arranged
 
@@ -84,8 +85,10 @@ class PlanReferee:
 
     def judge(self, net: Net) -> Charges | None:
         """As `judge_plan`, for the text that the net is written as."""
+        if not (live := without_dead_gates(net)):
+            return None
         problem = self._problem
-        protocol, order = arranged(net.size, to_rules(net, locks_matter=any(problem.adversary.liar_sets)))
+        protocol, order = arranged(net.size, to_rules(live, locks_matter=any(problem.adversary.liar_sets)))
         source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
         try:
             return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary), is_new=True)
