@@ -41,7 +41,7 @@ With crashes it can make a net wrong, so with three faults only half of the line
 Five more arms from 40, of 4 s a run, gave 3 finds in 90 runs, so that step is still the slow one.
 
 **No bonus for relays with three faults, and fewer imagined listeners.** The first net to beat 73 had next to no relays and no listener, and both settings pull
-towards the family of 6n+11. Of 355 single lines, 4 of 127 ended under 79 with the bonus and 17 of 238 without it; 5 of 160 with imagined listeners and 15 of 183 without.
+towards the family of 6n+11. Of 355 single lines, 4 of 127 ended under 79 with the bonus and 17 of 228 without it; 5 of 160 with imagined listeners and 15 of 183 without.
 
 **Probation.** In that trial some lines that stalled at 83 to 86 went on to 76 or 77 when they had an archive to themselves. In the common archive they would have had no turn.
 Single searches met 73 three times in 324 CPU seconds with a probation, and twice in 504 without. Their mean cost was no better.

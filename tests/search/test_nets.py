@@ -63,6 +63,17 @@ def test_a_record_is_the_same_protocol_after_being_a_net(record):
         assert verdict.steps <= record.steps
 
 
+@pytest.mark.parametrize("name", ["byzantine1-crash1-n9-44-at-3", "byzantine2-n9-50-at-3"])
+def test_a_walk_keeps_a_relay_whose_tests_only_different_liars_could_meet(name):
+    record = next(one for one in RECORDS if one.name == name)
+    walk = Walk(Group(record.models, 9), Tactics(), None, 1)
+    assert walk.start(to_net(parse(record.source, record.models[0]), doubling=True))
+    walk.prove()
+    while not (walk.progress.proofs or walk.progress.refutations):
+        walk.run(1)
+    assert (walk.progress.refutations, walk.last().messages) == (0, record.messages)
+
+
 @pytest.mark.parametrize(
     "name", ["byzantine1-crash1-n9-36-at-4", "byzantine2-n7-38-at-6", "byzantine2-n9-44-at-4"]
 )

@@ -158,6 +158,15 @@ static inline bool forgeable(const Net *net, int node, Slots from, int count) {
     return count <= 0;
 }
 
+/* Whether the signals `forged`, and those of `liars` more of the owners of `rest`, can meet a term. */
+static bool can_forge(const Net *net, const Term *T, Slots forged, Slots rest, int liars) {
+    while (liars && rest) {
+        Slots own = net->own[net->owner[__builtin_ctzll(rest)]];
+        if (can_forge(net, T, forged | own, rest &= ~own, liars - 1)) return true;
+    }
+    return term_holds(T, forged);
+}
+
 /* Whether liars alone can meet a term of a gate at `node`. */
 static inline bool floodable(const Net *net, int node, const Term *T) {
     const Links *links = net->group.links;
@@ -166,7 +175,7 @@ static inline bool floodable(const Net *net, int node, const Term *T) {
         return false;
     for (int index = 0; links && index < links->liar_set_count; index++)
         if (term_holds(T, links->liar_sets[index] & ~net->own[node])) return true;
-    return !links;
+    return !links && can_forge(net, T, 0, (T->from[0] | T->from[1]) & ~net->own[node], net->group.liars);
 }
 
 /* The slots that a node may read. */
