@@ -323,13 +323,11 @@ _PATIENT = Tactics(
 
 
 def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
-    """For the archive's walks, which prove nothing unasked and never go over the limit on steps."""
+    """For the archive's walks, which prove nothing unasked."""
     values = tactics.values
     if following:  # Such signals need few relays of their own, so a bonus for them would only be farmed.
         values = replace(values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
-    return replace(
-        tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER, late_price=math.inf
-    )
+    return replace(tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER)
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:
