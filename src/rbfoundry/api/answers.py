@@ -55,6 +55,7 @@ class Found(Struct, frozen=True):
     """A proven protocol, with a proof for each model. `key` is the first model's, and `steps` the worst.
 
     It is `optimal` if its messages equal the lower bound of the request that it is shown for.
+    It is `offered` if it entered the atlas from an engineer's file.
     """
 
     key: str
@@ -63,6 +64,7 @@ class Found(Struct, frozen=True):
     source: str
     proofs: tuple[Proof, ...]
     optimal: bool = False
+    offered: bool = False
 
     @property
     def lines(self) -> int:
@@ -87,6 +89,7 @@ class Plan(Struct, frozen=True):
     optimal: bool
     kept: bool
     proof: Proof
+    offered: bool = False
 
 
 class PlanPoint(Struct, frozen=True):
@@ -107,7 +110,7 @@ class Answer(Struct, frozen=True):
     """`protocols` is the front of messages against steps, cheapest first.
 
     `winner_key` names the one of those, or `simplest`, that the question prefers. That one is run live.
-    Every protocol in it comes from the atlas, which holds no file that was only checked.
+    Every protocol in it comes from the atlas, which holds what was found or offered.
     `retracted` names keys that this answer once held and that have since been disputed or withdrawn.
     `lower_bound` is the fewest messages that the theorems allow, or None if they allow no protocol.
     `simplest` is the protocol within the request's limits that has the fewest lines.
@@ -143,6 +146,29 @@ class Unproven(Struct, frozen=True):
     task: str | None = None
 
 
+class OfferResult(Struct, frozen=True):
+    """What came of one offered protocol. `key` has its proof or its counterexample.
+
+    One that is `beaten` by another of the same request is not checked.
+    """
+
+    name: str
+    outcome: Literal["proven", "beaten", "failed", "floodable", "unfit", "unreadable", "undecided"]
+    detail: str
+    key: str | None = None
+
+
+class Gain(Struct, frozen=True):
+    """The best proven cost, from so many `seconds` into a request's search.
+
+    `cost` and `time` are messages and steps. On a network they are the plans' mean price and worst delay.
+    """
+
+    seconds: float
+    cost: float
+    time: int
+
+
 class Request(Struct, frozen=True):
     """A request as it stands. `answer` is set once it is closed; until then `front` is the best so far.
 
@@ -152,6 +178,7 @@ class Request(Struct, frozen=True):
     `delay` says what holds up an open request, if that is a fault or a long proof.
     On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
     `fronts` are what the atlas holds now for its origins, whatever the limits.
+    `offers` has a result for each offered protocol, once all have one. `history` shows how the best improved.
     """
 
     id: str
@@ -174,6 +201,8 @@ class Request(Struct, frozen=True):
     lower_bounds: dict[str, int | None] = {}
     warnings: tuple[str, ...] = ()
     fronts: tuple[PlanFront, ...] = ()
+    offers: tuple[OfferResult, ...] = ()
+    history: tuple[Gain, ...] = ()
 
     @property
     def closed(self) -> bool:
@@ -191,6 +220,7 @@ class Point(Struct, frozen=True):
     steps: int
     lower_bound: int | None = None
     keys: tuple[str, ...] = ()
+    offered: bool = False
 
 
 class Cell(Struct, frozen=True):

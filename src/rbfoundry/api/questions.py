@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api.errors import require_within
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
+from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Limits
@@ -26,6 +26,9 @@ MAX_LABEL = 200
 MAX_FAULT = 64
 MAX_NETWORK_MODELS = 64
 MAX_NETWORK_FAULT = 1024
+MAX_OFFERS = 256
+MAX_OFFERED_BYTES = 256 << 10
+"""Of all their texts together."""
 
 Preference = Literal["cheapest", "fastest", "simplest"]
 PREFERENCES: tuple[Preference, ...] = get_args(Preference)
@@ -45,12 +48,31 @@ class InstalledPlan(Struct, frozen=True):
     ranks: tuple[str, ...]
 
 
+class OfferedProtocol(Struct, frozen=True, forbid_unknown_fields=True):
+    """An engineer's own protocol. `n` is the group size that it was written for, if its text does not say."""
+
+    source: str
+    name: str = ""
+    n: int | None = None
+
+
+def require_few(offered: tuple[OfferedProtocol, ...]) -> None:
+    """Raises InputError past a limit on what one request may offer."""
+    require_within("the number of offered protocols", len(offered), 0, MAX_OFFERS)
+    size = sum(len(one.source.encode(errors="replace")) for one in offered)
+    require_within("the offered protocols' size in bytes", size, 0, MAX_OFFERED_BYTES)
+    for one in offered:
+        require_within("the length of an offered protocol's name", len(one.name), 0, MAX_LABEL)
+        require_within("an offered protocol's n", one.n, 1, MAX_NODES)
+
+
 class Question(Struct, frozen=True, forbid_unknown_fields=True):
     """What an engineer asks for. `seconds` None means the default effort, and 0 the atlas alone.
 
     With the text of a `network` file, it asks for a plan from each of `origins`, by default all the nodes.
     Then `n` may be left out, and so may `budget`, which is a price. An `installed` plan is kept if it can be.
     `prefer` chooses the winner among all that is within the limits. By default that is the cheapest.
+    The `offered` protocols are proved before the search begins, and those that pass enter the atlas.
     """
 
     n: int = 0
@@ -67,6 +89,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     max_sends: int | UnsetType | None = UNSET
     installed: tuple[InstalledPlan, ...] | UnsetType = UNSET
     prefer: Preference | UnsetType = UNSET
+    offered: tuple[OfferedProtocol, ...] | UnsetType = UNSET
 
     @property
     def preference(self) -> Preference:
@@ -130,6 +153,8 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 
     def require_askable(self) -> None:
         """The test of a new question. One that is already in the ledger need only pass `models`."""
+        if self.offered:
+            require_few(self.offered)
         if self.is_on_network:
             if self.max_steps is not None:
                 raise InputError("a request on a network has no limit on steps: limit its delay instead")

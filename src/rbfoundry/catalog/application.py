@@ -41,7 +41,9 @@ from rbfoundry.ledger.application import Context, Reader, Rejected, Store, Wait
 
 _SUPERVISORS = ("coordinator", "operator")
 _COMMANDS = c.WorkerCommand | c.CoordinatorCommand
-_Write = Vetted | c.Offer | c.OfferPlan | c.SaveLive | c.SavePlansLive | c.SaveCheck | c.SaveAudit
+_Write = (
+    Vetted | c.Offer | c.OfferPlan | c.SaveOffers | c.SaveLive | c.SavePlansLive | c.SaveCheck | c.SaveAudit
+)
 _FromWorker = c.Join | _Write
 _Logged = _FromWorker | c.CoordinatorCommand | Supervise
 _ANY_FORMAT = _COMMANDS | Supervise
@@ -194,6 +196,8 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
             proven = plans.offer(tables, command)
             _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
             return c.Receipt(proven=proven, version=tables.next_version)
+        case c.SaveOffers():
+            requests.save_offers(tables, command)
         case c.SaveLive():
             runs.save_live(tables, command, [command.key], [command.key])
             return c.Receipt(version=tables.next_version)

@@ -125,6 +125,8 @@ class _Page:
                     self._add_if_new(record.question.problem().family)
                 if record.origins and record.origins.run and not record.closed:
                     self.add("job", record.origins.run)
+                if record.offers_job:
+                    self.add("job", record.offers_job)
                 return record
             case "audit":
                 return changes.audits.setdefault(name, audits.load(tables, name))

@@ -12,6 +12,7 @@ from rbfoundry import api
 from rbfoundry.catalog.carrying import Carry, carries, earlier_carries, is_beaten
 from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.records import (
+    Arrival,
     Evidence,
     Indexed,
     Models,
@@ -25,7 +26,7 @@ from rbfoundry.catalog.verdicts.disputes import is_disputed
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
-from rbfoundry.core.problem import FamilyId, Problem
+from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 
 MOST_REMEMBERED = 4096
 _MOST_MODELS = 2 * api.MAX_MODELS
@@ -56,7 +57,8 @@ def offer(tables: Tables, command: Offer) -> None:
     earlier = tables.texts.get(digest)
     tables.counts.proven += earlier is None
     kept = earlier.proofs if earlier else ()
-    tables.texts.put(digest, Text(source, (*kept, *(proof for proof in proofs if proof not in kept))))
+    is_offered = earlier.offered if earlier else command.offered
+    tables.texts.put(digest, Text(source, (*kept, *(one for one in proofs if one not in kept)), is_offered))
     # Proofs under other models may have come by themselves, as they do when a text is proved again.
     size = proofs[0].model.n
     proven = dict.fromkeys(proof.model for proof in (*proofs, *kept))
@@ -74,8 +76,14 @@ def offer(tables: Tables, command: Offer) -> None:
                 continue  # Nothing has shown that the text is the same protocol under each of these.
             costs = protocol.messages, protocol.steps, len(source.splitlines())
             savings = command.savings and command.savings[:size]
-            tables.fronts.put(name, Indexed(digest, *costs, command.grown, tables.meta.revision, savings))
+            number, came = tables.meta.revision, arrival(tables, problem_id)
+            tables.fronts.put(name, Indexed(digest, *costs, command.grown, number, savings, is_offered, came))
         tables.touch("cell", problem_id)
+
+
+def arrival(tables: Tables, problem_id: ProblemId) -> Arrival:
+    search = tables.searches.get(problem_id)
+    return Arrival(tables.now, search.effort.seconds if search else 0.0) if tables.format >= 6 else Arrival()
 
 
 def proof_stands(tables: Tables, proof: ProofRecord) -> bool:
@@ -96,6 +104,7 @@ def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found 
         steps=max(proof.steps for proof in proofs),
         source=text.source,
         proofs=tuple(shown(tables, proof) for proof in proofs),
+        offered=text.offered,
     )
 
 
@@ -167,11 +176,11 @@ class Fronts:
         """Those that stand, and that no other beats on both messages and steps, cheapest first."""
         best: list[Indexed] = []
         for entry in self.indexed(problem):
-            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, problem):
+            if not is_beaten(entry.messages, entry.steps, best) and self.stands(entry, problem):
                 best.append(entry)
         return best
 
-    def _stands(self, entry: Indexed, problem: Problem) -> bool:
+    def stands(self, entry: Indexed, problem: Problem) -> bool:
         """Until something has been doubted, all do. What is handed out goes through `found` in any case."""
         return not self._tables.meta.generation or self.found(entry.digest, problem.thresholds) is not None
 
@@ -195,7 +204,7 @@ class Fronts:
         """Those off the front that are the simplest within some limits."""
         best: list[Indexed] = []
         for entry in sorted(self.indexed(problem), key=lambda entry: entry.lines):
-            if not is_beaten(entry.messages, entry.steps, best) and self._stands(entry, problem):
+            if not is_beaten(entry.messages, entry.steps, best) and self.stands(entry, problem):
                 best.append(entry)
         return [entry for entry in best if entry not in self.front(problem)]
 
@@ -203,4 +212,4 @@ class Fronts:
         problem = question.problem()
         admitted = [entry for entry in self.indexed(problem) if question.admits(entry.messages, entry.steps)]
         admitted.sort(key=lambda entry: entry.lines)
-        return next((entry for entry in admitted if self._stands(entry, problem)), None)
+        return next((entry for entry in admitted if self.stands(entry, problem)), None)

@@ -6,7 +6,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, plan_runs, plans, problems
+from rbfoundry.catalog import fronts, history, plan_runs, plans, problems
 from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord, text_digest
 from rbfoundry.catalog.tables import Tables
 
@@ -83,7 +83,11 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         costs = price, delay or 0, most_sends, proof.messages, proof.steps
         marks = price == origin.lower_bound, (entry.digest, entry.order) == origin.installed
         evidence = replace(fronts.shown(tables, proof), fault=" or ".join(record.question.faults), live=live)
-        shown.append(api.Plan(origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence))
+        shown.append(
+            api.Plan(
+                origin.name, origin.ranks, text.source, proof.key, *costs, *marks, evidence, text.offered
+            )
+        )
     served = {plan.origin for plan in shown}
     unserved = tuple(one.name for one in origins.each if one.name not in served)
     outcome, reason = record.outcome or "none-found", record.reason
@@ -108,6 +112,8 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         lower_bounds={one.name: one.lower_bound for one in origins.each},
         warnings=origins.warnings,
         fronts=_fronts(tables, record),
+        offers=record.offers,
+        history=history.of_plans(tables, record, origins),
     )
 
 

@@ -29,15 +29,18 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
         earlier = tables.texts.get(digest)
         tables.counts.proven += earlier is None
         if proof_of(tables, digest) is None:
-            tables.texts.put(digest, Text(command.source, (*(earlier.proofs if earlier else ()), proof)))
+            text = earlier or Text(command.source, (), command.offered)
+            tables.texts.put(digest, Text(text.source, (*text.proofs, proof), text.offered))
     if proof_of(tables, digest) is None:
         return False
     name = f"{command.problem_id}/{digest}/{bytes(command.order).hex()}"
     if tables.plans.get(name) is None:
-        lines = len(command.source.splitlines())
-        tables.plans.put(
-            name, IndexedPlan(digest, command.order, command.charges, tables.meta.version, lines)
+        marks = (
+            tables.meta.version,
+            len(command.source.splitlines()),
+            fronts.arrival(tables, command.problem_id),
         )
+        tables.plans.put(name, IndexedPlan(digest, command.order, command.charges, *marks))
         family, latest = family_of(command.problem_id), (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])

@@ -69,7 +69,9 @@ def _in_atlas(tables: Tables, fronts: Fronts, problem: Problem) -> api.Cell:
         if found is None:
             return None
         keys = tuple(proof.key for proof in found.proofs)
-        return api.Point(found.key, found.messages, found.steps, lower_bound(models, found.steps), keys)
+        return api.Point(
+            found.key, found.messages, found.steps, lower_bound(models, found.steps), keys, found.offered
+        )
 
     front = tuple(filter(None, map(point, fronts.front(problem))))
     optimal = [(point.messages, point.steps) for point in front] == bounds(models)

@@ -4,6 +4,8 @@ The scheduler says when a request has had enough search. Whatever it says, none 
 another size might yet do better, or while its only protocol awaits a proof, or before a live run has
 confirmed the protocol that it prefers, of all that the atlas then holds.
 
+The protocols that it offers are proved first, by a stored job. Only a cancel closes it before that has ended.
+
 On a network, the scheduler's word fixes the plans. The request is then `confirming` until their live run has
 a result. If one of them no longer stands by then, it goes back to `searching`.
 """
@@ -15,12 +17,13 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import jobs, plan_requests, plan_runs, problems, runs
 from rbfoundry.catalog.carrying import untried
-from rbfoundry.catalog.commands import Cancel, Submit
+from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     Indexed,
+    OffersJob,
     RequestRecord,
     SearchRecord,
     aim_of,
@@ -61,6 +64,21 @@ def save_ended(tables: Tables, record: RequestRecord) -> None:
     tables.touch("request", record.id)
 
 
+def save_offers(tables: Tables, command: SaveOffers) -> None:
+    """Its search begins now, so what others have spent on its problem meanwhile is not its own."""
+    record = load(tables, command.request)
+    if len(command.results) != len(record.question.offered or ()):
+        raise InputError("expected one result for each offered protocol")
+    if record.offers_job:
+        tables.touch("request", record.id)
+        jobs.dequeue(tables, record.offers_job)
+        if record.origins:
+            record = replace(record, origins=plan_requests.begun(tables, record.origins))
+        else:
+            record = replace(record, searched=problems.load(tables, record.question.problem().id).effort)
+        tables.requests.put(record.id, replace(record, offers=command.results))
+
+
 def needs_live_run(question: api.Question) -> bool:
     """Whether the answer waits for it. Otherwise it follows."""
     return not question.first and question.seconds != 0
@@ -90,7 +108,15 @@ class Requests:
             raise InputError("expected origins for a question on a network, and for no other")
         problem = None if command.origins else Problem.of_models(question.models())  # That tests its fields.
         number = tables.counts.requests + 1
-        record = RequestRecord(command.id, number, command.engineer, question, "searching", tables.now)
+        record = RequestRecord(
+            command.id,
+            number,
+            command.engineer,
+            question,
+            "searching",
+            tables.now,
+            has_history=tables.format >= 6,
+        )
         if command.origins:
             record = replace(record, origins=plan_requests.begun(tables, command.origins))
         if command.impossible is not None:
@@ -113,7 +139,8 @@ class Requests:
 
     def _admit(self, record: RequestRecord, problem: Problem) -> RequestRecord:
         question = record.question
-        if self._needs_no_search(question, self._search(problem)) and self._may_close(question):
+        is_known = not question.offered and self._needs_no_search(question, self._search(problem))
+        if is_known and self._may_close(question):
             return self._answered(record, "done")
         self._open(record)
         if question.prefer == "simplest":  # The scheduler is told of short texts only while a request waits.
@@ -132,13 +159,15 @@ class Requests:
     def _open(self, record: RequestRecord) -> None:
         jobs.take_slot(self._tables, record.engineer)
         self._tables.open.put(_open_name(record), record.id)
+        if record.offers_job:
+            jobs.enqueue(self._tables, OffersJob(record.offers_job, record.id))
         self._tables.touch("request", record.id)
 
     def decide(self, request_id: str) -> None:
         """The scheduler sees no reason for this request to wait."""
         record = load(self._tables, request_id)
         unchecked = self._tables.format < 5 and record.question.seconds == 0
-        if record.closed:
+        if record.closed or record.offers_job:
             return
         if not record.origins:
             if unchecked or self._may_close(record.question):
@@ -184,6 +213,8 @@ class Requests:
         jobs.require_owner(command.by, record.engineer, f"request {record.id}")
         if record.closed:
             return record
+        if record.offers_job:
+            jobs.dequeue(self._tables, record.offers_job)
         return self._close(replace(record, reason="the request was cancelled"), "cancelled")
 
     def _needs_no_search(self, question: api.Question, search: SearchRecord) -> bool:

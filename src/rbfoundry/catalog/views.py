@@ -7,7 +7,7 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import conversion, plan_requests, problems, requests, runs
+from rbfoundry.catalog import conversion, history, plan_requests, problems, requests, runs
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import winner_of
@@ -39,7 +39,11 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         )
 
     in_time = [entry for entry in fronts.front(problem) if question.in_time(entry.steps)]
-    request = completed(record, api.Request("", "", question, "queued", 0.0, lower_bound=least))
+    gains = history.of_protocols(fronts, record)
+    blank = api.Request(
+        "", "", question, "queued", 0.0, lower_bound=least, offers=record.offers, history=gains
+    )
+    request = completed(record, blank)
     search = problems.load(tables, problem.id)
     if not record.closed:
         effort = record.effort + (search.effort - record.searched)

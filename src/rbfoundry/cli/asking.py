@@ -8,15 +8,15 @@ from typing import Any, NoReturn
 import click
 import msgspec
 
-from rbfoundry.api import PREFERENCES, Found, InstalledPlan, Question, Request
+from rbfoundry.api import PREFERENCES, Found, Gain, Question, Request
 from rbfoundry.cli.connect import Command
-from rbfoundry.cli.files import read_plans
-from rbfoundry.cli.options import file_option, group_faults_option, network_option, problem_of, size_option
+from rbfoundry.cli.offers import from_option, print_offers, read_sources
+from rbfoundry.cli.options import group_faults_option, network_option, problem_of, size_option
 from rbfoundry.cli.plan_answers import print_plans
 from rbfoundry.cli.terminal import bullets, heading, listing, paragraph, print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
-from rbfoundry.explain import answers
+from rbfoundry.explain import answers, steering
 from rbfoundry.explain.words import counted
 
 EXIT_CODES = {"found": 0, "impossible": 10, "none-found": 20, None: 30}
@@ -74,11 +74,12 @@ _QUESTION_OPTIONS = (
         multiple=True,
         help="With --network: plan only for this origin. May be repeated.",
     ),
-    file_option(
-        "--from",
-        "installed",
-        metavar="ANSWER.json",
-        help="With --network: keep these saved plans, unless another is at least 5% cheaper.",
+    from_option(
+        help=(
+            "Offer this protocol file, or all in this folder: they are resized, proved and improved. With "
+            "--network it may be a saved answer, whose plans are kept unless others are 5% better. "
+            "May be repeated."
+        )
     ),
     prefer_option,
     click.option("--first", is_flag=True, help="Return at the first proven, saved protocol."),
@@ -98,17 +99,18 @@ def question_options(command: Command) -> Command:
 def read_question(fields: dict[str, Any]) -> Question:
     fields["label"] = printable(fields["label"])
     fields["prefer"] = fields["prefer"] or msgspec.UNSET
-    n, network, installed = fields.pop("n"), fields.pop("network"), fields.pop("installed")
+    n, network = fields.pop("n"), fields.pop("network")
+    offered, saved = read_sources(fields.pop("sources"), with_plans=network is not None)
+    fields["offered"] = offered or msgspec.UNSET
     on_network = {name: fields.pop(name) for name in ("max_delay", "max_sends", "origins")}
-    if network is None and (installed or any(value not in (None, ()) for value in on_network.values())):
-        raise InputError("--max-delay, --max-sends, --origin and --from need --network in place of --n")
+    if network is None and any(value not in (None, ()) for value in on_network.values()):
+        raise InputError("--max-delay, --max-sends and --origin need --network in place of --n")
     if network is None and n is not None:
         if fields["budget"] is None:
             raise click.UsageError("Missing option '--budget'.")
         question = Question(n, **fields)
     else:
         problem = problem_of(n, network, fields.pop("faults"))
-        saved = _installed(installed) if installed else ()
         question = Question(
             problem.n, problem.faults, **fields, **on_network, network=problem.network_text, installed=saved
         )
@@ -116,26 +118,24 @@ def read_question(fields: dict[str, Any]) -> Question:
     return question
 
 
-def _installed(path: Path) -> tuple[InstalledPlan, ...]:
-    plans = read_plans(path)
-    if any(plan.ranks is None for plan in plans):
-        raise InputError(
-            f"{printable(str(path))}: expected the output of `search --network --json` for --from"
-        )
-    return tuple(InstalledPlan(plan.source, plan.ranks or ()) for plan in plans)
+def wait_for(client: Client, first_call: Callable[[], Request], with_history: bool = False) -> Request:
+    """Wait for the request that `first_call` returns to close, showing progress on a terminal.
 
-
-def wait_for(client: Client, first_call: Callable[[], Request]) -> Request:
-    """Wait for the request that `first_call` returns to close, showing progress on a terminal."""
+    `with_history`, each gain also gets a line of its own on standard error.
+    """
     wait = _WATCHED_WAIT_SECONDS if sys.stderr.isatty() else _UNWATCHED_WAIT_SECONDS
     with status_line() as show:
         show("waiting for the cluster")
-        request = first_call()
-
-        while not request.closed:
+        request, told = first_call(), set[Gain]()
+        while True:
+            for gain in (one for one in request.history if with_history and one not in told):
+                told.add(gain)
+                show("")
+                click.echo(steering.gain_in_words(gain, request.question), err=True)
+            if request.closed:
+                return request
             show(answers.progress_in_words(request))
             request = client.request(request.id, wait)
-        return request
 
 
 def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn:
@@ -186,6 +186,7 @@ def _print_answer(request: Request) -> None:
             f"Key {key[:12]} was once part of this answer, and is now disputed or withdrawn, or awaits a "
             "new proof. Do not use it."
         )
+    print_offers(request.offers)
     if winner is None:
         return
     click.echo()

@@ -3,6 +3,7 @@
 import click
 
 from rbfoundry.api import Request
+from rbfoundry.cli.offers import print_offers
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.explain import answers, plans
 
@@ -21,6 +22,7 @@ def print_plans(request: Request) -> None:
     click.echo(f"{outcome}: {printable(verdict or '')}.")
     for key in answer.retracted:
         paragraph(f"Key {key[:12]} was once part of this answer. Do not use it.")
+    print_offers(request.offers)
     if not request.plans:
         return
     click.echo()

@@ -9,9 +9,12 @@ from collections.abc import Awaitable, Callable
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import Submit, SubmitAll, Submitted, error_of
+from rbfoundry.catalog.records import encode
 from rbfoundry.catalog.views import completed
 
 MOST_IN_A_BATCH = 64
+BATCH_BYTES = 1 << 20
+"""A batch ends with the request that passes this. Networks and offered protocols make requests large."""
 MOST_BATCHES = 2
 """At a time, so that one fills while the other is saved."""
 
@@ -31,8 +34,15 @@ class Intake:
             self._senders.add(asyncio.create_task(self._send()))
         return saved
 
+    def _batch(self) -> list[_Waiting]:
+        batch, size = list[_Waiting](), 0
+        while self._queue and len(batch) < MOST_IN_A_BATCH and size < BATCH_BYTES:
+            batch.append(self._queue.popleft())
+            size += len(encode(batch[-1][0]))
+        return batch
+
     async def _send(self) -> None:
-        while batch := [self._queue.popleft() for _ in range(min(len(self._queue), MOST_IN_A_BATCH))]:
+        while batch := self._batch():
             try:
                 saved = await self._save(SubmitAll(tuple(command for command, _ in batch)))
             except Exception as error:

@@ -90,7 +90,7 @@ def _of_requests(
     }
     for request in filter(None, map(scheduler.searches.requests.get, list(scheduler.searches.requests))):
         own, is_closing = request.searches, request.phase > Phase.SEARCHING
-        name = f"request/{request.record.id}" if request.record.origins else own[0].id
+        name = f"request/{request.record.id}" if request.record.origins or not own else own[0].id
         if request.record.origins and (workers := sum(search.workers for search in own)):
             staff[name] = workers
         if is_closing:

@@ -29,7 +29,7 @@ ADVICE_A_SECOND = 1000
 
 class Phase(IntEnum):
     LOADING = auto()
-    """The ledger has yet to say what it holds for the problem."""
+    """The ledger has yet to say what it holds for the problem, or offered protocols are being proved."""
     SEARCHING = auto()
     PROVING = auto()
     """Its search is over. It waits for proofs, and for what other sizes or tariffs have to offer."""
@@ -54,7 +54,10 @@ class Moment(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Request:
-    """An open request. One whose plans the ledger has fixed waits for no search, but only for their `run`."""
+    """An open request. It waits for its searches, or for one stored job that it must `run`.
+
+    That job proves the protocols that it offers, or runs its plans once the ledger has fixed them.
+    """
 
     record: RequestRecord
     inherited: bool
@@ -65,6 +68,8 @@ class Request:
 
     @property
     def phase(self) -> Phase:
+        if self.record.offers_job:
+            return Phase.LOADING
         phases: list[Phase] = [search.waiters[self.record.id].phase for search in self.searches]
         return min(phases, default=Phase.CONFIRMING if self.run else Phase.READY)
 

@@ -57,7 +57,7 @@ class Searches:
         self._unloaded: dict[ProblemId, None] = {}
         self._unsaved: dict[ProblemId, Search[Any]] = {}
         self._confirming: dict[str, set[str]] = {}
-        """By the id of a live run, the requests whose plans are in it."""
+        """By the id of a stored job, the requests that wait for it."""
         self._load: Counter[str] = Counter()
         self._loading: dict[ProblemId, set[str]] = {}
         """How many searches with jobs each engineer waits for, and the engineers of each of those."""
@@ -128,7 +128,7 @@ class Searches:
         self._backlog.want(
             f"request/{record.id}", [Want(request.run, record.engineer, True)] if request.run else ()
         )
-        if request.run is None:
+        if request.run is None and not record.offers_job:
             self._ready.put(record.id, self.now)
 
     def _leave(self, request_id: str) -> None:
@@ -310,4 +310,4 @@ class Searches:
 
 
 def _run_of(record: RequestRecord) -> str | None:
-    return record.origins.run if record.origins and record.state == "confirming" else None
+    return record.origins.run if record.origins and record.state == "confirming" else record.offers_job

@@ -290,7 +290,8 @@ class Service:
         if request.unproven is not None:
             task = overview.proving.get(question.problem().id)
             return replace(request, unproven=replace(request.unproven, task=task))
-        name = f"request/{request.id}" if question.is_on_network else question.problem().id
+        is_offering = bool(question.offered and not request.offers)
+        name = f"request/{request.id}" if question.is_on_network or is_offering else question.problem().id
         request, workers = (
             replace(request, delay=overview.delays.get(name)),
             overview.searching.get(name, 0),

@@ -24,6 +24,7 @@ _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
     r.PlanJob: "proving",
+    r.OffersJob: "proving",
     r.PriceJob: "pricing",
     r.ResizeJob: "resizing",
     r.PolishJob: "shortening",
@@ -116,6 +117,10 @@ class Tasks:
                 return self._of_problem(ProblemId(wanted_by[0]))
             case r.PlansLiveJob() if wanted_by:
                 entry = _on_network(self._searches.requests[wanted_by[0].removeprefix("request/")].record)
+            case r.OffersJob():
+                entry = _Entry(
+                    job.request, "request", "its offered protocols", self._backlog.owners.get(job.id)
+                )
             case r.PlansLiveJob():
                 about = f"n={job.problem.n}, {' or '.join(job.problem.faults)}, the plans of {job.request}"
                 entry = self._background(job.id, about)

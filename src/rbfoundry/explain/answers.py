@@ -16,8 +16,8 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.theorems import lower_bound
 
 ATLAS = (
-    "The atlas holds the protocols that this cluster's search has found and proved. "
-    "A file that was only checked is not in it, even if it was verified."
+    "The atlas holds the proven protocols that this cluster's search has found or engineers have offered. "
+    "A file that was only checked is not in it: offer it with `search --from` to add it."
 )
 """Answers choose from the atlas and speak of nothing else, so whatever calls a protocol cheapest names it."""
 
@@ -60,6 +60,8 @@ def answer_json(request: Request) -> dict[str, object]:
         "id": request.id or None,
         "state": request.state,
         "question": request.question,
+        "offers": request.offers,
+        "history": request.history,
         "effort": request.effort,
         "searched": answer.searched if answer else None,
     }
@@ -87,6 +89,10 @@ def leader(request: Request) -> Found | None:
 
 
 def progress_in_words(request: Request) -> str:
+    if (offered := request.question.offered) and not request.offers:
+        return f"proving {counted(len(offered), 'offered protocol')}" + (
+            f"; {request.delay}" if request.delay else ""
+        )
     effort = request.effort
     best = f", best {cost_in_words(found)}" if (found := leader(request)) else ""
     best += f", {plans.plans_in_words(request)}" if request.plans else ""
@@ -121,7 +127,9 @@ def question_in_words(question: Question) -> str:
 
 
 def cost_in_words(found: Found) -> str:
-    return f"{counted(found.messages, 'message')}, {counted(found.steps, 'step')}"
+    return (
+        f"{counted(found.messages, 'message')}, {counted(found.steps, 'step')}" + " (offered)" * found.offered
+    )
 
 
 def against_textbook(messages: int, models: Sequence[Model]) -> str:

@@ -4,8 +4,8 @@ from importlib.resources import files
 
 from jinja2 import ChoiceLoader, Environment, PackageLoader, StrictUndefined
 
-from rbfoundry.explain import answers, claims, plans, words
-from rbfoundry.explain.plot import atlas_plot, plot, price_plot
+from rbfoundry.explain import answers, claims, plans, steering, words
+from rbfoundry.explain.plot import atlas_plot, history_plot, plot, price_plot
 
 _HELPERS = (
     answers.against_textbook,
@@ -28,9 +28,12 @@ _HELPERS = (
     plans.run_in_words,
     plans.sites_in_words,
     plans.worst_delay,
+    steering.gain_in_words,
+    steering.offers_in_words,
     words.counted,
     words.faults_in_words,
     atlas_plot,
+    history_plot,
     plot,
     price_plot,
 )

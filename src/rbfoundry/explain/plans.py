@@ -66,6 +66,8 @@ def plans_json(request: Request) -> dict[str, object]:
         "id": request.id or None,
         "state": request.state,
         "question": request.question,
+        "offers": request.offers,
+        "history": request.history,
         "effort": request.effort,
         "searched": answer.searched if answer else None,
     }
@@ -111,7 +113,7 @@ def _bytes_by_link(
 
 
 def marks_of(plan: Plan) -> list[str]:
-    return ["optimal"] * plan.optimal + ["kept"] * plan.kept
+    return ["optimal"] * plan.optimal + (["kept"] if plan.kept else ["offered"] * plan.offered)
 
 
 @lru_cache(maxsize=256)

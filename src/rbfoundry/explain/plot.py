@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
-from rbfoundry.api import Cell, Found, Plan, PlanFront, PlanPoint, Question
+from rbfoundry.api import Cell, Found, Gain, Plan, PlanFront, PlanPoint, Question
 from rbfoundry.explain.textbook import textbook
 from rbfoundry.language.tariff import Limits
 from rbfoundry.language.theorems import lower_bound
@@ -168,6 +168,19 @@ def price_plot(
     drawn.budget_y = drawn.y(budget) if budget else None
     drawn.max_steps_x = drawn.x(max_delay) if max_delay else None
     drawn.mark(sorted(marks.values()))
+    return drawn
+
+
+def history_plot(gains: Sequence[Gain], seconds: float, budget: int | None) -> Plot:
+    """The best cost against the seconds searched. `floor` is the line through them."""
+    seconds, highest = max(seconds, gains[-1].seconds), int(max(gain.cost for gain in gains))
+    budget, tick = budget if budget and budget <= 3 * highest else 0, _tick(seconds)
+    columns = range((int(seconds) // tick + 1) * tick + tick // 4 + 1)
+    drawn = Plot(columns, max(highest, budget))
+    drawn.x_ticks = [(second, drawn.x(second)) for second in columns[::tick]]
+    drawn.budget_y = drawn.y(budget) if budget else None
+    for gain, until in zip(gains, [*(later.seconds for later in gains[1:]), seconds], strict=True):
+        drawn.floor += [(drawn.x(second), drawn.y(gain.cost)) for second in (gain.seconds, until)]
     return drawn
 
 

@@ -22,6 +22,8 @@ class Result:
     """What a rollout keeps in place of the winner. It was confirmed when it was signed."""
     deployed_plans: tuple[api.Plan, ...] = ()
     """The same on a network."""
+    offers: tuple[api.OfferResult, ...] = ()
+    """What came of the offered protocols, for its size and fault models."""
 
     @property
     def answer(self) -> api.Answer | None:

@@ -4,6 +4,7 @@ A request improves its whole cell whatever its budget, so each shape is asked fo
 Most of the time then goes to the few sizes from which the others are carried. At the end each shape is asked
 again, to get what has been found for the other sizes since.
 
+Offered protocols are sent first, once for each size and set of models. They are in the atlas from then on.
 Unless the cheapest is preferred, the winner depends on the budget, so each budget gets its own request.
 
 Groups on networks are asked for once, with a request's usual effort. The cluster recognizes one design under
@@ -42,6 +43,7 @@ def solve(
     on_progress: Callable[[int, str | None], None] = lambda waiting_groups, delay: None,
     installed: Mapping[Group, tuple[api.InstalledPlan, ...]] | None = None,
     prefer: api.Preference = "cheapest",
+    offered: tuple[api.OfferedProtocol, ...] = (),
 ) -> list[Result]:
     """A result for each group, in order. If interrupted, it cancels the requests that it left open."""
     results = {group: Result(group, None) for group in groups}
@@ -77,15 +79,17 @@ def solve(
         for shape, some in shapes.items()
     }
     networked = {replace(design, label=_label(some)): some for design, some in designs.items()}
+    offering = {one.problem(): replace(one, offered=offered) for one in sized if offered}
     members = sized | networked
     refusals: dict[str, str] = {}
 
     def progress(left: list[api.Question], delay: str | None) -> None:
-        on_progress(sum(len(members[question]) for question in left), delay)
+        on_progress(sum(len(members[replace(question, offered=UNSET)]) for question in left), delay)
 
     def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
         return _ask(client, questions, seconds, progress, refusals)
 
+    offers = {one.problem(): client.request(name).offers for one, name in ask(offering.values(), 0).items()}
     ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
     if seconds:
         surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
@@ -101,7 +105,12 @@ def solve(
         if not (stale := [question for question, request in requests.items() if request.cheaper]):
             break
     results |= {
-        group: Result(group, requests[question], refusals.get(ids[question]))
+        group: Result(
+            group,
+            requests[question],
+            refusals.get(ids[question]),
+            offers=offers.get(question.problem(), ()) if question in sized else (),
+        )
         for question in members
         for group in members[question]
     }

@@ -84,6 +84,7 @@ def _form(question: api.Question) -> dict[str, object]:
     fields = _FaultFields(liars, crashes, len(models) == 1 and liars * crashes > 0, uniform)
     fits = len(models) == 1 or models == (Model(question.n, liars), Model(question.n, 0, crashes, uniform))
     return {
+        "offered": _offered(question),
         "question": question,
         "fields": fields if fits else None,
         "seconds": "" if question.seconds is None else str(question.seconds).removesuffix(".0"),
@@ -103,11 +104,16 @@ def ask_plans(_: None) -> str:
     return _render("ask_plans", earlier=None, **_plans_form(_FIRST_ON_NETWORK))
 
 
+def _offered(question: api.Question) -> str:
+    return msgspec.json.encode(question.offered).decode() if question.offered else ""
+
+
 def _plans_form(question: api.Question) -> dict[str, object]:
     installed = msgspec.json.encode({"plans": question.installed}).decode() if question.installed else ""
     return {
         "question": question,
         "installed": installed,
+        "offered": _offered(question),
         "max_price": api.MAX_PRICE,
         "max_seconds": api.MAX_SECONDS,
     }

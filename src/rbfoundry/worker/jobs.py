@@ -26,6 +26,7 @@ from rbfoundry.catalog.records import (
     CheckJob,
     Evidence,
     LiveJob,
+    OffersJob,
     PlanJob,
     PlansLiveJob,
     PolishJob,
@@ -51,7 +52,7 @@ from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
 from rbfoundry.search.tidy import shortened
-from rbfoundry.worker import plans
+from rbfoundry.worker import offers, plans
 from rbfoundry.worker.offload import Offload, OutOfTime, Unable, setback_of
 from rbfoundry.worker.proving import RECHECK_SECONDS, Prover, is_decided, recheck_within
 from rbfoundry.worker.session import LeaseOver, Session
@@ -76,6 +77,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
         match job:
             case CheckJob():
                 await _check(job, order.give_up, session, prover)
+            case OffersJob():
+                await offers.examine(job, order.give_up, session, prover)
             case _ if order.give_up:
                 return structs.replace(done, undecided=True)
             case ProveJob():

@@ -121,27 +121,39 @@ def listing(source: str, problem: Problem, order: Order) -> Listing:
 
 
 def offer_of(
-    session: Session, source: str, listed: Listing, evidence: Evidence | None, job: str | None = None
+    session: Session,
+    source: str,
+    listed: Listing,
+    evidence: Evidence | None,
+    job: str | None = None,
+    offered: bool = False,
 ) -> c.OfferPlan:
     place = listed.problem_id, listed.problem, source, listed.order, listed.bearings
-    return c.OfferPlan(session.stamp, *place, listed.key, listed.charges, evidence, job)
+    return c.OfferPlan(session.stamp, *place, listed.key, listed.charges, evidence, job, offered)
 
 
 async def index(job: PlanJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
     """Returns the version of the catalog that holds the result, and whether that decides the plan."""
+    receipt, evidence = await save(job, nice, session, prover)
+    return receipt.version, evidence is None or is_decided(evidence)
+
+
+async def save(
+    job: PlanJob, nice: int, session: Session, prover: Prover
+) -> tuple[c.Receipt, Evidence | None]:
+    """There is no new evidence if the ledger has a proof that stands."""
     work = partial(listing, job.source, job.problem, job.order)
     listed = await prover.offload.in_child("pricing", work, Listing, nice)
     if listed.agreed and await session.query(c.IsProven(plan_digest(listed.key, job.source))):
         receipt = await session.write(offer_of(session, job.source, listed, None))
         if receipt.proven:
-            return receipt.version, True
+            return receipt, None
     ranked = _ranked(job.problem, job.order)
     evidence = await prover.evidence(
         job.source, ranked, b"" if job.discovered else None, nice=nice, local=job.local
     )
-    return (await session.write(offer_of(session, job.source, listed, evidence))).version, is_decided(
-        evidence
-    )
+    offer = offer_of(session, job.source, listed, evidence, offered=not job.discovered)
+    return await session.write(offer), evidence
 
 
 def relisting(source: str, ranked: Problem) -> Listing:

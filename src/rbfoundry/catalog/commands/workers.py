@@ -57,6 +57,7 @@ class Offer(Write, frozen=True):
     job: str | None = None
     grown: bool = False
     savings: tuple[int, ...] | None = None
+    offered: bool = False
 
 
 class OfferPlan(Write, frozen=True):
@@ -74,6 +75,14 @@ class OfferPlan(Write, frozen=True):
     charges: Charges
     evidence: Evidence | None
     job: str | None = None
+    offered: bool = False
+
+
+class SaveOffers(Write, frozen=True):
+    """What came of the protocols that a request offered. Their proofs are saved already."""
+
+    request: str
+    results: tuple[api.OfferResult, ...]
 
 
 class SaveLive(Write, frozen=True):
@@ -115,5 +124,5 @@ class SaveAudit(Write, frozen=True):
     findings: tuple[Finding, ...]
 
 
-AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveLive | SavePlansLive | SaveCheck | SaveAudit
+AnyWrite = SaveVerdicts | Offer | OfferPlan | SaveOffers | SaveLive | SavePlansLive | SaveCheck | SaveAudit
 WorkerCommand = Join | AnyWrite

@@ -66,6 +66,12 @@ class ReproveJob(Job, frozen=True):
     """A plan has its network and ranks, and no models."""
 
 
+class OffersJob(Job, frozen=True):
+    """Fit the protocols that a request offers to its group, and prove them. Its search waits for this."""
+
+    request: str
+
+
 class AuditJob(Job, frozen=True):
     """Audit the verdicts from position `start` up to `end`. The coordinator cuts these; none is stored."""
 
@@ -130,7 +136,7 @@ ThresholdJob = ProveJob | ResizeJob | PolishJob
 NetworkJob = PriceJob | PlanJob
 ProblemJob = ThresholdJob | NetworkJob
 AnyLiveJob = LiveJob | PlansLiveJob
-AnyJob = AnyLiveJob | CheckJob | ReproveJob | AuditJob | ProblemJob
+AnyJob = AnyLiveJob | CheckJob | ReproveJob | OffersJob | AuditJob | ProblemJob
 
 
 def is_background(job: AnyJob | None) -> bool:

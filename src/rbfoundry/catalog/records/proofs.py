@@ -92,10 +92,18 @@ class ProofRecord(Record, frozen=True):
 
 
 class Text(Record, frozen=True):
-    """A discovered protocol's exact text, with every proof of it."""
+    """A discovered protocol's exact text, with every proof of it. It may have been `offered` instead."""
 
     source: str
     proofs: tuple[ProofRecord, ...]
+    offered: bool = False
+
+
+class Arrival(Record, frozen=True):
+    """When a text entered an index: `at` the ledger's time, after so many `seconds` of search."""
+
+    at: float = 0.0
+    seconds: float = 0.0
 
 
 class Indexed(Record, frozen=True):
@@ -112,6 +120,8 @@ class Indexed(Record, frozen=True):
     grown: bool = False
     number: int = 0
     savings: tuple[int, ...] | None = None
+    offered: bool = False
+    arrival: Arrival = Arrival()
 
 
 Order = tuple[int, ...]
@@ -126,6 +136,7 @@ class IndexedPlan(Record, frozen=True):
     charges: Charges
     number: int = 0
     lines: int = 0
+    arrival: Arrival = Arrival()
 
 
 class Bearings(Record, frozen=True):

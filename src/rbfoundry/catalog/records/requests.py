@@ -2,7 +2,7 @@
 
 from msgspec import field
 
-from rbfoundry.api import MAX_BUDGET, Effort, Outcome, Question, RequestState
+from rbfoundry.api import MAX_BUDGET, Effort, OfferResult, Outcome, Question, RequestState
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import IndexedPlan, Order
 from rbfoundry.core.problem import ProblemId
@@ -117,6 +117,14 @@ class RequestRecord(Record, frozen=True):
     searched: Effort = Effort()
     failures: tuple[str, ...] = ()
     origins: Origins | None = None
+    offers: tuple[OfferResult, ...] = ()
+    has_history: bool = False
+    """Up to format 5, nothing said when a protocol arrived."""
+
+    @property
+    def offers_job(self) -> str | None:
+        """The id of the job that it waits for, while its offered protocols have no results."""
+        return f"offers/{self.id}" if self.question.offered and not (self.offers or self.closed) else None
 
     @property
     def closed(self) -> bool:

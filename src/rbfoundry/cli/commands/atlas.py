@@ -41,7 +41,8 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
             (
                 " and ".join(cell.faults),
                 cell.n,
-                " ".join(f"{point.messages}@{point.steps}" for point in cell.front) or None,
+                " ".join(f"{point.messages}@{point.steps}{'*' * point.offered}" for point in cell.front)
+                or None,
                 cell.lower_bound,
                 cell.gap,
                 round(cell.effort.cpu_seconds),
@@ -54,6 +55,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
     )
     click.echo(
         "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
+        "\nA protocol with a * was offered by an engineer."
         "\nWith a gap of 0 a front's cheapest is optimal, and the cell is open only for fewer steps."
     )
     if networks:

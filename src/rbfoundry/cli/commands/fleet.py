@@ -12,9 +12,10 @@ from typing import Any
 import click
 from msgspec.structs import asdict
 
-from rbfoundry.api import InstalledPlan, Preference
+from rbfoundry.api import InstalledPlan, OfferedProtocol, Preference
 from rbfoundry.cli.asking import EXIT_CODES, prefer_option, seed_option
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
+from rbfoundry.cli.offers import from_option, print_offers, read_sources
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option, time_option
 from rbfoundry.cli.rollouts import (
     RolloutOptions,
@@ -27,6 +28,7 @@ from rbfoundry.cli.rollouts import (
 from rbfoundry.cli.terminal import paragraph, print_json, printable, status_line, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
+from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.epochs import opened
@@ -107,6 +109,7 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     help=f"How long to improve what is not optimal; 0 asks the ledger alone.  [default: {DEFAULT_SECONDS:g}]",
 )
 @prefer_option
+@from_option(help="Offer this protocol file, or all in this folder, for the groups. May be repeated.")
 @seed_option
 @cluster_options
 @workers_option
@@ -125,6 +128,7 @@ def command(
     upgrade: bool,
     seconds: float | None,
     prefer: Preference | None,
+    sources: tuple[Path, ...],
     seed: int | None,
     cluster: str | None,
     data: Path | None,
@@ -145,6 +149,7 @@ def command(
         _write_table(inventory, table_file, (file, mapping))
     orders = RolloutOptions(rollout, key_file, renew, new_keys, close, upgrade)
     orders.check(inventory.groups)
+    offered, _ = read_sources(sources, with_plans=False)
     if dry_run and as_json:
         print_json({"groups": [group.to_json() for group in inventory.groups], **reading})
         return
@@ -158,7 +163,8 @@ def command(
         client = stack.enter_context(connected(cluster, data, workers))
         writer = make_rollout(client, rollout, key) if rollout and key else None
         installed = installed_plans(writer, inventory.groups, orders) if writer else {}
-        results = _solve(client, inventory, seconds, seed, installed, prefer or "cheapest")
+        results = _solve(client, inventory, seconds, seed, installed, prefer or "cheapest", offered)
+        offers = best_results(result.offers for result in results)
         try:
             results, changes = roll_out(client, writer, results, orders) if writer else (results, [])
             answers = write_report(folder, printable(file.name), inventory, results, changes)
@@ -174,6 +180,7 @@ def command(
             print_json(
                 {
                     "groups": [_to_json(result) for result in results],
+                    "offers": offers,
                     "report": str(folder / "report.html"),
                     "rollout": [
                         one._asdict() | {"folder": one.folder and str(one.folder)} for one in changes
@@ -185,6 +192,7 @@ def command(
             _print_verdict(results, changes, folder)
             _print_reading(inventory, mapping)
             _print_results(results, answers)
+            print_offers(offers)
             print_changes(changes, {result.why_not for result in results})
         if writer:
             writer.mark_reported()
@@ -199,6 +207,7 @@ def _solve(
     seed: int | None,
     installed: dict[Group, tuple[InstalledPlan, ...]],
     prefer: Preference,
+    offered: tuple[OfferedProtocol, ...],
 ) -> list[Result]:
     noted: set[str] = set()
     with status_line() as show:
@@ -210,7 +219,7 @@ def _solve(
             why = f"; {delay}" if delay else ""
             show(f"waiting for {waiting:,} of {counted(len(inventory.groups), 'group')}{why}")
 
-        return solve(client, inventory.groups, seconds, seed, progress, installed, prefer)
+        return solve(client, inventory.groups, seconds, seed, progress, installed, prefer, offered)
 
 
 def _writable(folder: Path, file: Path) -> Path:

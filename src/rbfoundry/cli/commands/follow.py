@@ -16,6 +16,7 @@ from rbfoundry.client import Client
 def command(client: Client, request_id: str, as_json: bool) -> None:
     """Watch a request until it is answered.
 
-    Prints and exits as `search` does. Interrupting this leaves the request open.
+    Lists each gain in its best cost, and then prints and exits as `search` does.
+    Interrupting this leaves the request open.
     """
-    finish(wait_for(client, lambda: client.request(request_id)), as_json)
+    finish(wait_for(client, lambda: client.request(request_id), with_history=not as_json), as_json)

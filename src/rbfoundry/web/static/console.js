@@ -187,6 +187,11 @@ function restoreDraft(path) {
 }
 
 function showRelevant(form) {
+  for (const label of form.querySelectorAll("[data-offering]")) {
+    const count = JSON.parse(form.elements.offered.value || "[]").length;
+    label.hidden = !count;
+    find("span", label).textContent = `Offer ${count} ${count === 1 ? "file" : "files"}`;
+  }
   const hasNetwork = Boolean(form.elements.network?.value.trim());
   for (const field of form.querySelectorAll("[data-without-network]")) field.disabled = hasNetwork;
   if (hasNetwork) find("[data-network]", form).open = true;
@@ -326,7 +331,10 @@ const withSeed = (json, seed) => (seed ? `${json.slice(0, -1)},"seed":${BigInt(s
 
 const optional = (text) => (text === "" ? null : Number(text));
 
-const preference = ({ prefer }) => (prefer === "cheapest" ? undefined : prefer);
+const steering = ({ prefer, offer, offered }) => ({
+  prefer: prefer === "cheapest" ? undefined : prefer,
+  offered: offer && offered ? JSON.parse(offered) : undefined,
+});
 
 function installedPlans(text) {
   try {
@@ -376,7 +384,7 @@ const forms = {
       ...Object.fromEntries(limits),
       origins: values.origins.match(/[^\s,]+/g) ?? [],
       installed: installedPlans(values.installed),
-      prefer: preference(values),
+      ...steering(values),
       first: "first" in values,
       label: values.label,
     };
@@ -388,7 +396,7 @@ const forms = {
       faults: faultModels(values),
       budget: Number(values.budget),
       max_steps: optional(values.max_steps),
-      prefer: preference(values),
+      ...steering(values),
       seconds: optional(values.seconds),
       first: "first" in values,
       label: values.label,
@@ -420,7 +428,10 @@ async function textOf(file) {
 }
 
 document.addEventListener("input", async ({ target, target: { form } }) => {
-  if (target.files?.length) form.elements[target.dataset.fills].value = await textOf(target.files[0]);
+  if (target.multiple) {
+    const read = async (file) => ({ name: file.name.slice(-200), source: await textOf(file) });
+    form.elements.offered.value = target.files.length ? JSON.stringify(await Promise.all([...target.files].map(read))) : "";
+  } else if (target.files?.length) form.elements[target.dataset.fills].value = await textOf(target.files[0]);
   if (form.dataset.draft) saveDraft(form);
   showRelevant(form);
 });

@@ -1,0 +1,128 @@
+"""Proves the protocols that a request offers, cheapest first, and reports what came of each.
+
+They enter the atlas by the same commands and tests as the search's finds. The report changes no answer.
+"""
+
+from functools import partial
+from operator import le
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import origins_of
+from rbfoundry.catalog.records import Evidence, OffersJob, PlanJob
+from rbfoundry.core.errors import InputError
+from rbfoundry.language.offered import UselessError, Way, plans_from, protocols_from
+from rbfoundry.language.parse import parse
+from rbfoundry.language.resize import savings
+from rbfoundry.worker import plans
+from rbfoundry.worker.proving import Prover, is_decided
+from rbfoundry.worker.session import Session
+
+MOST_UNDECIDED = 3
+"""Each may take minutes, while the request's search waits."""
+LONGEST_DETAIL = 400
+
+_Try = tuple[int, Way, PlanJob | None]
+"""The number of an offered protocol, one way to use it, and for a plan the job that indexes it."""
+_Prepared = tuple[list[_Try], dict[int, api.OfferResult]]
+
+
+async def examine(job: OffersJob, give_up: str, session: Session, prover: Prover) -> None:
+    question = (await session.query(c.GetRequest(job.request))).question
+    results = {} if give_up else await _results(question, session, prover)
+    rest = api.OfferResult("", "undecided", give_up) if give_up else _BEATEN
+    named = (
+        replace(results.get(number, rest), name=one.name or f"protocol {number + 1}")
+        for number, one in enumerate(question.offered or ())
+    )
+    await session.write(c.SaveOffers(session.stamp, job.request, tuple(named)))
+
+
+_BEATEN = api.OfferResult("", "beaten", "it was not checked, since another that you offered is as good")
+_UNTRIED = api.OfferResult(
+    "", "undecided", f"it was not checked, since {MOST_UNDECIDED} others were undecided"
+)
+
+
+async def _results(question: api.Question, session: Session, prover: Prover) -> dict[int, api.OfferResult]:
+    tries, results = await prover.offload.in_child("rewriting", partial(prepare, question), _Prepared)
+    proven, undecided = list[Way](), 0
+    for number, way, plan in tries:
+        if any(_beats(other, way, question) for other in proven):
+            continue
+        if undecided >= MOST_UNDECIDED:
+            result = _UNTRIED
+        elif plan:
+            result = _result(way, question, *await plans.save(plan, 0, session, prover))
+        else:
+            result = _result(way, question, *await _save(way, question, session, prover))
+        undecided += result.outcome == "undecided"
+        proven += [way] * (result.outcome == "proven")
+        if number not in results or result.outcome == "proven" != results[number].outcome:
+            results[number] = result
+    return results
+
+
+def prepare(question: api.Question) -> _Prepared:
+    """What to try, in order, and the results of the protocols that give nothing to try."""
+    problem, tries, results = question.problem(), list[_Try](), dict[int, api.OfferResult]()
+    origins = origins_of(question, problem) if question.is_on_network else []
+
+    def job_for(way: Way) -> PlanJob:
+        ranked = problem.ranked(way.ranks)
+        nodes = ranked.identity.ranks
+        order = tuple(map(nodes.index, way.ranks))
+        return PlanJob("", ranked.id, problem.ranked(nodes), way.source, order, local=True, discovered=False)
+
+    for number, one in enumerate(question.offered or ()):
+        try:
+            if origins:
+                tries += [(number, way, job_for(way)) for way in plans_from(one.source, origins)]
+            else:
+                tries += [(number, way, None) for way in protocols_from(one.source, one.n, question.models())]
+        except (UselessError, InputError) as error:
+            outcome = error.outcome if isinstance(error, UselessError) else "unfit"
+            results[number] = api.OfferResult("", outcome, str(error)[:LONGEST_DETAIL])
+    tries.sort(key=lambda one: (one[1].costs, one[1].source.count("\n"), abs(one[1].n - question.n)))
+    return tries, results
+
+
+def _beats(one: Way, other: Way, question: api.Question) -> bool:
+    is_as_short = question.prefer != "simplest" or one.source.count("\n") <= other.source.count("\n")
+    return one.ranks[:1] == other.ranks[:1] and is_as_short and all(map(le, one.costs, other.costs))
+
+
+async def _save(
+    way: Way, question: api.Question, session: Session, prover: Prover
+) -> tuple[c.Receipt, Evidence]:
+    """Returns the evidence under the first model, or under one that it did not pass."""
+    evidence, models = list[Evidence](), question.models()
+    for model in models:
+        evidence.append(piece := await prover.evidence(way.source, model, None, local=True))
+        if piece.recheck is None or piece.recheck.outcome != "verified":
+            evidence = [piece]
+            break
+    saved = savings(parse(way.source, models[0]))
+    offer = c.Offer(session.stamp, tuple(evidence), savings=saved, offered=True)
+    return await session.write(offer), evidence[0]
+
+
+def _result(
+    way: Way, question: api.Question, receipt: c.Receipt, evidence: Evidence | None
+) -> api.OfferResult:
+    key, (cost, time, *_) = evidence.verdict.key if evidence else None, way.costs
+    place = f"from {way.ranks[0]}" if way.ranks else f"at n={way.n}"
+    place = place if way.n == question.n else f"resized from n={way.n}"
+    if receipt.proven or evidence is None:
+        costs = f"a price of {cost:,} and {time:,} ms" if way.ranks else f"{cost:,}@{time}"
+        return api.OfferResult("", "proven", f"{place}, it is proven with {costs}", key)
+    if violation := evidence.verdict.result().violation:
+        fault = " or ".join(question.faults) if way.ranks else evidence.verdict.model.fault
+        return api.OfferResult(
+            "", "failed", f"{place}, it violates {violation} under {fault}"[:LONGEST_DETAIL], key
+        )
+    if is_decided(evidence):
+        return api.OfferResult("", "failed", f"{place}, its proof is disputed or withdrawn", key)
+    return api.OfferResult("", "undecided", f"{place}, its proof is too large for one worker", key)

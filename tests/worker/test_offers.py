@@ -1,0 +1,71 @@
+"""What is made of an engineer's files before any is proved."""
+
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from rbfoundry import api
+from rbfoundry.core.errors import InputError
+from rbfoundry.language.cost import cost, floodable
+from rbfoundry.language.parse import parse
+from rbfoundry.search.goal import Goal
+from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker.offers import prepare
+from testbed.known import source
+from tests.catalog.bench import committee
+
+RECORDS = sorted((Path(__file__).parents[2] / "examples" / "records").rglob("*.rbp"))
+
+
+def asking(n, *offered, faults=("byzantine:1",)):
+    return api.Question(n, faults, 999, offered=offered)
+
+
+@pytest.mark.parametrize(
+    "offer",
+    [
+        api.OfferedProtocol(source("bracha"), n=4),
+        api.OfferedProtocol("# rbfoundry check FILE --n 4\n" + source("bracha")),
+        api.OfferedProtocol(committee(4).replace("committee-4", "n4-9-messages")),
+        api.OfferedProtocol(committee(4).replace("remaining", "0")),
+    ],
+)
+def test_a_file_is_resized_from_the_size_that_it_was_written_for(offer):
+    tries, results = prepare(asking(9, offer))
+    assert ({way.n for _, way, _ in tries}, results) == ({4}, {}) and tries[0][1].costs[0] < 50
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_any_damaged_file_gets_a_reason_or_honest_ways_that_the_search_can_start_from(seed):
+    random = Random(seed)
+    texts = [*(path.read_text() for path in random.sample(RECORDS, 6)), source("bracha"), source("eager")]
+    damaged = []
+    for words in (text.split(" ") for text in texts * 3):
+        words[random.randrange(len(words))] = random.choice([*words, "f", "0", "99", "--n 0", "--n 99", "\0"])
+        damaged.append(" ".join(words))
+    faults = random.choice([("byzantine:1",), ("byzantine:1", "crash:2"), ("crash:3",), ("crash:2,uniform",)])
+    question = asking(random.randint(7, 16), *map(api.OfferedProtocol, texts + damaged), faults=faults)
+    (tries, results), models = prepare(question), question.models()
+    assert sorted([*{number for number, _, _ in tries}, *results]) == list(range(len(question.offered)))
+    searcher = Searcher(Goal(question.n, models), seed)
+    for _, way, _ in tries:
+        for model in models:
+            assert (protocol := parse(way.source, model)) == parse(way.source, models[0])
+            assert cost(protocol, model).messages == way.costs[0] and not floodable(protocol, model)
+        searcher.add_seed(way.source, question.n)
+    assert searcher.run(0).screened
+
+
+@pytest.mark.parametrize(
+    "offered",
+    [
+        [api.OfferedProtocol("")] * (api.MAX_OFFERS + 1),
+        [api.OfferedProtocol("é" * (api.MAX_OFFERED_BYTES // 2 + 1))],
+        [api.OfferedProtocol("", n=0)],
+        [api.OfferedProtocol("", "x" * 201)],
+    ],
+)
+def test_offers_past_a_limit_are_refused(offered):
+    with pytest.raises(InputError, match="offered protocol"):
+        asking(7, *offered).require_askable()
