@@ -18,7 +18,7 @@ from tests.web.test_real_cluster import (
 
 FILES = {
     "proven": committee(9),
-    "beaten": source("bracha"),
+    "beaten": committee(9, core=5),
     "failed": NAIVE,
     "floodable": NAIVE + "on B from all: relay B to all\n",
     "unreadable": "protocol cut\non broadcast: <b>send",
@@ -58,18 +58,21 @@ def test_the_console_asks_with_a_preference(cluster, page):  # noqa: F811
 
 
 def test_only_a_proven_file_answers_and_each_other_gets_its_reason(cluster, tmp_path):  # noqa: F811
+    def alone(*arguments):
+        return cluster.run(*arguments, "--data", tmp_path / "data")
+
     folder = written(tmp_path)
     for group in on("pair-8"), ("--n", 9, "--fault", "byzantine:1", "--budget", 300):
-        answer = cluster.json("search", *group, "--from", folder, "--time", 0)
+        answer = json.loads(alone("search", *group, "--from", folder, "--time", 0, "--workers", 1, "--json"))
         assert {one["name"]: one["outcome"] for one in answer["offers"]} == {
             str(folder / f"{outcome}.rbp"): outcome for outcome in FILES
         }
         chosen = answer.get("plans") or answer["protocols"]
         assert {(one["offered"], one["source"].split()[1]) for one in chosen} == {(True, "committee-9")}
         (failed,) = (one for one in answer["offers"] if one["outcome"] == "failed")
-        assert cluster.client.show(failed["key"]).standing == "failed"
-        assert "unreadable: line 2" in " ".join(cluster.call("fetch", answer["id"]).split())
-    assert "24@2*" in cluster.call("atlas")
+        assert "FAILED" in alone("show", failed["key"])
+        assert "unreadable: line 2" in " ".join(alone("fetch", answer["id"]).split())
+    assert "24@2*" in alone("atlas")
     (empty := tmp_path / "empty").mkdir()
     assert "expected .rbp files" in cluster.call("search", *group, "--from", empty, code=2)
 
@@ -87,10 +90,11 @@ def test_the_console_offers_files_and_shows_progress_as_follow_does(cluster, pag
     fields = {"Controllers": 10, "Crashes to": 0, "Liars to": 3, "Message budget": 70, "Seconds to": 600}
     for label, value in fields.items():
         page.locator("[data-form=request]").get_by_label(label).fill(str(value))
+    (tmp_path / "bracha.rbp").write_text(source("bracha"), encoding="utf-16")
     page.get_by_label("Offer your own").set_input_files(sorted(written(tmp_path).glob("*.rbp")))
-    expect(page.get_by_label("Offer 6 files")).to_be_checked()
+    expect(page.get_by_label("Offer 7 files")).to_be_checked()
     page.get_by_role("button", name="Find protocols").click()
-    expect(page.locator("#offers")).to_contain_text("6 offered protocols: 1 proven", timeout=60_000)
+    expect(page.locator("#offers")).to_contain_text("7 offered protocols: 1 proven", timeout=60_000)
     expect(page.locator("#history")).to_contain_text("over the budget")
     request_id = page.url.rpartition("/")[2]
     until(lambda: cluster.client.request(request_id).effort.seconds)
@@ -101,7 +105,7 @@ def test_the_console_offers_files_and_shows_progress_as_follow_does(cluster, pag
         in subprocess.run(command, env=cluster.env, capture_output=True, text=True).stderr
     )
     page.get_by_role("link", name="Edit and ask again").click()
-    expect(page.get_by_label("Offer 6 files")).to_be_checked()
+    expect(page.get_by_label("Offer 7 files")).to_be_checked()
 
 
 def test_offers_and_preferences_outlive_a_worker_a_coordinator_and_the_leader(site):  # noqa: F811

@@ -77,7 +77,7 @@ def _gains(record: RequestRecord, entries: Iterator[_Entry], origins: int) -> tu
             (0, *record.question.rank(one.cost, one.time, one.lines)) if one.fits else (1, one.cost, one.time)
         )
 
-    timely = (one for one in entries if record.finished is None or one.arrival.at <= record.finished)
+    timely = (one for one in entries if not record.closed or one.arrival.version <= record.closed_in)
     best, gains = dict[str, _Entry](), list[api.Gain]()
     for seconds, new in groupby(sorted(timely, key=lambda one: one.seconds), key=lambda one: one.seconds):
         for one in new:

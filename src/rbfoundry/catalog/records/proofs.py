@@ -100,9 +100,9 @@ class Text(Record, frozen=True):
 
 
 class Arrival(Record, frozen=True):
-    """When a text entered an index: `at` the ledger's time, after so many `seconds` of search."""
+    """When a text entered an index: in which `version` of the catalog, after how many `seconds` of search."""
 
-    at: float = 0.0
+    version: int = 0
     seconds: float = 0.0
 
 

@@ -120,6 +120,8 @@ class RequestRecord(Record, frozen=True):
     offers: tuple[OfferResult, ...] = ()
     has_history: bool = False
     """Up to format 5, nothing said when a protocol arrived."""
+    closed_in: int = 0
+    """The version of the catalog at which its history ends."""
 
     @property
     def offers_job(self) -> str | None:
