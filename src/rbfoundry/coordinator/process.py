@@ -21,7 +21,7 @@ from rbfoundry.coordinator.garbage import sweep
 from rbfoundry.coordinator.holding import Holding
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
-from rbfoundry.coordinator.slices import in_slices, one_slice
+from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
 from rbfoundry.coordinator.succession import Succession
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.net import messages as m
@@ -137,9 +137,10 @@ class Coordinator:
                 made.set_result(None)
 
     def _size(self) -> int:
-        return (
-            len(self.scheduler.workers) + len(self.scheduler.searches.active) if self.scheduler else self._fit
-        )
+        if self.scheduler is None:
+            return self._fit
+        searches = self.scheduler.searches
+        return len(self.scheduler.workers) + max(len(searches.active), len(searches.requests))
 
     # Following the ledger
 
@@ -255,8 +256,8 @@ class Coordinator:
             self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
             for worker in scheduler.plan(now, one_slice):
                 self._polls.release(worker.name)
-            if scheduler.is_behind and scheduler.informed:
-                self._plan_soon()
+            if scheduler.is_behind and scheduler.informed:  # The pause lets the new orders out first.
+                self._plan_soon(time.monotonic() - now + 2 * SLICE_SECONDS)
             if scheduler.has_news(now):
                 self._has_news.set()
 

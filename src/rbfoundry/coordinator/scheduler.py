@@ -254,7 +254,7 @@ class Scheduler:
             self.is_behind = True
 
         moment = searches.moment(len(workers.usable))
-        for problem_id in chain(some(searches.with_news()), some(searches.due()), some(searches.with_news())):
+        for problem_id in chain(some(searches.with_news()), some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
         searching = bool(searches.needed)
