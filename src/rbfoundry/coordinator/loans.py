@@ -176,6 +176,8 @@ class Loans:
         def give(host: WorkerRecord, subject: str | None, most: Counter[str]) -> bool:
             if subject is None or counts[subject] >= most[subject]:
                 return False
+            if host.is_draining and subject != host.shard:
+                return False
             dealt.append((host, subject))
             counts[subject] += 1
             return True

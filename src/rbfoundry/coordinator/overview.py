@@ -108,6 +108,8 @@ def _of_requests(
 def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: float) -> Iterator[str]:
     if not present:
         yield "no worker is connected, so requests queue: start one with `rbfoundry worker`"
+    if draining := [worker.name for worker in present if worker.is_draining]:
+        yield f"{_some(draining)} get no new work while their folder holds a file named drain"
     if scheduler.strays:
         yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
     if scheduler.outdated:
@@ -148,4 +150,6 @@ def _doing(worker: WorkerRecord, search: Search[Any] | None) -> str:
         for order in worker.jobs.values()
     ]
     tasks += ["shard"] if worker.lent_to else []
+    if worker.is_draining:
+        return ", ".join([*tasks, "draining"]) if tasks or worker.shard else "drained"
     return ", ".join(tasks) or "idle"

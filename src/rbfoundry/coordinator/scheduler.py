@@ -143,7 +143,7 @@ class Scheduler:
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(worker, job_id, report)
         is_same = earlier and (earlier.holding, earlier.shard[0]) == (poll.holding, poll.shard[0])
-        if news or worker.jobs or not (is_same and worker.load):
+        if news or worker.jobs or poll.draining or not (is_same and worker.load):
             self._note(worker)
         self.workers.watch(worker)
         return worker, news
@@ -210,6 +210,7 @@ class Scheduler:
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
         self.loans.review(bool(self.searches.needed), len(usable), now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
+        usable = [worker for worker in usable if worker.shard or not worker.is_draining]
         hosts = self.loans.lend(ask, engineer, usable, now, spare)
         is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
         if is_refused and isinstance(job, ProveJob) and (search := self._proving(job.id)):
@@ -352,6 +353,8 @@ class Scheduler:
                 return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
+        if worker.is_draining and worker.lent_to != worker.shard:
+            worker.lent_to = None
         self.workers.changed(worker)
         for job_id in list(worker.jobs):
             self.placing.review(job_id, bool(self.searches.needed), self._is_saving)

@@ -25,7 +25,7 @@ class Staffing:
         if not worker.number and worker.load and worker.search is None:
             for problem_id in filter(self._shares.resume, worker.holding[-1:]):
                 self._assign(worker, problem_id)
-        if worker.search not in self._shares.claims:
+        if worker.is_draining or worker.search not in self._shares.claims:
             self.release(worker)
         elif worker.load is None:
             self._strike(worker)

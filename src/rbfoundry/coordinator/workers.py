@@ -113,6 +113,10 @@ class WorkerRecord:
         return self.poll.shard[0] if self.poll else ""
 
     @property
+    def is_draining(self) -> bool:
+        return self.poll is not None and self.poll.draining
+
+    @property
     def trouble(self) -> str:
         return self.poll.stalled if self.poll else ""
 
@@ -162,6 +166,7 @@ class Workers(dict[str, WorkerRecord]):
         else:
             self.usable.pop(name, None)
         is_ready = worker.is_seen and name in self.usable and worker.is_ready(self.now)
+        is_ready &= not worker.is_draining
         self._file(worker, self._load(worker) if is_ready else None)
         self._file_searches(worker, poll.holding if poll else ())
         self.to_order.advance(name, self.now)

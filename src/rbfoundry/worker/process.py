@@ -10,6 +10,7 @@ import ctypes
 import gc
 import logging
 import math
+import os
 import secrets
 import socket
 import time
@@ -38,6 +39,8 @@ from rbfoundry.worker.searching import Searching, WorkerPlanSearch, WorkerSearch
 from rbfoundry.worker.session import LeaseOver, Session
 from rbfoundry.worker.shards.host import ShardHost
 
+DRAIN_FILE = "drain"
+"""While its folder holds a file of this name, a worker takes no more work."""
 MAX_PAUSED_SEARCHES = 12
 SHORTEST_LEASE_SECONDS = 1.0
 """A worker that the coordinator turns away at once does not ask the ledger again any sooner."""
@@ -205,6 +208,7 @@ class _Shift:
             stalled=self._trouble(),
             lead=self._lead,
             deaf=time.monotonic() - self._answered_at > timing.SILENT,
+            draining=os.access(self._folder / DRAIN_FILE, os.F_OK),
         )
 
     def _trouble(self) -> str:
