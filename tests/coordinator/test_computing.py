@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from rbfoundry import api
-from rbfoundry.coordinator.computing import Computing
+from rbfoundry.coordinator.computing import MOST_PROCESSES, Computing
 from rbfoundry.core.errors import InputError
 
 
@@ -26,3 +26,16 @@ async def test_a_lost_process_costs_one_try_and_bad_input_none():
     assert await computing.run("call", partial(str, "again")) == "again"
     with pytest.raises(InputError, match="not valid TOML"):
         await computing.run("bad", api.Question(faults=("crash:1",), network="[sites").problem)
+
+
+async def test_a_flood_of_networks_from_one_engineer_does_not_go_before_anothers(monkeypatch):
+    computing, begun = Computing(), []
+
+    async def compute(work):
+        begun.append(work())
+        await asyncio.sleep(0)
+
+    monkeypatch.setattr(computing, "_compute", compute)
+    names = [*["ada"] * 50, "bob"]
+    await asyncio.gather(*(computing.run(call, partial(str, name), name) for call, name in enumerate(names)))
+    assert (begun.index("bob"), len(begun)) == (MOST_PROCESSES, len(names))

@@ -6,16 +6,19 @@ That can take seconds of Python, and on a thread it would still hold up the loop
 import asyncio
 import multiprocessing
 import os
+from collections import deque
 from collections.abc import Callable, Hashable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from rbfoundry import api
-from rbfoundry.system import timeouts
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
 MOST_PROCESSES = 4
+MOST_KEPT = 256
+"""Results, for questions that are asked again."""
 
 R = TypeVar("R")
 
@@ -26,26 +29,34 @@ class Computing:
     def __init__(self) -> None:
         self._pool: ProcessPoolExecutor | None = None
         self._calls: dict[Hashable, asyncio.Future[Any]] = {}
+        self._kept: deque[Hashable] = deque()
+        self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
-    async def run(self, call: Hashable, compute: Callable[[], R]) -> R:
+    async def run(self, call: Hashable, compute: Callable[[], R], engineer: str = "") -> R:
         """Raises Unavailable if a process is lost. The next try has new ones.
 
         A client hangs up after some seconds and sends the same `call` again, which waits for the same work.
         """
         if call not in self._calls:
-            if len(self._calls) >= api.MAX_OPEN_REQUESTS_EACH:
+            if len(self._calls) - len(self._kept) >= api.MAX_OPEN_REQUESTS_EACH:
                 raise api.Unavailable("the coordinator has too many networks to work on")
-            self._calls[call] = asyncio.ensure_future(self._compute(compute))
+            self._calls[call] = asyncio.ensure_future(self._in_turn(compute, engineer))
             self._calls[call].add_done_callback(partial(self._forget, call))
         result: R = await asyncio.shield(self._calls[call])
         return result
 
     def _forget(self, call: Hashable, work: "asyncio.Future[Any]") -> None:
-        """A result waits a moment for a client that is between two tries."""
         if work.cancelled() or work.exception():
             del self._calls[call]
         else:
-            asyncio.get_running_loop().call_later(timeouts.FIRST_GRACE, self._calls.pop, call)
+            self._kept.append(call)
+            if len(self._kept) > MOST_KEPT:
+                del self._calls[self._kept.popleft()]
+
+    async def _in_turn(self, compute: Callable[[], R], engineer: str) -> R:
+        """An engineer's further calls wait outside the processes' queue, so another's goes ahead of them."""
+        async with self._turns.setdefault(engineer, asyncio.Semaphore(MOST_PROCESSES)):
+            return await self._compute(compute)
 
     async def _compute(self, compute: Callable[[], R]) -> R:
         count, pool = min(usable_cores(), MOST_PROCESSES), self._pool
