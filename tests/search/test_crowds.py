@@ -118,14 +118,11 @@ def test_resizing_adds_and_drops_listeners_but_never_senders():
     assert grown.resized(6, random) is None
 
 
-def test_scaling_often_gives_a_right_circuit_for_more_liars():
-    circuit, random, goal = (
-        bracha(goal_for(7, "byzantine:2", 0)),
-        Random(1),
-        goal_for(13, "byzantine:4", 10_000),
-    )
-    guesses = [circuit.scaled(2, random) for _ in range(20)]
-    assert sum(guess.nodes == 13 and is_right(guess, goal) for guess in guesses) >= 10
+def test_a_slow_circuit_is_hurried_to_two_steps_in_the_smallest_group_that_allows_it():
+    goal = goal_for(8, "byzantine:2", 10_000, 2)
+    [(found, _), *_] = finds(goal, 1)
+    assert found.steps == 2
+    assert is_right(found.circuit, goal)
 
 
 def test_an_archive_forgets_a_refuted_circuit_and_starts_again_when_it_stalls():

@@ -6,7 +6,7 @@ its delivery. Crowd 0 is the origin, and slot 0 is its broadcast. A signal goes 
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cached_property
 from random import Random
 from typing import NamedTuple
 
@@ -83,26 +83,6 @@ class Circuit:
         sizes = {crowd: size for crowd, size in sizes.items() if size}
         gates = {slot: gate for slot, gate in gates.items() if slot // STRIDE in sizes}
         return Circuit(sizes, gates) if sum(sizes.values()) == n else None
-
-    def scaled(self, ratio: float, random: Random) -> "Circuit":
-        """A guess at the same circuit for `ratio` times the faults. A count keeps its place in its range."""
-        spread = random.random()
-        sizes = {
-            crowd: max(round(size * ratio + spread * random.uniform(-1, 1)), 1) if crowd else 1
-            for crowd, size in self.sizes.items()
-        }
-        grown = Circuit(sizes, self.gates)
-
-        @cache
-        def count(inputs: int, doubled: int, least: int) -> int:
-            before, after = (one.mass(inputs) + one.mass(doubled) - 1 for one in (self, grown))
-            return 1 + round((least - 1) * after / max(before, 1) + random.uniform(-0.3, 0.3))
-
-        gates = {
-            slot: tuple(term._replace(least=count(*term[:3])) for term in gate)
-            for slot, gate in self.gates.items()
-        }
-        return Circuit(sizes, gates)
 
     def is_flood(self, slot: int) -> bool:
         """Whether its crowd passes the signal on, and wants nothing of it but any one copy or the broadcast.

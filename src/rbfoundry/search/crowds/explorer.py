@@ -1,17 +1,15 @@
 """Explores the circuits of crowds for one group, set of fault models and limit on steps.
 
 Its unit of effort is an excursion: a start, and a descent from there. The start is a climb from nothing, a
-seed, or a circuit of the archive after a drift. With many liars it may also be scaled up from the same
-search for fewer, which is much quicker.
+seed, a slower circuit that was made fast enough, or a circuit of the archive after a drift.
 """
 
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
-from functools import cached_property, partial
+from functools import partial
 from random import Random
 
-from rbfoundry.core.model import Model
 from rbfoundry.search.crowds.archive import Archive
 from rbfoundry.search.crowds.circuit import MOST_NODES, Circuit
 from rbfoundry.search.crowds.tactics import Table, Tactics, draw, during
@@ -21,7 +19,6 @@ from rbfoundry.search.shares import Shares
 
 SLICE = 5_000
 """The most work in one native call, which is about a millisecond."""
-_LADDER_LIARS = 3  # from here on, the search for one liar fewer runs too
 _LEAST_HOPE = 0.3
 
 OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
@@ -39,13 +36,11 @@ class Explorer:
         )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
-        self._steps, self._work_below = self._run(), 0
+        self._steps = self._run()
 
     @property
     def work(self) -> int:
-        return int(
-            self._walk.panel.clock + self._climber.panel.clock + self._hurrier.panel.clock + self._work_below
-        )
+        return int(self._walk.panel.clock + self._climber.panel.clock + self._hurrier.panel.clock)
 
     def step(self) -> int:
         """Returns its work."""
@@ -68,22 +63,9 @@ class Explorer:
         self._climber.steer(during("climb", tactics))
         return self._climber.best if self._climber.climb(nodes, SLICE) else None
 
-    @cached_property
-    def _below(self) -> "Explorer | None":
-        if (liars := max(model.liars for model in self._goal.models)) < _LADDER_LIARS:
-            return None
-        ratio = (liars - 1) / liars
-        n, limit = self._goal.n, self._goal.max_steps
-        models = (
-            Model(n, round(m.liars * ratio), int(m.crashes * ratio), m.uniform) for m in self._goal.models
-        )
-        goal = Goal(n, tuple(models), max_steps=limit)
-        room = self._random.choice((math.floor, math.ceil))((n - self._smallest) * ratio)
-        return Explorer(goal.for_group(goal.smallest_group(limit) + room), self._table, self._random)
-
     def _run(self) -> Iterator[None]:
         while True:
-            tactics, below, before = self.draw_tactics(), self._below, self.work
+            tactics, before = self.draw_tactics(), self.work
             if (
                 self.archive
                 and self._random.random() * (self.archive.work + tactics["youth"]) > tactics["youth"]
@@ -98,8 +80,6 @@ class Explorer:
                     self._from_slower: tactics["share.slower" if self.archive else "share.first_slower"]
                     * bool(self._goal.max_steps),
                     self._from_archive: bool(self.archive),
-                    self._from_below: tactics["share.lift"] if below and below.archive else 0,
-                    self._search_below: tactics["share.below"] if below else 0,
                 }
             )
             yield from excursion(tactics)
@@ -140,19 +120,6 @@ class Explorer:
             if self._start(start, tactics) and self._walk.prove():
                 self._keep_best()
             yield from self._set_out(start, tactics)
-
-    def _search_below(self, tactics: Tactics) -> Iterator[None]:
-        for _ in range(4):
-            self._work_below += self._below.step() if self._below else 0
-            yield
-
-    def _from_below(self, tactics: Tactics) -> Iterator[None]:
-        if below := self._below:
-            entry, _ = below.archive.draw(tactics | {"fatigue": 0}, self._random)
-            ratio = (self._degree - 1) / (below._degree - 1)
-            guesses = (entry.snapshot.circuit.scaled(ratio, self._random) for _ in range(6))
-            if start := next(filter(self._walk.start, guesses), None):
-                yield from self._set_out(start, tactics)
 
     def _from_archive(self, tactics: Tactics) -> Iterator[None]:
         (entry, bar), walk = self.archive.draw(tactics, self._random), self._walk
