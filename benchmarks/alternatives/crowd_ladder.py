@@ -7,6 +7,7 @@ journal/search/search-over-crowds.md has the figures.
 
 import sys
 from collections.abc import Iterator
+from functools import cache
 from random import Random
 
 from rbfoundry.core.model import Model

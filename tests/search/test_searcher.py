@@ -31,7 +31,7 @@ REQUESTS = [
     (5, "crash:0", 4),
     (4, "byzantine:1", 10**12),
     (12, "byzantine:2", 90, 10**9),
-    (2, "byzantine:1", 1),
+    (2, "byzantine:1", 1, 1),
     (1, "crash:0", 0, 0),
     (16, "byzantine:2", 79),
     (13, "byzantine:2 crash:3", 92),

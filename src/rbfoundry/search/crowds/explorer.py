@@ -56,6 +56,7 @@ class Explorer:
         """A young search keeps to short proofs, so that the checker's time stays in proportion to its own."""
         tactics = draw(self._table, self._degree, self._random)
         states = tactics["proof_states"] * ((self.work + 4 * SLICE) / 1e6) ** tactics["proof_growth"]
+        states *= 1 + tactics["proof_crasher"] * max(model.crashes for model in self._goal.models)
         return tactics | {"proof_states": min(states, tactics["most_proof_states"])}
 
     def climb(self, nodes: int, tactics: Tactics) -> Snapshot | None:

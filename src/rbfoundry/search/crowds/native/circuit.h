@@ -192,6 +192,8 @@ static inline void normalize(Draft *draft, int slot, Set present) {
     }
     for (int index = gate->terms; gate->terms > 1 && index--;) {
         Term *T = &gate->term[index];
+        EACH_TERM (U, gate) /* Terms that need one message each are one term. */
+            if (T->count == 1 && U->count == 1 && T->relay == U->relay) U->inputs |= T->inputs;
         EACH_TERM (U, gate)
             if (U != T && U->relay >= T->relay &&
                 T->count - weight(draft, T->inputs & ~U->inputs, T->doubled & ~U->doubled) >= U->count) {

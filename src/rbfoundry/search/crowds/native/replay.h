@@ -222,7 +222,7 @@ __attribute__((flatten)) static Outcome replay(const Draft *draft, const Order *
         }
         zero |= crashed[part];
         outcome.basic |= true_lanes((one & ~-run->liars[0]) | (starved & -run->correct[0])) << part * WIDTH;
-        outcome.split |= true_lanes(one & zero) << part * WIDTH;
+        if (draft->group.n > 2) outcome.split |= true_lanes(one & zero) << part * WIDTH;
         outcome.beaten = outcome.basic | outcome.split;
         doubtful |= true_lanes(zero & starved) << part * WIDTH;
     }
