@@ -1,5 +1,6 @@
 """Steering a search, through the commands, the client and the console of a real cluster."""
 
+import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product

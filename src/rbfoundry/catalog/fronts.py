@@ -83,7 +83,11 @@ def offer(tables: Tables, command: Offer) -> None:
 
 def arrival(tables: Tables, problem_id: ProblemId) -> Arrival:
     search = tables.searches.get(problem_id)
-    return Arrival(tables.next_version, search.effort.seconds if search else 0.0) if tables.format >= 6 else Arrival()
+    return (
+        Arrival(tables.meta.version + 1, search.effort.seconds if search else 0.0)
+        if tables.format >= 6
+        else Arrival()
+    )
 
 
 def proof_stands(tables: Tables, proof: ProofRecord) -> bool:

@@ -243,7 +243,7 @@ class Requests:
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables = self._tables
-        record = replace(record, closed_in=tables.next_version * record.has_history)
+        record = replace(record, closed_in=(tables.meta.version + 1) * record.has_history)
         if record.origins:
             record = plan_requests.answered(tables, record)
             save_ended(tables, record := replace(record, state=state, finished=tables.now))

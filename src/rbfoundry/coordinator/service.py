@@ -114,8 +114,9 @@ class Service:
         """Returns once the request is saved, and has closed or had `wait` seconds to. It is idempotent."""
         question.require_askable()
         if question.is_on_network:
-            call = request_id, engineer.name, question
-            command = await self._computing.run(call, partial(submission, *call))
+            compute = partial(submission, request_id, engineer.name, question)
+            command = await self._computing.run(question, compute, engineer.name)
+            command = replace(command, id=request_id, engineer=engineer.name)  # It may have been another's.
         else:
             reason = impossible_together(question.models(), question.most_messages, question.max_steps)
             command = c.Submit(request_id, engineer.name, question, reason)
