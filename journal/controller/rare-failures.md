@@ -39,4 +39,6 @@ the remaining two could both be liars.
 **A liar's handovers.** In a script, a liar got 30,000 broadcasts delivered in three seconds through an ended round. Batches that no honest set names are now paced. One batch's window and gap still come whole, because
 they look the same as a correct member's handover.
 
-**A first start without a quorum.** The model never waited for a quorum before signing, so it needed no change. After a false `--first-start` with no peer in reach, the broadcasts may lie at old places, which is an existing limit.
+**A first start without a quorum.** This was tried and taken back. In 0.5.0 a program could broadcast before its peers were up, and a key that has never run has nothing to catch up on. We took a false `--first-start` for an existing limit.
+But that limit needs every peer in a quorum to be a share behind, and this needed only a slip and two seconds out of reach. The member then signed at the first epoch's first slot, which is old or closed in any long-lived group.
+On real processes, 229 accepted broadcasts reached nobody. No member can tell a true first start from a false one alone, so every start waits for a quorum.

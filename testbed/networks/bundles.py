@@ -1,5 +1,6 @@
 """The plans of the example networks and of two tiny ones, as controllers take them."""
 
+import re
 from functools import cache
 
 from rbfoundry.cli.files import read_plans
@@ -55,9 +56,13 @@ def proven_bundle(name):
 
 
 @cache
-def square():
-    problem = Problem.on_network(SQUARE, ["crash:1"])
-    plans = [OriginPlan(tuple(ranks), BOTH_WAYS) for ranks in ("abdc", "bacd", "cbda", "dacb")]
+def square(names="abcd"):
+    """`names` go round it."""
+    renaming = str.maketrans("abcd", names)
+    problem = Problem.on_network(re.sub('"."', lambda name: name[0].translate(renaming), SQUARE), ["crash:1"])
+    plans = [
+        OriginPlan(tuple(ranks.translate(renaming)), BOTH_WAYS) for ranks in ("abdc", "bacd", "cbda", "dacb")
+    ]
     return problem, prove_plans(plans, problem)
 
 

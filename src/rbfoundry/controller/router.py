@@ -43,11 +43,13 @@ class Router:
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
 
     async def connect(self, key: bytes) -> None:
-        """One attempt."""
-        if (route := self._choose(key)) is None:
+        """One attempt on each network that may be in place."""
+        routes = [self._choose(certificate, key) for certificate in self._certificates(key)]
+        if not any(routes):
             self._failed[key].clear()
-        else:
-            await self._dial(key, route)
+        for route in dict.fromkeys(routes or [()] * self._is_linked(key)):
+            if route is not None and key not in self._channels:
+                await self._dial(key, route)
 
     async def keep(self, key: bytes) -> None:
         """Returns once the peer's present connection has ended, or has been replaced."""
@@ -74,7 +76,8 @@ class Router:
 
         That says nothing of the route unless some correct neighbour is level.
         """
-        if self._is_linked(key) or (certificate := self._certificate(key)) is None:
+        unlinked = (one for one in self._certificates(key) if not self._links(one, key))
+        if (certificate := next(unlinked, None)) is None:
             return False
         states = self._machine.health().members
         up = mask(at for at, member in enumerate(certificate.names) if states.get(member) == "up")
@@ -82,11 +85,16 @@ class Router:
         return states.get(name) not in ("up", "liar") and certificate.adversary.is_honest_set(up & neighbours)
 
     async def _economize(self, key: bytes, now: float) -> None:
-        """Move to a cheaper route if there is one, or off a link that the group no longer has."""
+        """Move to a cheaper route if there is one, or off a link that the group no longer has.
+
+        While a change is under way, any route that works is kept.
+        """
         if all(at < now - self._limits.timing.reroute for at in self._failed[key].values()):
             self._failed[key].clear()
-        certificate, present, best = self._certificate(key), self.routes.get(key, ()), self._choose(key)
-        if certificate is None or best is None or best == present:
+        if len(certificates := self._certificates(key)) != 1:
+            return
+        certificate, present = certificates[0], self.routes.get(key, ())
+        if (best := self._choose(certificate, key)) is None or best == present:
             return
 
         def price(route: Relays) -> float:
@@ -97,27 +105,32 @@ class Router:
         if not best or not {*present} <= {*certificate.keys} or price(best) < price(present):
             await self._dial(key, best)
 
-    def _certificate(self, key: bytes) -> Certificate | None:
-        """The newest that lists both this member and the peer."""
-        both = {key, self._keys.public}
-        return next((one for one in reversed(self._machine.chain.after(0)) if both <= one.index.keys()), None)
+    def _current(self) -> tuple[Certificate, ...]:
+        """The running certificate and the coming ones. The links of any of them may be in place."""
+        chain = self._machine.chain
+        return chain.after((self._machine.epoch[0] or chain.latest.number) - 1)
 
-    def _is_linked(self, key: bytes) -> bool:
-        if (certificate := self._certificate(key)) is None:  # one is leaving and the other joining
-            return self._machine.chain.latest.layout is None
+    def _certificates(self, key: bytes) -> list[Certificate]:
+        """The current ones that list both this member and the peer, newest first."""
+        return [one for one in reversed(self._current()) if {key, self._keys.public} <= one.index.keys()]
+
+    def _links(self, certificate: Certificate, key: bytes) -> bool:
         here, there = certificate.index[self._keys.public], certificate.index[key]
         return certificate.layout is None or certificate.network.links[here][there] is not None
 
-    def _choose(self, key: bytes) -> Relays | None:
+    def _is_linked(self, key: bytes) -> bool:
+        if not (certificates := self._certificates(key)):  # one is leaving and the other joining
+            return self._machine.chain.latest.layout is None
+        return any(self._links(certificate, key) for certificate in certificates)
+
+    def _choose(self, certificate: Certificate, key: bytes) -> Relays | None:
         """Only a member that can itself be reached is tried as a relay."""
-        if self._is_linked(key):
+        if self._links(certificate, key):
             return ()
-        if (certificate := self._certificate(key)) is None:
-            return None
         index = certificate.index
         route = next_route(
             certificate.network,
-            certificate.adversary.liar_sets,
+            (*certificate.adversary.liar_sets, *certificate.adversary.faulty_sets),
             index[self._keys.public],
             index[key],
             mask(index[peer] for peer in self._channels.keys() & index.keys() & self._machine.peers.keys()),
@@ -154,7 +167,7 @@ class Router:
 
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
         peers = self._machine.peers
-        is_needed = self._machine.chain.latest.layout is not None and {caller, hop, end} <= peers.keys()
+        is_needed = any(one.layout for one in self._current()) and {caller, hop, end} <= peers.keys()
         if is_needed and hop in self._channels and self._is_linked(hop):
             return self._address_of(peers[hop])
         return None

@@ -36,18 +36,18 @@ def cheapest_route(network: Network, start: int, end: int, usable: int = -1) -> 
 
 
 def next_route(
-    network: Network, liar_sets: Iterable[int], start: int, end: int, usable: int, failed: Collection[Route]
+    network: Network, faulty_sets: Iterable[int], start: int, end: int, usable: int, failed: Collection[Route]
 ) -> Route | None:
     """The cheapest that avoids some members who could alone have made every route in `failed` fail.
 
-    Those suspects are one member, or members that may lie together. A route that fails clears the suspects
+    Those suspects are one member, or members that may fail together. A route that fails clears the suspects
     that it avoided, so the true ones are avoided in the end. None means that no suspects are left.
     """
     if not failed:
         return cheapest_route(network, start, end, usable)
     relays = [mask(route) for route in failed]
     tried = mask(relay for route in failed for relay in route)
-    suspects = {members & tried for members in (*liar_sets, *(1 << at for at in range(network.n)))}
+    suspects = {members & tried for members in (*faulty_sets, *(1 << at for at in range(network.n)))}
     routes = (
         cheapest_route(network, start, end, usable & ~members)
         for members in sorted(suspects)

@@ -3,17 +3,24 @@
 import asyncio
 import dataclasses
 import random
+import socket
 from itertools import combinations
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller import relay
 from rbfoundry.controller.addresses import split_address
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.keys import Keys
+from rbfoundry.controller.router import Router
 from rbfoundry.controller.routes import cheapest_route, next_route, price_of
 from rbfoundry.core.protocol import mask
+from testbed.certificates import Operator
+from testbed.networks.bundles import proven_bundle, square
 from testbed.networks.drawing import draw_problem
+from testbed.networks.known import problem_of
 from tests.controller.runtime.network_rig import NetworkRig
 from tests.controller.runtime.rig import numbered, until
 
@@ -117,6 +124,31 @@ async def test_a_running_group_changes_to_plans_and_back(tmp_path):
                 await flow()
         await rig.settle()
         assert all(rig.payloads(name) == sent for name in "abcd")
+
+
+async def test_the_running_epoch_keeps_its_links_while_a_change_waits_for_new_members(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        rig.sockets |= {name: socket.create_server(("127.0.0.1", 0)) for name in "ef"}
+        rig.names, (rig.problem, rig._plans) = "aebf", square("aebf")
+        rig.new_plans()
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await rig.stop("b")
+        await rig.start("b")
+        await until(lambda: rig.relays("a", "b") == "")
+        await rig.send("b", numbered(3))
+        await rig.settle()
+        assert all(rig.payloads(name) == numbered(3) for name in "abcd")
+
+
+def test_a_pair_goes_round_a_site_whose_relays_all_fail():
+    problem, operator = problem_of("ring-15"), Operator()
+    operator.certify(problem.ranks, problem.faults, proven_bundle("ring-15"), network=problem.network)
+    name_of, own, far = operator.chain.name_of, operator.keys("a1"), operator.keys("c1").public
+    everyone = dict.fromkeys(operator.chain.latest.keys)
+    router = Router(SimpleNamespace(peers=everyone), own, Limits(), everyone, None, None)
+    while name_of((route := router._choose(operator.chain.latest, far))[0]).startswith("b"):
+        router._note_failure(far, route)
+    assert [name_of(key)[0] for key in route] == ["e", "d"]
 
 
 async def test_a_route_is_kept_while_the_neighbours_lag_too(tmp_path, monkeypatch):

@@ -196,23 +196,21 @@ def test_a_liar_gets_only_the_sure_rate_in_an_epoch_that_has_ended():
     assert 5000 < len(world.got("a")) < 20_000
 
 
-@pytest.mark.parametrize("then", ["nothing", "a crash", "a change"])
-def test_a_first_start_accepts_lines_before_any_peer_is_up(then):
-    world = World()
-    world.certify("liar-4", "abcd")
-    world.start("a")
-    lines = world.send("a", 3, gap=1)
-    assert all(each.accepted_at >= 2 for each in world.record.programs["a"].sent)
-    if then == "a crash":
-        world.crash("a")
-    elif then == "a change":
-        world.certify()
+def test_a_false_first_start_out_of_reach_accepts_nothing_until_it_has_met_its_peers():
+    world = World.running("liar-4")
+    lines = world.send("a", 3)
     world.rest()
-    assert [world.got(label, kind="delivery") for label in "abcd"] == [lines] * 4
+    world.crash("bcd")
+    world.lose_folder("a")
+    world["a"].start(first_start=True)
+    lines += world.send("a", gap=5)
+    assert world.record.programs["a"].sent[-1].line is None
+    world.rest()
+    assert world.got("b", kind="delivery") == lines
 
 
 @pytest.mark.parametrize("first_start", [False, True])
-def test_an_empty_folder_waits_for_a_quorum_unless_it_is_a_first_start_that_nobody_denies(first_start):
+def test_an_empty_folder_waits_for_a_quorum(first_start):
     world = World.running("liar-4")
     world.crash("cd")
     world.lose_folder("a")

@@ -20,7 +20,6 @@ from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
 _LATEST = (1 << 61) - 1  # microseconds
-_FIRST_EPOCH = 1, 0
 
 
 class _Waiting(NamedTuple):
@@ -124,18 +123,16 @@ class Origin:
         if len(queue.waiting) == 1:
             lane.stir()
 
-    def end_epoch(self, coming: EpochId) -> None:
+    def end_epoch(self, new_certificate: bool) -> None:
         """Versions rise with the certificate, so a line that a later one has overtaken stays in this epoch.
 
         A clock that has run ahead bears on versions only until then.
         """
-        ended = self._context.epoch.id if self._context.epoch else _FIRST_EPOCH
-        new_certificate = coming[0] > ended[0]
         for queue in self._queues:
             queue.unstarted.clear()
             if new_certificate:
                 queue.waiting = deque(
-                    line._replace(epoch=ended)
+                    line._replace(epoch=self._context.running.id)
                     if line.ticket < self._signed_ticket and not line.epoch
                     else line
                     for line in queue.waiting
@@ -201,8 +198,9 @@ class Origin:
             self._voting.vouching.expect(lane, ref, owed=True)
 
     def advance(self, lane: Lane) -> None:
-        """Once it has caught up in the lane, or has nothing to catch up on."""
         context, queue = self._context, self._queues[lane.urgent]
+        if not lane.caught_up:
+            return
         if queue.last and lane.state.signed != lane.state.highest and lane.state.passed_by is None:
             lane.state.passed_by = queue.last
             lane.changed()
@@ -215,8 +213,20 @@ class Origin:
 
     def _sign(self, lane: Lane, queue: _Queue) -> bool:
         context, chains, state, limits = self._context, self._chains, lane.state, self._context.limits
-        parent, parent_header = self._parent(lane, queue)
-        if (epoch := self._epoch_for(lane, queue, parent)) is None or not (taken := self._take(lane, queue)):
+        epoch, (parent, parent_header) = context.running.id, self._parent(lane, queue)
+        tally, ended = self._voting.vouching.tally(lane), queue.waiting[0].epoch
+        if (
+            ended
+            and ended[0] >= context.running.certificate.closed_before
+            and (parent is None or parent.epoch <= ended)
+            and not self._may_be_old(lane, ended, parent)
+        ):
+            epoch = ended
+        elif self._may_be_old(lane, epoch, parent):
+            tally.blocked_at = min(tally.blocked_at, context.now)
+            return False
+        tally.blocked_at = math.inf
+        if not (taken := self._take(lane, queue)):
             return False
         time = 0  # versions rise along a chain, until the next certificate
         if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
@@ -238,36 +248,19 @@ class Origin:
         chains.add(lane, ref, record, body)
         state.signed, state.passed_by, queue.last = ref, None, header
         self._await(lane, ref, record)
-        if context.epoch and epoch < context.epoch.id:
+        if epoch == ended:
             queue.late = ref
             self._handovers.name(lane, ref, header)
         else:
             self._time, self._signed_time = max(self._time, time), max(self._signed_time, time)
-            if context.epoch:
-                self._voting.vouching.expect(lane, ref, owed=True)
-                queue.unstarted.append(ref)
+            self._voting.vouching.expect(lane, ref, owed=True)
+            queue.unstarted.append(ref)
         for index, each in enumerate(taken):
             if each.row:
                 context.store.put(each.row, None)
             else:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         return True
-
-    def _epoch_for(self, lane: Lane, queue: _Queue, parent: Ref | None) -> EpochId | None:
-        """That of the next batch, or None if it must wait for a round."""
-        context, ended = self._context, queue.waiting[0].epoch
-        if context.epoch is None:
-            return _FIRST_EPOCH
-        if (
-            ended
-            and ended[0] >= context.epoch.certificate.closed_before
-            and (parent is None or parent.epoch <= ended)
-            and not self._may_be_old(lane, ended, parent)
-        ):
-            return ended
-        tally, blocked = self._voting.vouching.tally(lane), self._may_be_old(lane, context.epoch.id, parent)
-        tally.blocked_at = min(tally.blocked_at, context.now) if blocked else math.inf
-        return None if blocked else context.epoch.id
 
     def _parent(self, lane: Lane, queue: _Queue) -> tuple[Ref | None, Header | None]:
         """The highest head, unless that is a lost folder's, and passes by what this one last signed."""

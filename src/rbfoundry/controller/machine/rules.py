@@ -126,7 +126,7 @@ class Rules:
             epochs.save_removal()
             self.removed = True
         elif epoch := epochs.open(epochs.coming):
-            self.origin.end_epoch(epoch.id)
+            self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             self.deliveries.end_epoch()
             self.sources.end_epoch()
             self.voting.end_epoch()
@@ -356,8 +356,6 @@ class Rules:
         if not lane.caught_up:
             self.starting.fetch(lane)
         if self.context.epoch is None:
-            if lane.own and self.starting.is_founding(lane):
-                self.origin.advance(lane)
             return
         self.deliveries.advance(lane)
         while lane.newly_held:
@@ -372,7 +370,7 @@ class Rules:
                     self.starting.announce(link, lane)
                 self.origin.resume(lane)
             self.voting.resume(lane)
-        if lane.own and lane.caught_up:
+        if lane.own:
             self.origin.advance(lane)
         self.voting.advance(lane)
         self.vouching.advance(lane)

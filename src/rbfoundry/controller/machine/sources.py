@@ -147,6 +147,7 @@ class Sources:
                 self._progress(link, search.lane, ref),
                 min(self._rate(link), _FAST),
                 -len(self._asked.get(link, ())),
+                link.peer.key == search.lane.key,
             ),
             default=None,
         )

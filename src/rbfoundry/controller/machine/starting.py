@@ -138,15 +138,6 @@ class Starting:
                     return False
         return True
 
-    def is_founding(self, lane: Lane) -> bool:
-        """Whether it may sign before the first epoch: at a first start, its key has signed nothing."""
-        context = self._context
-        if not self._readers.first_start or context.chain.latest.number > 1 or lane in self._wants:
-            return False
-        if context.now < self._patient_until:
-            lane.wake(self._patient_until)
-        return context.now >= self._patient_until
-
     def _patience(self, lane: Lane) -> float:
         return max(self._heard_at, lane.progressed_at) + self._context.timing.stall
 
