@@ -68,3 +68,25 @@ unpredictable length. So a replay is 7 to 10 times its floor, but one that cost 
 
 Under the address and undefined-behaviour sanitizers, 1,773 random requests from n=1 to 32 gave 3,786 finds. The checker, with 0.2 s for each, failed none. That run showed one bug: in a group of two, the replay
 took one node's two possible deliveries for a violation of consistency, so the one-step protocol was never found.
+
+## Results
+
+One whole searcher, with no seeds. The release and the prototype ran earlier on the same machine, and not in turn with it. The per-node search also improved meanwhile.
+
+| Request | Release 0.5.0 | Prototype | Now |
+|---|---|---|---|
+| 78 for `byzantine:2` at n=16, in runs of 8 s | | none in 240 s | 45 s a find (5) |
+| 89 with `crash:3` too at n=13 | | none in 240 s | 12 s (9) |
+| Three liars at n=13: mean and best of ten after 3 s | 125.3, 123 | 130.3, 124 | 121.1, 119 |
+| At n=16 | 147.4, 143 | 147.4, 139 | 138.4, 134 |
+| Four liars at n=16 | 258.8, 256 | 240.5, 239 | 228.6, 213 |
+| At n=20 | 293.7, 292 | 290.0, 284 | 253.0, 240 |
+| Five liars at n=24 | 451.5, 449 | 436.6, 410 | 413.0, 395 |
+| Two steps, three liars at n=12: runs answered, and the best | 2, 227 | 4, 221 | 10, 207 |
+| Two steps, four liars at n=16 | 2, 451 | 2, 451 | 10, 435 |
+
+These count finds that the checker had not decided in its 0.25 s, which were over half of ours from four liars on. On the held-out half of `benchmarks/data/drawn.txt`, the median time to a tight budget fell from 0.04 to 0.01 s,
+and to a close one from 0.22 to 0.07 s. Some rings were 20 to 80 ms slower, and three close budgets with five or six faults were about three times as slow. The tuning half showed the same,
+and after that terms that need one message were joined and crashers raised the limit on proofs.
+
+For two liars, teams of six beat the stored records with 69@2 at n=8 (75) and 54@3 at n=9 (55). With `crash:3` too, 6n+10 now takes six steps from n=11, and 6n+11 five. Nothing got below 5n-2 in about 360 CPU seconds at n=16.
