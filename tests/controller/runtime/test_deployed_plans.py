@@ -8,7 +8,7 @@ from rbfoundry.controller.traffic import ALARM_BYTES, link_bytes
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import traffic
 from testbed.networks.bundles import proven_bundle
-from testbed.networks.known import known_plans
+from testbed.networks.known import known_plans, problem_of
 from testbed.networks.running import PATIENCE, running
 
 NAME = "ring-15"
@@ -84,6 +84,18 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
             assert busy[sites] - most * beat[sites] <= len(group.names) * alarm.size
             assert busy[sites] - fewest * beat[sites] >= len(group.names) * alarm.size - spared()[sites]
         assert price_of(await group.sent("messages")) == 2 * total
+
+
+def test_the_report_for_a_site_has_only_its_votes_their_copies_and_its_statuses():
+    """Timing can save two fifths there, so a real run could not show that this is reported too high."""
+    vote, copy, vouch, expected = 62, ALARM_BYTES + 95, 41, Counter()
+    for plan in (plans := known_plans(NAME)):
+        for (one, other), count in traffic(parse(plan.source, plan.problem.adversary)).items():
+            sites = sites_of(plan.problem.ranks[one], plan.problem.ranks[other])
+            expected[sites] += count * vote + copy * (other != 0)
+    reported = link_bytes(problem_of(NAME), proven_bundle(NAME).origins)
+    inside = {sites: round(alarm.size * len(plans)) for sites, alarm, _ in reported if sites[0] == sites[1]}
+    assert inside == {(site, site): expected[site, site] + 6 * vouch * len(plans) for site in "abcde"}
 
 
 def sites_of(one, other):

@@ -1,0 +1,73 @@
+"""Earlier releases' folders that are full, or were left in the middle of their work, open whole too."""
+
+import json
+import sqlite3
+import struct
+import zlib
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Missed
+from rbfoundry.controller.upgrade.folder import upgrade_folder
+from rbfoundry.controller.upgrade.history import Damaged, redo_records
+from tests.controller.certificates.test_upgrade import alone, history, unpack
+
+
+def write_redo(round_, records):
+    framed = (struct.pack("!QII", round_, len(record), zlib.crc32(record)) + record for record in records)
+    (path := Path("history.db-redo")).write_bytes(b"".join(framed))
+    return path
+
+
+def redone(round_):
+    return list(redo_records(Path("history.db"), round_, strict=True))
+
+
+@pytest.mark.parametrize("round_", [6, 7])
+def test_a_round_that_is_spread_over_the_whole_redo_file_is_read(round_):
+    write_redo(round_, records := [bytes([number]) * (256 << 10) for number in range(7)])
+    assert (redone(round_), redone(round_ + 1)) == (records, [])
+
+
+def test_a_torn_last_record_is_dropped_and_a_bad_one_before_it_is_damage():
+    path = write_redo(6, [b"first", b"second", b"torn"])
+    data = path.read_bytes()
+    for torn in data[:-2], data.replace(b"torn", b"born"):
+        path.write_bytes(torn)
+        assert redone(6) == [b"first", b"second"]
+    for text in b"first", b"second":
+        path.write_bytes(data.replace(text, text.upper()))
+        with pytest.raises(Damaged):
+            redone(6)
+
+
+async def test_what_0_3_0_delivered_and_had_not_confirmed_keeps_the_ids_that_it_was_accepted_with():
+    unpack("0.3.0-unconfirmed")
+    accepted = json.loads(Path("accepted.json").read_text())
+    for name, count in {"a": 4, "b": 3, "c": 1}.items():
+        upgrade_folder(Path(name), name, resend=True)
+        async with alone(name, name) as node:
+            events, _ = await history(node)
+        assert [event.id for event in events[:count]] == accepted[:count]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a converted entry counts for more than it did")
+@pytest.mark.parametrize("count", [10_000, 14_000])
+async def test_a_history_that_0_3_0_kept_whole_is_not_pruned_under_the_same_limit(count):
+    """That release counted 128 bytes for each entry, besides its payload."""
+    unpack("0.3.0-unconfirmed")
+    Path("c/history.db-redo").unlink(missing_ok=True)
+    payloads, limit = [b"tap%d=1" % number for number in range(count)], 2 << 20
+    assert sum(128 + len(payload) for payload in payloads) < 0.95 * limit
+    with closing(sqlite3.connect("c/history.db")) as db, db:
+        db.execute("DELETE FROM log")
+        rows = [(at, at, at.to_bytes(24), payload) for at, payload in enumerate(payloads, 1)]
+        db.executemany("INSERT INTO log VALUES (?, 1, ?, 0, 'a', ?, ?)", rows)
+    async with alone("c", "c", limits=Limits(history_bytes=limit)) as node:
+        await node.broadcast(b"new")
+        events, _ = await history(node)
+    assert not isinstance(events[0], Missed)
+    assert [event.payload for event in events] == [*payloads, b"new"]

@@ -1,0 +1,249 @@
+"""Outcomes that the judge leaves open: counts in a liar's lane, versions, and which warning is given."""
+
+from functools import partial
+
+import pytest
+
+from rbfoundry.controller.machine import health, wire
+from testbed.controller.judge.record import Violation
+from testbed.controller.network import Throttle
+from testbed.controller.world import World
+from tests.controller.simulation.situations import (
+    ECHO,
+    INIT,
+    READY,
+    delay,
+    is_a,
+    liar_in,
+    payloads,
+    rounds,
+    short,
+)
+from tests.controller.simulation.test_sleepers import accounted
+
+
+def f_skips_a_liars_lines():
+    world = short("two-liars-7")
+    world.stop("f")
+    liar = liar_in(world, "g", quiet=False)
+    for batch in liar.chain(100):
+        liar.broadcast("abcde", batch)
+        world.run(0.02)
+    liar.manners.serves = ()
+    world.rest()
+    assert world.missed("f")
+    return world, liar
+
+
+def hand_over_forks(world, liar, count=1):
+    world.change()
+    liar.manners.serves = "abcdef"
+    liar.name("abcdef", *(forks := [liar.sign(None, (1, 0)) for _ in range(count)]))
+    world.run(30)
+    return forks
+
+
+def test_a_third_and_a_fourth_batch_at_a_skipped_place_are_counted_too():
+    world, liar = f_skips_a_liars_lines()
+    hand_over_forks(world, liar, 3)
+    world.rest()
+    assert [accounted(world, label, "g") for label in "abcdef"] == [103] * 6
+
+
+def test_a_fork_is_counted_once_by_a_member_that_meets_one_peer_in_each_start():
+    world, liar = f_skips_a_liars_lines()
+    world.stop("f")
+    hand_over_forks(world, liar)
+    for peer in "abcde":
+        world.cut("f")
+        world.mend("f", peer)
+        world.start("f")
+        world.run(5)
+        world.crash("f")
+    for _ in range(2):
+        world.rest()
+        world.run(30)
+        assert accounted(world, "f", "g") == 101
+        world.crash("f")
+
+
+def a_fork_after_refills(emptied):
+    world, liar = f_skips_a_liars_lines()
+    for label in emptied:
+        world.lose_folder(label)
+        world.rest()
+    [fork] = payloads(world, *hand_over_forks(world, liar))
+    world.rest()
+    return world, fork
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
+def test_a_fork_is_counted_though_only_two_members_remember_the_first_branch():
+    world, fork = a_fork_after_refills("cde")
+    assert accounted(world, "f", "g") == 100 + (fork in world.got("a"))
+
+
+def test_nobody_delivers_a_fork_if_all_have_skipped_its_place():
+    world, fork = a_fork_after_refills("abcde")
+    assert not any(fork in world.got(label) for label in "abcdef")
+    assert accounted(world, "f", "g") == 100
+
+
+def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones():
+    world = short("liar-4")
+    world.stop("c")
+    lines = world.send("a", 40, gap=0.1)
+    world.rest()
+    liar = liar_in(world, "d", quiet=False)
+    world.change()
+    liar.name("abc", liar.batch(world.record.lane(("a", False))[0].hash))
+    world.run(30)
+    world.rest()
+    [(_, count)] = world.missed("c")
+    assert world.got("c") == lines[count:]
+
+
+def test_a_liar_that_names_another_head_to_each_member_splits_nothing():
+    world = short("two-liars-7")
+    liar = liar_in(world, "g", quiet=False)
+    liar.manners.vouches = ()
+    world.change()
+    signed = liar.chain(12, None, (1, 0))
+    for label, head in zip("abcdef", signed[6:], strict=True):
+        liar.name(label, head)
+    world.run(30)
+    world.rest()
+    for label in "abcdef":
+        assert (accounted(world, label, "g"), world.got(label)[-4:]) == (12, payloads(world, *signed[-4:]))
+
+
+@pytest.mark.parametrize("moment", [0, 0.001, 0.002, 0.003, 0.004, 0.006, 0.01])
+def test_two_liars_cannot_split_the_sets_or_stop_deliveries_in_a_change(moment):
+    world = World.running("two-liars-7")
+    liars = [liar_in(world, label) for label in "ab"]
+    batch = liars[0].sign()
+    liars[0].broadcast("cde", batch, types=[INIT])
+    world.run(0.1)
+    world.certify()
+    world.give_files("g")
+    world.run(moment)
+    for liar in liars:
+        liar.vote("cde", batch, [ECHO])
+        liar.vote("c", batch, [READY])
+    assert delay(world, "g") < 0.1
+    world.rest()
+    assert [world.got(label, "a") for label in "cdefg"] == [payloads(world, batch)] * 5
+
+
+@pytest.mark.parametrize("size", [300, 256 << 10])
+def test_voters_that_have_restarted_still_spread_what_only_the_dead_delivered(size):
+    world = World.running("uniform-5")
+    world.cut("abc", "de")
+    world.cut("b", "c")
+    lines = world.send("a", size=size, gap=0.5)
+    assert [world.got(label) for label in "abc"] == [lines, [], []]
+    world.crash("c")
+    world.start("c")
+    world.run(3)
+    world.crash("ab")
+    world.mend()
+    world.run(5)
+    assert [world.got(label) for label in "cde"] == [lines] * 3
+
+
+@pytest.mark.parametrize("slow", ["nobody", "the holder", "every peer"])
+def test_versions_rise_though_every_clock_went_back_and_the_lost_lines_are_mostly_pruned(slow):
+    world = short("liar-4", keepers="b" * (slow != "nobody"))
+    world.send("c", 20, gap=0.05)
+    world.run(4)
+    world.lose_folder("c")
+    for label in "abcd":
+        world[label].clock_error = -300
+    world.hold({"nobody": "", "the holder": "b", "every peer": "abd"}[slow], "c", trap=is_a(wire.Batch))
+    world.start("c")
+    [newest] = world.send("c", gap=8)
+    world.rest()
+    assert max(world.record.programs["b"].events, key=lambda event: event.version).payload == newest
+
+
+WAITS = pytest.mark.xfail(strict=True, raises=Violation, reason="a silent holder is first given 27 seconds")
+
+
+@pytest.mark.parametrize("holder", ["refuses", pytest.param("is silent", marks=WAITS)])
+def test_an_origin_that_is_shown_a_lost_header_which_nobody_serves_signs_after_a_round(holder):
+    world = short("mixed-6")
+    lines = world.send("a", size=20_000, gap=4)
+    liar = liar_in(world, "f")
+    world.cut("a", "bcde")
+    world.send("a", 3)
+    lost = liar.batch(world.record.lane(("a", False))[-1].hash)
+    liar.greet = partial(liar.greet, highest=[lost.header])
+    liar.manners.refuses = "a" * (holder == "refuses")
+    world.lose_folder("a")
+    world.mend()
+    world.start("a")
+    lines += world.send("a", 2)
+    world.run_until(lambda: world.record.programs["a"].sent[-1].line, 20, step=0.1)
+    world.rest()
+    assert (world.got("b"), rounds(world)) == (lines, 1)
+
+
+def test_a_group_whose_members_have_all_lost_their_folders_begins_its_new_epoch():
+    world = World.running("crash-3")
+    world.certify()
+    for label in "abc":
+        world.lose_folder(label)
+    world.give_files("abc")
+    world.start("abc")
+    world.run(3)
+    assert [world[label].machine.epoch for label in "abc"] == [(2, 0)] * 3
+    assert delay(world, "a") < 0.1
+
+
+def test_a_history_that_is_still_spreading_holds_up_no_change_and_arrives_whole():
+    world = World.running("crash-3")
+    lines = [
+        line for _ in range(100) for line in (*world.send("a", 19, 500, gap=0), *world.send("a", 1, 500))
+    ]
+    world.run(10)
+    for label in "abc":
+        world.throttle(label, None, Throttle(2000))
+    world.change("liar-5", "abcde")
+    world.run(310)
+    assert len(world.got("d")) < len(lines)
+    assert [world[label].machine.epoch[0] for label in "abc"] == [2] * 3
+    world.rest(seconds=60)
+    assert [world.got(label) for label in "abcde"] == [lines] * 5
+
+
+def test_links_that_are_down_raise_that_one_warning_at_every_member():
+    world = World.running("two-liars-7")
+    for one, other in "ab", "cd", "ef", "ac", "eg":
+        world.cut(one, other)
+    world.run(19)
+    for label in world.roster:
+        assert (world[label].health().warnings, list(world[label].alarms)) == (
+            (health.OUTSIDE,),
+            [health.OUTSIDE],
+        )
+
+
+def test_a_line_that_stays_unconfirmed_is_called_overdue():
+    world = World.running("liar-4")
+    world.cut("a")
+    world.send("a", gap=15)
+    assert health.OVERDUE in world["a"].alarms
+    assert world.record.programs["a"].sent[0].confirmed_at is None
+
+
+def test_a_member_that_cannot_fetch_says_that_it_lacks_broadcasts():
+    world = World.running("liar-4")
+    world.stop("c")
+    world.send("a", 10, 20_000)
+    world.run(4)
+    world.crash("d")
+    for label in "ab":
+        world.throttle(label, "c", Throttle(1000))
+    world.start("c")
+    world.run(20)
+    assert health.STALLED in world["c"].alarms
