@@ -61,6 +61,8 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     emptied = {start.node for start in history.of(h.NodeStarted) if start.disk == "empty"}
     intact = next(one.node for one in reversed(deliveries) if one.node not in emptied)
     assert "missed" in judged(6, [*events, h.NodeOutput(intact, missed)])
+    sent = sum(len(one.lines) for one in history.of(h.NodeInput) if one.node == printed["origin"])
+    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, missed | {"count": sent})])
     assert f"{text} was confirmed, and never reached {last.node}" in judged(7, without)
     silent = {"event": "health", "members": {}, "epoch": 1, "faults_left": -1, "warnings": []}
     assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])

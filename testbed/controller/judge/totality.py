@@ -113,6 +113,7 @@ def counts_are_true(record, correct):
 
     A program that has lost its folder or its position may be told of lines that it has had. So may one
     whose member has dropped a closed epoch's hashes, if an old copy or too many liars name a batch there.
+    Each such report may be too high only by the lines of the closed epochs.
     """
     lines = owed(record, correct)
     forked = {
@@ -134,7 +135,9 @@ def counts_are_true(record, correct):
             untouched = not any(each.losses() for each in record.programs.values())
             misled = all(_is_misled(record, program, each) for each in account.missed if each.origin == name)
             exact = resumed and ((untouched and not misled) or not any(map(record.is_closed, batches)))
-            if exact and (sum(counts) > len(absent) or not absent):
+            closed = 0 if exact else sum(each.count for each in batches if record.is_closed(each))
+            excess = sum(max(0, count - closed) for count in counts)
+            if resumed and (excess > len(absent) or (exact and not absent)):
                 text = f"{member} lacks at most {len(absent)} lines of {name}, and is told of {counts}"
                 raise Violation("missed count", text)
 

@@ -327,6 +327,13 @@ def too_many_liars_name_a_batch_whose_hash_is_dropped(s):
     s.record.liars.add("b")
 
 
+@ends_in("missed count")
+def too_many_liars_excuse_no_more_than_the_closed_lines(s):
+    c_is_told_of_a_closed_line_that_it_has(s)
+    s.record.liars.add("b")
+    s.miss("c", "a", 2)
+
+
 @ends_in("needless miss")
 def missed_before_anything_is_old(s):
     s.give("abc", s.sign("a"))
