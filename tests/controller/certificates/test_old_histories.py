@@ -54,7 +54,6 @@ async def test_what_0_3_0_delivered_and_had_not_confirmed_keeps_the_ids_that_it_
         assert [event.id for event in events[:count]] == accepted[:count]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a converted entry counts for more than it did")
 @pytest.mark.parametrize("count", [10_000, 14_000])
 async def test_a_history_that_0_3_0_kept_whole_is_not_pruned_under_the_same_limit(count):
     """That release counted 128 bytes for each entry, besides its payload."""

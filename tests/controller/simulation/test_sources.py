@@ -4,7 +4,6 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
-from testbed.controller.judge.record import Violation
 from testbed.controller.world import World
 from tests.controller.simulation.situations import is_a, liar_in, short
 from tests.controller.simulation.test_catching_up import gets_all, gets_the_last, lagging, slow_down
@@ -19,7 +18,6 @@ def trickler(world, label):
     manners.piece_bytes, manners.piece_seconds = 2000, 1
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="untried sources are asked in any order")
 def test_a_member_that_starts_asks_the_origin_before_silent_peers():
     world = World.running("liar-4")
     world.stop("c")

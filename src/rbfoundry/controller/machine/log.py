@@ -14,6 +14,7 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Ref, pack
 
 _RECENT = 96  # entries that are also in memory
+_IMPORTED_OVERHEAD = 128
 
 
 class Lines(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
@@ -39,6 +40,11 @@ _entries: msgspec.msgpack.Decoder[Entry] = msgspec.msgpack.Decoder(Entry)
 
 def _key(last: int) -> bytes:
     return rows.ENTRY + last.to_bytes(8)
+
+
+def _imported_size(event: Delivery | Replayed | Missed) -> int:
+    """No more than the release that wrote it counted, so that what fitted in a history then still does."""
+    return 0 if isinstance(event, Missed) else len(event.payload) + _IMPORTED_OVERHEAD
 
 
 class Log:
@@ -98,7 +104,7 @@ class Log:
             if self.imported_bytes > goal and isinstance(entry, Whole):
                 self._imported_pruned = int.from_bytes(key)
                 if not isinstance(entry.event, Missed):
-                    self.imported_bytes -= len(data)
+                    self.imported_bytes -= _imported_size(entry.event)
                     self.drop(self._imported_pruned)
         rows.write_note(self._store, "imported", (self._imported_pruned, self.imported_bytes))
 
@@ -121,9 +127,8 @@ class Import:
             self._runs[-1] = before, last + count, offset
         else:
             self._runs.append((last, last + count, event.position - count - last))
-        data = pack(Whole(count, event))
-        self._store.put(_key(last + count), data)
-        self._bytes += 0 if isinstance(event, Missed) else len(data)
+        self._store.put(_key(last + count), pack(Whole(count, event)))
+        self._bytes += _imported_size(event)
 
     def finish(self, handled: int) -> None:
         """`handled` is the position up to which the program was done."""
