@@ -42,3 +42,5 @@ they look the same as a correct member's handover.
 **A first start without a quorum.** This was tried and taken back. In 0.5.0 a program could broadcast before its peers were up, and a key that has never run has nothing to catch up on. We took a false `--first-start` for an existing limit.
 But that limit needs every peer in a quorum to be a share behind, and this needed only a slip and two seconds out of reach. The member then signed at the first epoch's first slot, which is old or closed in any long-lived group.
 On real processes, 229 accepted broadcasts reached nobody. No member can tell a true first start from a false one alone, so every start waits for a quorum.
+
+**A closed batch that was never reported (seed 30013526).** With room for only a few of a peer's heads, a member put a closed batch off, read it again, and so restarted its ten seconds each time. The wait now counts from the first naming.

@@ -64,3 +64,9 @@ A network file must list exactly the group's controllers, which settles three th
 
 `python -m benchmarks.network_fleet --groups 20 --workers 4` took 161 s for 62 searches on a loaded machine, and confirmed 19 groups. The other has a limit on delay that no plan met.
 A coordinator needs 0.3 s for each request's bounds, and the command submits one at a time, so 400 groups cannot take under two minutes even if nothing has changed.
+
+## What an independent test of the relays found
+
+- Routes followed only the newest certificate. A ring of 7 that had been given the certificate for a ring of 9, and was restarted before the two new members came, fell into two islands. A member now tries the links
+  of the running certificate and of every coming one, and keeps any route that works until the change is over.
+- Only liars and single members were suspects. With a site that was slow but connected, under `crash:1@site`, a pair tried that site's two relays in turn for ever. Every set that may fail together is now a suspect.

@@ -62,6 +62,7 @@ ONCE_FAILED = {
     "a new member took a slow holder for a missing one": 2035695,
     "a stretch of a gap stayed a head": 2175480,
     "a liar's many small pieces passed for a livelock": 2463229,
+    "a closed batch was put off again and again, and never reported": 30013526,
 }
 
 

@@ -100,6 +100,7 @@ class Handovers:
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
         self._writing: dict[Link, _Writing] = {}
         self._forgetting: Iterator[None] | None = None
+        self._put_off_since: dict[Lane, float] = {}  # of a closed batch that it had no room to keep
 
     def load(self) -> None:
         for lane in self._context.lanes.values():
@@ -111,6 +112,7 @@ class Handovers:
         """Rule 7: the heads are the handover."""
         rows.clear(self._store, rows.NAMED)
         self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
+        self._put_off_since = {}
         for lane in self._context.lanes.values():
             lane.follow_at = -math.inf
             for ref, header in self._chains.heads(lane):
@@ -335,6 +337,7 @@ class Handovers:
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
+            self._put_off_since.pop(lane, None)
 
     def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
@@ -353,7 +356,8 @@ class Handovers:
         context = self._context
         if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane, busy):
             return
-        due = max(min(named.since for named in batches), context.quorum_since) + context.timing.overdue
+        since = min(self._put_off_since.get(lane, math.inf), *(named.since for named in batches))
+        due = max(since, context.quorum_since) + context.timing.overdue
         highest = max(batches, key=lambda named: named.want.ref)
         if context.now < due:
             lane.wake(due)
@@ -387,6 +391,8 @@ class Handovers:
                 if any(waiting[ref].awaits(link.peer) for ref in its):
                     return True
                 for ref in its:
+                    if not self.may_follow(ref, waiting[ref]):
+                        self._put_off_since.setdefault(lane, waiting[ref].since)
                     for peer in waiting.pop(ref).want.sources:
                         self._put_off(peer.link, lane, ref)
             link.say(More(lane.id, reading.rest))
