@@ -139,7 +139,7 @@ class Liar:
 
     def _say_on(self, pipe, message):
         if self.links.get(pipe.receiver.label) is pipe:
-            self._world.timeline.excused += 1
+            self._world.timeline.excused = True
             self.say([pipe.receiver.label], message)
 
     # Moves.
@@ -150,7 +150,6 @@ class Liar:
     def send_bytes(self, peers, frame):
         for peer in peers:
             if pipe := self.links.get(peer):
-                self._world.timeline.excused += 1  # for its arrival
                 self._world.network.send(pipe, frame)
 
     def greet(self, peer, highest=(), epoch=None):

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from itertools import combinations
 
 from rbfoundry.controller.machine import wire
+from testbed.controller.liar import Liar
 
 MOST_DIALS = 20  # of one pair in a second
 SILENCE_SECONDS = 10  # after which the runtime closes a connection
@@ -195,6 +196,7 @@ class Network:
             pipe.sender.congested(pipe.receiver, congested)
 
     def _arrive(self, pipe, frame, messages):
+        self._timeline.excused = isinstance(pipe.sender, Liar)
         if pipe.receiver.links.get(pipe.sender.label) is pipe.back:
             if self._shows_frames:
                 told = "; ".join(map(self._tap.describe, messages)) or f"{len(frame)} bytes of nothing"

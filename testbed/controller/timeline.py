@@ -13,7 +13,7 @@ class Timeline:
         self.now = 0.0
         self.transcript = transcript
         self._queue, self._count = [], 0
-        self.excused = 0  # steps that a liar has asked for, which say nothing of a member's progress
+        self.excused = False  # the present step is a liar's, and says nothing of a member's progress
 
     def at(self, time, action, *arguments):
         """Actions for one time run in the order in which they were given."""
@@ -29,7 +29,7 @@ class Timeline:
             self.now, _, action, arguments = heappop(queue)
             action(*arguments)
             if self.excused:
-                self.excused -= 1
+                self.excused = False
                 continue
             steps += 1
             if steps == MOST_STEPS_AT_ONCE:
