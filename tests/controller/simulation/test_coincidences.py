@@ -321,3 +321,21 @@ def test_a_batch_that_a_peer_no_longer_names_does_not_keep_its_list_from_being_r
     one.name("a", batch)  # a liar does not answer `More` by itself
     world.run(5)
     assert world.got("a", "f") == payloads(world, batch)
+
+
+def test_a_closed_batch_gets_its_own_time_to_be_confirmed_though_delivered_ones_were_put_off_before():
+    world = World.running("liar-4", limits=Limits(heads=2))
+    liar = liar_in(world, "d", quiet=False)
+    liar.broadcast("abc", *(signed := liar.chain(5)))
+    world.rest()
+    world.change()
+    world.rest()
+    world.change(close=True)
+    liar.manners.vouches = ()
+    liar.name("a", *signed[:3])
+    world.run(20)
+    liar.name("a", liar.sign(signed[-1], (1, 0)))
+    world.run(9)
+    assert not world.missed("a")
+    world.run(2)
+    assert world.missed("a") == [("d", 1)]

@@ -5,7 +5,6 @@ from functools import partial
 import pytest
 
 from rbfoundry.controller.machine import health, wire
-from testbed.controller.judge.record import Violation
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import (
@@ -166,10 +165,7 @@ def test_versions_rise_though_every_clock_went_back_and_the_lost_lines_are_mostl
     assert max(world.record.programs["b"].events, key=lambda event: event.version).payload == newest
 
 
-WAITS = pytest.mark.xfail(strict=True, raises=Violation, reason="a silent holder is first given 27 seconds")
-
-
-@pytest.mark.parametrize("holder", ["refuses", pytest.param("is silent", marks=WAITS)])
+@pytest.mark.parametrize("holder", ["refuses", "is silent"])
 def test_an_origin_that_is_shown_a_lost_header_which_nobody_serves_signs_after_a_round(holder):
     world = short("mixed-6")
     lines = world.send("a", size=20_000, gap=4)

@@ -6,7 +6,7 @@ source will do. Jobs are generators, which yield whether they must now wait.
 """
 
 import math
-from collections.abc import Generator, Hashable, Iterable, Iterator
+from collections.abc import Callable, Generator, Hashable, Iterable, Iterator
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT, is_placed_well
@@ -25,13 +25,14 @@ _MOST_STRETCHES = 4096
 class Want:
     """A batch that a rule would like to hold. `tried` says that a job for it has ended, well or not."""
 
-    __slots__ = ("agreed", "due", "job", "keeps", "pause", "ref", "sources", "tried")
+    __slots__ = ("agreed", "due", "is_patient", "job", "keeps", "pause", "ref", "sources", "tried")
 
     def __init__(self, ref: Ref, due: float, keeps: bool = True, agreed: bool = False) -> None:
         self.ref, self.due = ref, due
         self.agreed = agreed  # an honest set vouches for it
         self.sources: dict[Peer, None] = {}  # the peers that must have it, if they are correct
         self.keeps = keeps  # if not, it is only staged
+        self.is_patient: Callable[[], bool] = lambda: True  # with sources that make no progress
         self.job: Iterator[bool] | None = None
         self.tried = False
         self.pause = 0.0
@@ -99,6 +100,7 @@ class Fetching:
 
     def _run(self, lane: Lane, want: Want) -> Iterator[bool]:
         context, search = self._context, Search(lane, want.sources)
+        search.is_patient = want.is_patient
         found, length = yield from self._walk(search, want.ref, starting=not want.tried)
         if found and want.keeps:
             yield from self._keep(lane, want.ref, length)

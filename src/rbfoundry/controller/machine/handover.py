@@ -100,7 +100,7 @@ class Handovers:
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
         self._writing: dict[Link, _Writing] = {}
         self._forgetting: Iterator[None] | None = None
-        self._put_off_since: dict[Lane, float] = {}  # of a closed batch that it had no room to keep
+        self._doubtful: dict[Lane, Named] = {}  # the unreported batch that was named first, even if put off
 
     def load(self) -> None:
         for lane in self._context.lanes.values():
@@ -112,7 +112,7 @@ class Handovers:
         """Rule 7: the heads are the handover."""
         rows.clear(self._store, rows.NAMED)
         self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
-        self._put_off_since = {}
+        self._doubtful = {}
         for lane in self._context.lanes.values():
             lane.follow_at = -math.inf
             for ref, header in self._chains.heads(lane):
@@ -337,27 +337,35 @@ class Handovers:
                 unread |= self._read_on(link, lane, reading)
         if not waiting and not unread:
             del self.named[lane]
-            self._put_off_since.pop(lane, None)
+            self._doubtful.pop(lane, None)
 
     def _unreported(self, lane: Lane) -> list[Named]:
         """Too few vouch for these batches of a closed epoch. A correct member may yet have delivered one."""
-        chains, certificate = self._chains, self._context.running.certificate
+        certificate = self._context.running.certificate
         if lane.state.doubted == certificate.number or not certificate.closed_before:
             return []
         return [
             named
             for ref, named in self.named[lane].items()
-            if not self.may_follow(ref, named)
-            and not (chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref))
+            if not self.may_follow(ref, named) and self._lacks(lane, ref)
         ]
+
+    def _lacks(self, lane: Lane, ref: Ref) -> bool:
+        return not (self._chains.has_passed(lane, ref) or self._chains.marks.may_have_forgotten(lane, ref))
+
+    def _note_doubtful(self, lane: Lane, unreported: list[Named]) -> float:
+        """Returns since when it has lacked one. Putting a batch off must not restart that time."""
+        if (first := self._doubtful.get(lane)) and self._lacks(lane, first.want.ref):
+            unreported = [first, *unreported]
+        self._doubtful[lane] = first = min(unreported, key=lambda named: named.since)
+        return first.since
 
     def _report(self, lane: Lane, busy: bool) -> None:
         """Not while a batch that may bring them as ancestors is on its way to delivery."""
         context = self._context
         if lane.tasks or not (batches := self._unreported(lane)) or not self._losses.may_doubt(lane, busy):
             return
-        since = min(self._put_off_since.get(lane, math.inf), *(named.since for named in batches))
-        due = max(since, context.quorum_since) + context.timing.overdue
+        due = max(self._note_doubtful(lane, batches), context.quorum_since) + context.timing.overdue
         highest = max(batches, key=lambda named: named.want.ref)
         if context.now < due:
             lane.wake(due)
@@ -390,9 +398,9 @@ class Handovers:
             if len(its) > context.limits.heads // 2:
                 if any(waiting[ref].awaits(link.peer) for ref in its):
                     return True
+                if unreported := self._unreported(lane):
+                    self._note_doubtful(lane, unreported)
                 for ref in its:
-                    if not self.may_follow(ref, waiting[ref]):
-                        self._put_off_since.setdefault(lane, waiting[ref].since)
                     for peer in waiting.pop(ref).want.sources:
                         self._put_off(peer.link, lane, ref)
             link.say(More(lane.id, reading.rest))

@@ -5,6 +5,7 @@ the next is asked. What has arrived stays, even half a body, so a later request 
 """
 
 import math
+from collections.abc import Callable
 
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
@@ -48,6 +49,7 @@ class Search:
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
         self.served: dict[Link, int] = {}  # the bytes from each source that has been left, or _LACKS
+        self.is_patient: Callable[[], bool] = lambda: True  # whether a slow holder is better than none
         self.last_resort = False
         self.second_round = False
         self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
@@ -157,6 +159,8 @@ class Sources:
         if link := self._best(search, links, ref):
             return link
         if not links or search.last_resort or any(search.served[link] == _LACKS for link in links):
+            return False
+        if not search.is_patient():
             return False
         search.last_resort = True
         search.until = self._context.now + _PATIENCE * self._context.timing.stall

@@ -5,6 +5,7 @@ needed for safety. It makes it rare that a member on an old folder signs or vote
 """
 
 import math
+from functools import partial
 
 import msgspec
 
@@ -110,6 +111,8 @@ class Starting:
                 want = next((each for each in wants.values() if each.ref == ref), None)
                 wants[peer] = want = want or Want(ref, context.now, keeps=lane.own)
                 want.sources[peer] = None
+                if lane.own:  # its broadcasts wait for that job
+                    want.is_patient = partial(self._is_attested, lane, ref)
                 lane.stir()
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
@@ -127,16 +130,24 @@ class Starting:
             context.wake(self._patient_until)
             return False
         self._heard_at = min(self._heard_at, context.now)
-        certificate = context.chain.latest
-        is_honest, index = Quorums(certificate).is_honest, certificate.index
         for lane, wants in self._wants.items():
-            shown = [(peer.key, ref) for (each, peer), ref in self._shown.items() if each is lane]
-            for want in wants.values():  # it does not wait for what only liars may have shown
-                peers_there = sum(1 << index[key] for key, ref in shown if ref >= want.ref and key in index)
-                if not want.tried and is_honest(peers_there) and context.now < self._patience(lane):
+            for want in wants.values():
+                if (
+                    not want.tried
+                    and context.now < self._patience(lane)
+                    and self._is_attested(lane, want.ref)
+                ):
                     context.wake(self._patience(lane))
                     return False
         return True
+
+    def _is_attested(self, lane: Lane, ref: Ref) -> bool:
+        """Whether an honest set has shown this batch or a higher one. Liars must not hold up a start."""
+        epoch = self._context.epoch
+        certificate = epoch.certificate if epoch else self._context.chain.latest
+        keys = {peer.key for (each, peer), shown in self._shown.items() if each is lane and shown >= ref}
+        members = sum(1 << at for key, at in certificate.index.items() if key in keys)
+        return (epoch.quorums if epoch else Quorums(certificate)).is_honest(members)
 
     def _patience(self, lane: Lane) -> float:
         return max(self._heard_at, lane.progressed_at) + self._context.timing.stall
