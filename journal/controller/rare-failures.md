@@ -44,3 +44,14 @@ But that limit needs every peer in a quorum to be a share behind, and this neede
 On real processes, 229 accepted broadcasts reached nobody. No member can tell a true first start from a false one alone, so every start waits for a quorum.
 
 **A closed batch that was never reported (seed 30013526).** With room for only a few of a peer's heads, a member put a closed batch off, read it again, and so restarted its ten seconds each time. The wait now counts from the first naming.
+The first cure kept one time for the lane, which any batch that was put off could set, even a delivered one. A batch that was named later was then reported at once. The time now belongs to one batch, and lapses when that is delivered.
+
+**A silent holder at a start.** Waiting for the end of the adopting fetch included its last resort, which gives the best of the slow holders 24 s. One silent liar so held an origin up for 37 s. The last resort now needs an honest set
+that has shown the batch. Giving it to any holder that had sent something would have cost the liar one byte.
+
+**A fork that two members remember** stays uncounted, although 0.5.0 counted it in its test. Adding the origin's own handover to their word would pass our script, in which the liar names the fork to all. But a correct origin also names batches
+at places that a peer has skipped, so two liars could then cause a false `missed` in its lane. A lying origin would only have to name the fork to fewer members.
+
+**An abandoned certificate.** A connection began with only the number of each end's newest certificate. A member with a rival of that number therefore took its peers' proof of the epoch for false, and called them liars.
+Each end now first sends the newest certificate whose number both have, unless it is the first. A rival bears the operator's signature, so a liar that shows one silences only itself. Letting the member drop its own for the one that a
+quorum runs would save its folder, but it may already have signed `Ready` for it, or numbered new keys by it.

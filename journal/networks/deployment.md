@@ -70,3 +70,5 @@ A coordinator needs 0.3 s for each request's bounds, and the command submits one
 - Routes followed only the newest certificate. A ring of 7 that had been given the certificate for a ring of 9, and was restarted before the two new members came, fell into two islands. A member now tries the links
   of the running certificate and of every coming one, and keeps any route that works until the change is over.
 - Only liars and single members were suspects. With a site that was slow but connected, under `crash:1@site`, a pair tried that site's two relays in turn for ever. Every set that may fail together is now a suspect.
+- The first cure tried the newest network first, so a pair with a link in the running epoch could end up voting through a relay. It also kept one list of failed routes, so a route over links that did not exist yet
+  cleared the true suspects, and a working route was never tried. The running network is now first, and each certificate has its own list.

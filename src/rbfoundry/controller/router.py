@@ -39,17 +39,27 @@ class Router:
         self.routes: dict[bytes, Relays] = {}  # of the last connection that this member made to each peer
         self._machine, self._keys, self._limits, self._channels = machine, keys, limits, channels
         self._new_channel, self._address_of = new_channel, address_of
-        self._failed: defaultdict[bytes, dict[Relays, float]] = defaultdict(dict)  # and when
+        # When each route failed, by the certificate that it was chosen from. Another's links may not exist.
+        self._failed: defaultdict[bytes, dict[tuple[int, Relays], float]] = defaultdict(dict)
+        self._chosen_from: dict[bytes, Certificate] = {}  # for `routes`
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
 
     async def connect(self, key: bytes) -> None:
-        """One attempt on each network that may be in place."""
-        routes = [self._choose(certificate, key) for certificate in self._certificates(key)]
-        if not any(routes):
-            self._failed[key].clear()
-        for route in dict.fromkeys(routes or [()] * self._is_linked(key)):
-            if route is not None and key not in self._channels:
-                await self._dial(key, route)
+        """One attempt on each network that may be in place. Votes need the running one's, so it is first."""
+        certificates, tried = self._certificates(key), set()
+        if not certificates and self._is_linked(key):
+            await self._dial(key, ())
+        for certificate in certificates:
+            if key in self._channels:
+                return
+            if (route := self._choose(certificate, key)) is None:
+                failed = self._failed[key].items()
+                self._failed[key] = {each: at for each, at in failed if each[0] != certificate.number}
+            elif route in tried:
+                self._note_failure(key, certificate, route)
+            else:
+                tried.add(route)
+                await self._try(key, certificate, route)
 
     async def keep(self, key: bytes) -> None:
         """Returns once the peer's present connection has ended, or has been replaced."""
@@ -61,25 +71,27 @@ class Router:
             if channel.closed.is_set():
                 break
             now = time.monotonic()
-            if not self._is_held_up(key, channel.peer):
+            if not self._is_held_up(key, channel):
                 up_at, self._given_up[key] = now, 0
             elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key]):
                 self._given_up[key] += 1
                 channel.close()
             if channel.was_dialled and channel.is_open:
                 await self._economize(key, now)
-        if channel.was_dialled and key not in self._channels:
-            self._note_failure(key, self.routes.get(key, ()))
+        if channel.was_dialled and key not in self._channels and (route := self.routes.get(key)):
+            self._note_failure(key, self._chosen_from[key], route)
 
-    def _is_held_up(self, key: bytes, name: str) -> bool:
+    def _is_held_up(self, key: bytes, channel: Channel) -> bool:
         """A relay that lets only a trickle through is not silent, but the peer then seems to lag.
 
         That says nothing of the route unless some correct neighbour is level.
         """
-        unlinked = (one for one in self._certificates(key) if not self._links(one, key))
+        route = self.routes.get(key) if channel.was_dialled else None
+        certificates = self._certificates(key)[: None if route else 1]
+        unlinked = (one for one in certificates if not self._links(one, key))
         if (certificate := next(unlinked, None)) is None:
             return False
-        states = self._machine.health().members
+        name, states = channel.peer, self._machine.health().members
         up = mask(at for at, member in enumerate(certificate.names) if states.get(member) == "up")
         neighbours = certificate.network.neighbours(certificate.index[self._keys.public])
         return states.get(name) not in ("up", "liar") and certificate.adversary.is_honest_set(up & neighbours)
@@ -87,14 +99,16 @@ class Router:
     async def _economize(self, key: bytes, now: float) -> None:
         """Move to a cheaper route if there is one, or off a link that the group no longer has.
 
-        While a change is under way, any route that works is kept.
+        While a change is under way, a route that works is left only for a link of the running epoch.
         """
         if all(at < now - self._limits.timing.reroute for at in self._failed[key].values()):
             self._failed[key].clear()
-        if len(certificates := self._certificates(key)) != 1:
+        if not (certificates := self._certificates(key)):
             return
         certificate, present = certificates[0], self.routes.get(key, ())
         if (best := self._choose(certificate, key)) is None or best == present:
+            return
+        if best and len(certificates) > 1:
             return
 
         def price(route: Relays) -> float:
@@ -103,7 +117,7 @@ class Router:
             )
 
         if not best or not {*present} <= {*certificate.keys} or price(best) < price(present):
-            await self._dial(key, best)
+            await self._try(key, certificate, best)
 
     def _current(self) -> tuple[Certificate, ...]:
         """The running certificate and the coming ones. The links of any of them may be in place."""
@@ -111,8 +125,8 @@ class Router:
         return chain.after((self._machine.epoch[0] or chain.latest.number) - 1)
 
     def _certificates(self, key: bytes) -> list[Certificate]:
-        """The current ones that list both this member and the peer, newest first."""
-        return [one for one in reversed(self._current()) if {key, self._keys.public} <= one.index.keys()]
+        """The current ones that list both this member and the peer, oldest first."""
+        return [one for one in self._current() if {key, self._keys.public} <= one.index.keys()]
 
     def _links(self, certificate: Certificate, key: bytes) -> bool:
         here, there = certificate.index[self._keys.public], certificate.index[key]
@@ -136,16 +150,22 @@ class Router:
             mask(index[peer] for peer in self._channels.keys() & index.keys() & self._machine.peers.keys()),
             [
                 tuple(index[relay] for relay in route)
-                for route in self._failed[key]
-                if {*route} <= index.keys()
+                for number, route in self._failed[key]
+                if number == certificate.number
             ],
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 
-    async def _dial(self, key: bytes, route: Relays) -> None:
+    async def _try(self, key: bytes, certificate: Certificate, route: Relays) -> None:
+        if await self._dial(key, route):
+            self._chosen_from[key] = certificate
+        else:
+            self._note_failure(key, certificate, route)
+
+    async def _dial(self, key: bytes, route: Relays) -> bool:
         path, loop, peers = (*route, key), asyncio.get_running_loop(), self._machine.peers
-        if key not in peers:
-            return
+        if not {key, path[0]} <= peers.keys():  # the epoch has changed during an earlier attempt
+            return False
         name, (host, port) = peers[key].name, split_address(self._address_of(peers[path[0]]))
 
         async def attempt(place: str) -> Channel:
@@ -158,12 +178,12 @@ class Router:
             await channel.greeted.wait()
             if channel.is_open:
                 self.routes[key] = route
-                return
-        self._note_failure(key, route)
+                return True
+        return False
 
-    def _note_failure(self, key: bytes, route: Relays) -> None:
+    def _note_failure(self, key: bytes, certificate: Certificate, route: Relays) -> None:
         if route:
-            self._failed[key][route] = time.monotonic()
+            self._failed[key][certificate.number, route] = time.monotonic()
 
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
         peers = self._machine.peers

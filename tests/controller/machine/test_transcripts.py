@@ -208,8 +208,8 @@ def test_one_member_is_given_a_certificate_and_a_new_one_gets_the_history():
     rig.run()
     rig.expect(
         """
-        b > c  Hello 2.0
-        c > b  Hello 0.0
+        b > c  Certified; Hello 2.0
+        c > b  Certified; Hello 0.0
         c > b  Hello 2.0; Handover
         b > c  Handover a:1.0/0
         c > b  Fetch a:1.0/0

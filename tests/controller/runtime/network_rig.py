@@ -13,11 +13,15 @@ class NetworkRig(Rig):
         super().__init__(folder, "eager", self.problem.ranks, "crash:1", **{"timing": timing} | limits)
         self.new_plans()
 
-    def new_plans(self):
+    def new_plans(self, pins=True):
         self.bundle, problem = self._plans, self.problem
-        addresses = {member.name: member.address for member in self.operator.group.members}
+        addresses = {name: self.listen(name) for name in self.names}
         self.operator.certify(
-            self.names, problem.faults, self.bundle, addresses=addresses, network=problem.network
+            self.names,
+            problem.faults,
+            self.bundle if pins else None,
+            addresses=addresses,
+            network=problem.network,
         )
 
     def relays(self, one, other):

@@ -46,11 +46,14 @@ class Rig:
         self.events, self.alarms = defaultdict(list), defaultdict(list)
         self.new_epoch(protocol, names)
 
+    def listen(self, name):
+        """Returns the member's address."""
+        if name not in self.sockets:
+            self.sockets[name] = socket.create_server(("127.0.0.1", 0))
+        return f"127.0.0.1:{self.sockets[name].getsockname()[1]}"
+
     def new_epoch(self, protocol, names, **fields):
-        for name in names:
-            if name not in self.sockets:
-                self.sockets[name] = socket.create_server(("127.0.0.1", 0))
-        addresses = {name: f"127.0.0.1:{self.sockets[name].getsockname()[1]}" for name in names}
+        addresses = {name: self.listen(name) for name in names}
         self.names, self.bundle = names, unproven(source(protocol), len(names), [self.fault])
         self.operator.certify(names, [self.fault], self.bundle, addresses=addresses, **fields)
 

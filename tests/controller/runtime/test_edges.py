@@ -1,6 +1,7 @@
 """What programs and operators meet at the edges: full files, reopened pipes, wrong files and late forks."""
 
 import asyncio
+import copy
 import os
 import resource
 from concurrent.futures import CancelledError, ThreadPoolExecutor
@@ -193,3 +194,35 @@ def test_a_fifo_that_is_opened_anew_still_counts_as_inside_a_line(tmp_path):
         opened(fifo.fileno(), tmp_path).read()
     with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
         assert Input(fifo.fileno(), tmp_path / "mark").open()
+
+
+async def test_a_member_on_an_abandoned_certificate_convicts_nobody_and_rejoins_on_an_empty_folder(tmp_path):
+    async with Rig(tmp_path, "eager", fault="crash:1") as rig:
+        before = copy.copy(rig.operator)
+        heal = rig.cut("d")
+        rig.new_epoch("ring", "abcd")
+        await rig.nodes["d"].reconfigure(*rig.files("d"))
+        rig.operator = before
+        async with rig.traffic("a") as (sent, flow):
+            for number in 2, 3:
+                rig.new_epoch("bracha", "abcd")
+                await rig.nodes["a"].reconfigure(*rig.files("a"))
+                for name in "abc":
+                    await until(lambda name=name, number=number: rig.nodes[name].health().epoch == number)
+                heal()
+                await until(lambda: rig.nodes["d"].health().members["a"] in ("liar", "refused"))
+                assert not any("liar" in node.health().members.values() for node in rig.nodes.values())
+                await until(lambda: rig.nodes["a"].health().members["d"] == "refused")
+                with pytest.raises(InputError, match="two different epochs 2"):
+                    await rig.nodes["d"].reconfigure(*rig.files("d"))
+                await flow()
+        assert any("two different epochs 2" in alarm for alarm in rig.alarms["d"])
+        await rig.stop("d")
+        with pytest.raises(InputError, match="two different epochs 2"):
+            await rig.start("d")
+        rig.lose_disk("d")
+        await rig.start("d", resume=False)
+        await rig.settle()
+        assert all(rig.payloads(name) == sent for name in "abc")
+        assert [event.payload for event in rig.events["d"]] == sent
+        assert not any("is ignored" in alarm for alarms in rig.alarms.values() for alarm in alarms)

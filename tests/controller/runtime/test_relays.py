@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import random
-import socket
 from itertools import combinations
 from types import SimpleNamespace
 
@@ -128,7 +127,6 @@ async def test_a_running_group_changes_to_plans_and_back(tmp_path):
 
 async def test_the_running_epoch_keeps_its_links_while_a_change_waits_for_new_members(tmp_path):
     async with NetworkRig(tmp_path) as rig:
-        rig.sockets |= {name: socket.create_server(("127.0.0.1", 0)) for name in "ef"}
         rig.names, (rig.problem, rig._plans) = "aebf", square("aebf")
         rig.new_plans()
         await rig.nodes["a"].reconfigure(*rig.files("a"))
@@ -147,8 +145,47 @@ def test_a_pair_goes_round_a_site_whose_relays_all_fail():
     everyone = dict.fromkeys(operator.chain.latest.keys)
     router = Router(SimpleNamespace(peers=everyone), own, Limits(), everyone, None, None)
     while name_of((route := router._choose(operator.chain.latest, far))[0]).startswith("b"):
-        router._note_failure(far, route)
+        router._note_failure(far, operator.chain.latest, route)
     assert [name_of(key)[0] for key in route] == ["e", "d"]
+
+
+async def test_a_link_of_the_running_epoch_is_used_though_the_coming_one_has_a_route_instead(tmp_path):
+    rig = NetworkRig(tmp_path)
+    rig.new_epoch("eager", "abcd")
+    async with rig:
+        rig.names, (rig.problem, rig._plans) = "abce", square("abce")
+        rig.new_plans(pins=False)  # it names no bundle, and only a is given one
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: all(node.machine.chain.latest.layout for node in rig.nodes.values()))
+        links = rig.nodes["a"].links
+        dropped = links.channels[rig.key("c")]
+        links.drop("c")
+        await until(lambda: links.channels.get(rig.key("c"), dropped) is not dropped)
+        await rig.send("a", numbered(3))
+        await rig.settle()
+        await until(lambda: rig.relays("a", "c") == "")
+        assert rig.nodes["a"].machine.epoch[0] < rig.operator.group.epoch
+
+
+async def test_routes_of_a_network_that_is_not_in_place_do_not_hide_one_that_works():
+    problem, operator = problem_of("ring-15"), Operator()
+    running = operator.certify(
+        problem.ranks, problem.faults, proven_bundle("ring-15"), network=problem.network
+    )
+    a, b, c, d, e = (running.members[at : at + 3] for at in range(0, 15, 3))
+    coming, name_of = replace(running, number=2, members=a + d + c + b + e), operator.chain.name_of
+    own, far = operator.keys("a1"), operator.keys("c1").public
+    chain = SimpleNamespace(after=lambda _: (running, coming), latest=coming)
+    machine = SimpleNamespace(peers=dict.fromkeys(running.keys), chain=chain, epoch=(1, 0))
+    router, tried = Router(machine, own, Limits(), dict.fromkeys({*running.keys} - {far}), None, None), set()
+
+    async def fail(_, route):
+        tried.add("".join(name_of(key)[0] for key in route))
+
+    router._dial = fail
+    for _ in range(50):
+        await router.connect(far)
+    assert {"b", "d", "ed"} <= tried
 
 
 async def test_a_route_is_kept_while_the_neighbours_lag_too(tmp_path, monkeypatch):

@@ -71,8 +71,8 @@ class Epochs:
         self._given[chain.latest.number] = bundle.digest
         self._extend(extended)
 
-    def take_certificate(self, data: bytes) -> int:
-        """Returns its number, or 0 if it does not follow the chain."""
+    def take_certificate(self, data: bytes) -> int | None:
+        """Returns its number, None if the operator has signed it as a rival, or 0 if it does not follow."""
         context = self._context
         if data == self._latest:
             return context.chain.latest.number
@@ -82,6 +82,7 @@ class Epochs:
         except Conflict as conflict:
             if str(conflict) not in context.alarms:
                 context.alarm(str(conflict))
+            return None
         except InputError:
             pass
         else:

@@ -107,7 +107,7 @@ class Watch:
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link
         if peer.liar:
-            return "liar"
+            return "refused" if link and link.has_rival else "liar"
         if link is None:
             return "refused" if peer.refused else "unreachable"
         if context.epoch and link.epoch == context.epoch.id and not link.common:

@@ -48,6 +48,7 @@ class Link:
     def __init__(self, peer: Peer, known: int, busy: dict["Link", None]) -> None:
         self.peer = peer
         self.known = known  # the number of the latest certificate that it is known to have
+        self.has_rival = False  # of a certificate, so it is ignored like a liar while this link lasts
         self.congested = False
         self.closing = False  # it is closed once the queue is empty
         self.queue: deque[bytes] = deque()

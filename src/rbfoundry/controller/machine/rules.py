@@ -164,6 +164,8 @@ class Rules:
 
     def open_link(self, peer: Peer, known: int) -> None:
         context = self.context
+        if (known := min(known, context.chain.latest.number)) > 1:
+            known -= 1  # the peer may have a rival of the same number, which only the certificate shows
         link = peer.link = Link(peer, known, context.busy_links)
         link.closing, peer.refused = peer.key not in self.roster, False
         context.links[link] = None
@@ -175,6 +177,7 @@ class Rules:
 
     def close_link(self, link: Link) -> None:
         link.peer.link, link.peer.away_since = None, self.context.now
+        link.peer.liar &= not link.has_rival
         del self.context.links[link]
         self.context.busy_links.pop(link, None)
         for part in (self.voting, self.vouching, self.handovers, self.losses, self.sources, self.serving):
@@ -198,6 +201,15 @@ class Rules:
         highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
         met = identity.met.get(link.peer.key)
         link.say(Hello(*proof.epoch, proof.bundle, proof.signatures, highest, identity.folder, met))
+
+    def _on_certified(self, link: Link, certificate: bytes) -> None:
+        """Under a rival certificate, a correct member's signatures would seem false."""
+        if (number := self.epochs.take_certificate(certificate)) is None:
+            link.has_rival = link.peer.liar = True
+            self.on_links_changed()
+        else:
+            link.known = max(link.known, number)
+            self.regroup()
 
     def _on_hello(self, link: Link, hello: Hello) -> None:
         epoch = hello.certificate, hello.round
@@ -266,8 +278,7 @@ class Rules:
                 self.epochs.on_ready(link, message)
                 self._change_epoch()
             case wire.Certified():
-                link.known = max(link.known, self.epochs.take_certificate(message.certificate))
-                self.regroup()
+                self._on_certified(link, message.certificate)
             case wire.FetchBundle():
                 self.epochs.bundles.on_fetch(link, message)
             case wire.BundlePiece():
