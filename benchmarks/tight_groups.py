@@ -20,12 +20,12 @@ from rbfoundry.search.searcher import Searcher
 TUNED_ON = [
     Request(7, "byzantine:2", None, 38),
     Request(7, "byzantine:2", 4, 40),
+    Request(8, "byzantine:2", 4, 44),
     Request(9, "byzantine:2", None, 44),
     Request(9, "byzantine:2 crash:3", None, 73),
 ]
 HELD_OUT = [
     Request(8, "byzantine:2", None, 40),
-    Request(8, "byzantine:2", 4, 44),
     Request(10, "byzantine:2", None, 49),
     Request(9, "byzantine:2 crash:3", 5, 81),
     Request(8, "byzantine:1,crash:2", None, 50),

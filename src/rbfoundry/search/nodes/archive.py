@@ -13,7 +13,7 @@ from random import Random
 
 from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.tactics import Tactics, for_roaming
-from rbfoundry.search.nodes.walk import LATE, Proved, Walk
+from rbfoundry.search.nodes.walk import Proved, Walk
 
 _ENTRIES = 1500  # kept, at 10 to 20 KB each
 _WALKS = 16  # kept with their pools of attacks, at half a megabyte each
@@ -46,7 +46,6 @@ class Archive:
         self._entries: dict[_Key, _Entry] = {}
         self._by_cost: dict[int, list[_Entry]] = {}
         self._walks: OrderedDict[Lineage, Walk] = OrderedDict()
-        self.record = LATE  # the fewest messages of any net that has passed a proof
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -60,16 +59,8 @@ class Archive:
         """Takes over the best net of a line that has ended, and its walk."""
         lineage = Lineage(self._random.random() < self._tactics.follow_share)
         if entry := self._enter(net, lineage):
-            self._settle(entry, net, lineage, net)
+            entry.passed = net, lineage
             self._keep(lineage, walk)
-
-    def absorb(self, other: "Archive") -> None:
-        """Takes over the walks of another archive, and those of its nets that have passed a proof."""
-        for lineage, walk in other._walks.items():
-            self._keep(lineage, walk)
-        for net, lineage in (entry.passed for entry in other._entries.values() if entry.passed):
-            if entry := self._enter(net, lineage):
-                self._settle(entry, net, lineage, net)
 
     def drop(self, lineage: Lineage) -> None:
         """For when the checker has failed one of its nets."""
@@ -115,7 +106,7 @@ class Archive:
     def _settle(self, entry: _Entry, net: Proved, lineage: Lineage, proved: Proved | None) -> None:
         """Notes how the proof of one of an entry's nets ended. The entry may have a newer net by now."""
         if proved:
-            entry.passed, self.record = (proved, lineage), min(self.record, proved.messages)
+            entry.passed = proved, lineage
         elif entry.passed == (net, lineage):
             entry.passed = None
         if entry.net is net and entry.passed:

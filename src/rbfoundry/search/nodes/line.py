@@ -32,10 +32,6 @@ class Line:
     def drop(self) -> None:
         self.dropped = True
 
-    def hope(self, messages: int) -> float:
-        """From 1 for a net at the bar towards 0 for one far above it."""
-        return math.exp(-max(messages / self.bar - 1, 0) / self._tactics.hope)
-
     def excursion(self) -> Slices:
         """A line's first excursion starts with a descent, and may find nothing."""
         tactics = self._tactics
@@ -94,7 +90,7 @@ class Line:
             return tactics.repair
         if rank > LATE:
             return tactics.late_stall
-        return stall * max(self.hope(rank), min(tactics.least_stall, 1))
+        return stall * max(math.exp(-max(rank / self.bar - 1, 0) / tactics.hope), min(tactics.least_stall, 1))
 
     def _is_timely(self, proved: Proved) -> bool:
         return proved.steps <= (self.steps or proved.steps)

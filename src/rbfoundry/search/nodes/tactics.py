@@ -166,7 +166,6 @@ class Tactics(Struct, frozen=True):
     # New lines, and the archive that takes over from them.
     trial: float = 48_000  # that a new line is given
     fresh_share: float = 0.42  # of the work, for such trials
-    probation: float = 0  # visits without a gain that a new line has to itself, if it is at the bar
     visit: float = 8_000  # to an entry
     visit_heat: float = 0.35
     tolerance: float = 1  # an entry that is this much dearer than the cheapest is drawn 1/e as often
@@ -229,7 +228,6 @@ _THREE_FAULTS = Tactics(
     first_stall=24_000,
     follow_share=0.5,
     visit_heat=0.3,
-    probation=12,
     symmetric_share=0.8,
     symmetric_heat=0.45,
     symmetric_weight=0.52,
