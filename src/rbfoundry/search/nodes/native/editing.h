@@ -5,11 +5,11 @@
    any node. */
 enum { FIRST_GATE_MOVE = 12, LAST_GATE_MOVE = 22 };
 static bool (*const MOVES[MOVE_KINDS])(const Spot *) = {
-    drop_message, add_message, swap_message, double_message, undouble_message, withdraw_signal,
-    spread_signal, merge_signals, split_signal, new_signal, adopt_signal, copy_node,
-    toggle_double, toggle_input, swap_input, change_count, toggle_relay, new_term,
-    drop_term, change_second_test, borrow_term, borrow_gate, shortcut, detour,
-    change_places, swap_nearby, trade_messages, redirect, rely_on_site};
+    drop_message,  add_message,        swap_message,   double_message, undouble_message, withdraw_signal,
+    spread_signal, merge_signals,      split_signal,   new_signal,     adopt_signal,     copy_node,
+    toggle_double, toggle_input,       swap_input,     change_count,   toggle_relay,     new_term,
+    drop_term,     change_second_test, borrow_term,    borrow_gate,    shortcut,         detour,
+    change_places, swap_nearby,        trade_messages, redirect,       rely_on_site};
 
 /* The gates that were like an edited one get the same edit, as the nodes of a role would. */
 static inline void edit_twins(Net *net, int node, Slots among) {

@@ -231,7 +231,8 @@ static inline void follow_deliveries(const Block *block, const Net *net, const R
                     fired[slot] |= sent, news |= (Slots)any_lane(&sent) << slot;
                 }
             }
-            *zero |= fired[delivery] & block->counted[node], *starved |= ~fired[delivery] & block->correct[node];
+            *zero |= fired[delivery] & block->counted[node],
+                *starved |= ~fired[delivery] & block->correct[node];
         }
         open &= *starved;
         if (!any_lane(&open)) break;

@@ -110,8 +110,8 @@ typedef struct {
     Proved last, cheapest[MOST_STEPS + 1]; /* cheapest: by steps, since Python last cleared them */
     Proved sightings[SIGHTINGS];           /* unproved anchors of different outlines, from the last run */
     int sighted;
-    Gate refuted[SLOTS];                   /* the last net that passed the pool and then failed */
-    int fewest, lowest; /* the least rank in this descent of a proved net, and of an anchor; or 0 */
+    Gate refuted[SLOTS]; /* the last net that passed the pool and then failed */
+    int fewest, lowest;  /* the least rank in this descent of a proved net, and of an anchor; or 0 */
     bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
