@@ -176,6 +176,7 @@ class Tactics(Struct, frozen=True):
     # The sources of starts, whose odds fall with their tries and with how much dearer their lines ended.
     reuse: float = 0.7  # the first odds of another line's best, at a new size or limit
     seeded: float = 1  # and of the ledger's, against 1 for each kind of start from a scout
+    aloof_share: float = 0  # of searches, which while young take no start from the others' finds
     start_tolerance: float = 2
     layer_odds: float = 0.8  # for each signal that a node has
     large_odds: float = 1  # for a group that is not one of the two smallest
@@ -242,6 +243,7 @@ _THREE_FAULTS = Tactics(
     trial=28_000,
     fresh_share=0.72,
     reuse=0.35,
+    aloof_share=0.75,
     start_tolerance=3.5,
     layer_odds=0.12,
     outsize_start_odds=0.33,
