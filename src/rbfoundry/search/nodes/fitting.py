@@ -6,10 +6,11 @@ back, by covering the gate's truth table with larger quorums.
 
 from collections import Counter, defaultdict
 from functools import cache, reduce
-from itertools import pairwise, product
+from itertools import chain, combinations, islice, pairwise, product
+from math import comb
 from operator import and_, or_
 
-from rbfoundry.core.protocol import Action, Protocol, ranks
+from rbfoundry.core.protocol import Action, Protocol, mask, ranks
 from rbfoundry.search.nodes.net import (
     BROADCAST,
     WIDTH,
@@ -24,6 +25,7 @@ from rbfoundry.search.nodes.net import (
 )
 
 _MOST_INPUTS = 14  # of a gate whose truth table is worked out
+_MOST_CASES = 32  # into which a term of three or more quorums is split
 
 
 def to_net(protocol: Protocol, *, share_locks: bool = True, doubling: bool = False) -> Net | None:
@@ -131,11 +133,22 @@ def _folded(gate: Gate, doubling: bool) -> Gate:
         merges = {Term(merge) for term in terms for merge in _merges(term.quorums)}
         merges |= {merge for term in terms if doubling for merge in _doublings(term.quorums)}
         choices = [widened(merge, whole) for merge in sorted(merges) if not table(merge) & ~whole]
+        within_reach = reduce(or_, map(table, choices), covered)
+        left_out = [term for term in terms if table(term) & ~within_reach]
+        choices += [widened(case, whole) for term in left_out for case in _cases(term.quorums)]
         while choices := [choice for choice in choices if table(choice) & ~covered]:
             best = max(choices, key=merit)
             folded.append(best._replace(relay=relay))
             covered |= table(best)
     return tuple(folded)
+
+
+def _cases(quorums: tuple[Quorum, ...]) -> list[Term]:
+    """Terms of two quorums that together say the same: one is kept, and the rest are spelled out."""
+    *rest, kept = sorted(quorums, key=lambda q: comb(q.signals.bit_count(), q.least))
+    ways = islice(product(*(combinations(slots(q.signals), q.least) for q in rest)), _MOST_CASES)
+    needs = sorted({mask(set(chain(*way))) for way in ways})
+    return [Term((kept, Quorum(signals.bit_count(), signals))) for signals in needs]
 
 
 def _doublings(quorums: tuple[Quorum, ...]) -> list[Term]:
