@@ -60,7 +60,11 @@ These are runs of `rbfoundry search --first --time 10` from an empty ledger on 3
 | 44 at n=9 | 6 of 6 | 1.6 to 4.7 |
 | 73 at n=9 with two models | **10 of 18** | 1.4 to 9.8; the misses ended at 74 to 76 |
 
-So the aim of 9 runs in 10 is missed for 73. Before the bonus for relays was dropped it was met in 2 runs of 6. My guess is that a team which shares a 74 of the wrong kind leaves too little time for other kinds.
+So the aim of 9 runs in 10 is missed for 73. Before the bonus for relays was dropped it was met in 2 runs of 6.
+
+A team that shares a 74 of the wrong kind seems to settle on it. So with three faults, three searches in four now put off the others' finds until they have done five seconds of work.
+In alternate runs on 32 cores, that met 73 in **9 runs of 15**, in 2.3 to 8.1 s, against 3 of 15 with full sharing. The build that was timed dropped those finds, where the product keeps them for later.
+With full sharing the rate has varied from 3 of 15 to 6 of 9 between builds, and was 1 of 6 for teams of 32 in one process, so this gain is likely but not certain.
 
 `benchmarks.tight_groups --held-out` gave these CPU seconds a find, from nine single searches of 8 s. The new build includes the search over crowds, and still had the probation.
 
@@ -80,6 +84,7 @@ The loss at 44@4 led to the change to lateness, so that request is no longer hel
 
 The walk took a relay to be floodable if liars could meet each of its tests, even when that needed different liars. It now looks for one set of liars that meets both, and a start may have six terms in a gate.
 Of 72 stored records of up to ten nodes, seven were refuted for the first reason. One is still refuted, 76@2 at n=8, which needs more signals at a node than a net has.
+`to_net` also left out any rule of three tests that it could not add up into two, so the new 67 and 68 came back wrong. It now splits such a rule into cases.
 
 ## What failed
 

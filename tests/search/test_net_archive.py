@@ -2,10 +2,14 @@
 
 from random import Random
 
+from rbfoundry.check import check
 from rbfoundry.search.nodes import archive as module
 from rbfoundry.search.nodes.archive import Archive
+from rbfoundry.search.nodes.export import to_protocol
+from rbfoundry.search.nodes.search import NodeSearch
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.walk import Group, Walk
+from rbfoundry.search.referee import Referee
 from tests.search.support import goal_for
 from tests.search.test_nets import proved_by, two_rounds, verdicts
 
@@ -55,3 +59,16 @@ def test_an_archive_is_bounded_and_forgets_a_lineage_that_the_checker_failed(mon
     assert 5 < len(archive) <= 10
     archive.drop(finds[0][1])
     assert (len(archive), archive.fewest) == (0, 0)
+
+
+def test_an_aloof_search_takes_up_a_rivals_find_only_once_it_is_mature():
+    goal = goal_for(7, "byzantine:2", 1)
+    referee = Referee(goal, check, Random(1))
+    search, referee.clock = NodeSearch(goal, referee, Tactics(aloof_share=1), Random(1)), 1
+    search.add_seed(to_protocol(two_rounds(7, (5, 3, 5)), locks_matter=True), 90, 3)
+    assert not search.ready
+    referee.clock = 60
+    assert search.ready
+    for _ in range(200):
+        search.step()
+    assert search.reach.within(None) < 90
