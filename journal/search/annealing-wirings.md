@@ -85,6 +85,15 @@ Half of the first plans were inconclusive after a second, and one after six minu
 plan of price 492 takes 2,151 states, where 198,000 were not enough. A toll on the size of the rules, and dropping the terms that a plan can do without, keep most plans under that. Still, on the ring
 most early plans need over a second. So the search now refuses an improvement that the checker does not verify in 0.7 CPU seconds, where it used to hand it over as oversized. Plans are no shorter than the walk's.
 
+Many of those are not hard. Of twelve that the checker left inconclusive, five took 0.2 to 0.6 s once it was made to sweep: its samples had chosen another order. Five ran out of the sweep's batches or wires. A toll six
+times as high on locked signals changed nothing. The checker now prefers a fair sweep when there are over 100 rules, and then verified 7 of 12 other such plans in 0.35 to 1 s.
+
+## Sharing the time
+
+On a real cluster `ring-15` was 22 to 195% over, and `dual-hub-16.fast` 13 to 32%, before the flaws could be replayed. Besides that, five runs with no proof cut the annealer's share to a fifth,
+and six drafts of a built start could go before it. Now only large votes count as failures so soon, and the annealer runs between drafts.
+With those, and a longer quench, 24 searchers of 4 CPU seconds reached 513 and 511 on the ring, and 845.5 and 855 on `dual-hub-16.fast`. The results above are from before them.
+
 ## The roofline
 
 | | The least that it could take at 3.4 GHz | Measured |

@@ -13,6 +13,7 @@ from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from testbed.check.sharp import SHARP, hard_case
 from testbed.known import load, source
+from testbed.networks.known import FOLDER, problem_of
 from testbed.records import RECORDS
 from tests.check.tiny import search_on, tiny_protocol
 
@@ -96,3 +97,9 @@ def test_nodes_that_count_many_sets_of_senders_are_swept_and_keep_every_violatin
             lines.append(f"on {test('A')} and {test('B')}: {action}")
         results.append(compared(parse("\n".join(lines), model), model))
     assert all(sum(counts) > 100 for counts in zip(*results, strict=True))
+
+
+def test_a_long_plan_is_swept_though_samples_favour_another_order():
+    text = (FOLDER / "ring-15.misleading.rbp").read_text()
+    faults = problem_of("ring-15").ranked(text.split()[2].split(",")).adversary
+    assert check(parse(text, faults), faults, max_states=5000).outcome == "verified"

@@ -29,6 +29,8 @@ SWEEPING = Order.SWEEP | Order.INFLUENCE | Order.HELP
 """Each state is swept, and only one that stays open is asked a question."""
 SWEEP_BEAM = 2  # the placements of one branch take about as long as each other
 QUICK_SWEEP = 12_000  # states; no other order could save much on that, once it has been sampled
+MANY_RULES = 100  # with more, samples of the other orders often miss nearly all of their states
+FAIR_SWEEP = 100_000  # states; a sweep that takes no longer is then chosen without those samples
 FEW_STATES = 2000  # a branch that is estimated at fewer keeps the plain order
 FIRST_BEAM = 16  # states followed at each depth; such an estimate is often wrong by a factor of 3
 STATES_PER_BEAM = 200  # a beam goes about 30 deep, so wider ones cost about 15% of the search
@@ -51,7 +53,12 @@ def best_orders(space: Any, rules: int, deadline: Deadline = NEVER, horizon: int
     """
     widest = min(MAX_BEAM_RULES // max(rules, 1), lib.MAX_BEAM)
     branches = (_Branch(space, number, deadline) for number in range(lib.BRANCHES))
-    return tuple(_best_order(branch, widest, horizon) for branch in branches)
+    return tuple(
+        SWEEPING
+        if rules > MANY_RULES and branch.sweeps_within(SWEEP_BEAM, FAIR_SWEEP)
+        else _best_order(branch, widest, horizon)
+        for branch in branches
+    )
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,7 +16,8 @@ from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
 _KEPT = 8
-_LARGE_VOTE = 400  # forgeries
+_LARGE_VOTE = 420  # forgeries
+_SMALL_FAILURE = 0.2  # what a run with a small vote counts as
 
 
 @dataclass
@@ -62,9 +63,8 @@ class Annealing:
             yield from self._take_up_leader(annealer)
             lineage, warmth = yield from self._choose()
             ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
-            self._failures += (
-                -math.inf if ended.charges else 1 + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 2
-            )
+            failure = _SMALL_FAILURE + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 4
+            self._failures += -math.inf if ended.charges else failure
             slices = min(slices * tactics.lengthening, tactics.most_slices)
             is_news = ended.energy * (1 if ended.charges else tactics.cooling.doubt) < bar()
             if is_news and (net := (yield from annealer.net(ended))) and not offer(net, ended.charges):

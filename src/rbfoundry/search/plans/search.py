@@ -18,7 +18,8 @@ from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.plans.voting import Voting
 
-_BUILD_EFFORT = 30  # about what building a start takes, in the annealer's slices
+_BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
+_STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -58,13 +59,22 @@ class PlanSearch:
             self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:
             next(self._walk_steps)
+            self._owed += _STEP_EFFORT * self._has_plan  # Until then, nothing interrupts a build.
+
+    @property
+    def _has_plan(self) -> bool:
+        return self._referee.cheapest(self._limits)[0] < math.inf
 
     def _annealed_share(self) -> float:
         """The walks are the surer way to a first plan, and the better one where wirings must be dense."""
         tactics = self._tactics
-        if self._referee.cheapest(self._limits)[0] == math.inf or self._annealing.is_failing:
+        if self._annealing.is_failing:
             return tactics.failing_share
-        return tactics.idle_share if self._idle > tactics.patience else tactics.annealed_share
+        return (
+            tactics.idle_share
+            if self._idle > tactics.patience or not self._has_plan
+            else tactics.annealed_share
+        )
 
     def _add_start(self, net: Net, charges: Charges | None) -> None:
         if not charges:
@@ -85,7 +95,7 @@ class PlanSearch:
                 yield from self._try_start(self._new_line(), self._guesses.pop(), _ADAPTED)
             elif not self._lines or slices[_BUILT] < self._built_share() * slices.total():
                 built = yield from self._build()
-                if self._referee.cheapest(self._limits)[0] == math.inf and not any(built.flaws):
+                if not self._has_plan and not any(built.flaws):
                     self._referee.judge(built.net)
                 yield from self._try_start(self._new_line(), built.net, _BUILT)
             else:
@@ -106,6 +116,7 @@ class PlanSearch:
         while len(tried) < tactics.drafts and (not tried or any(tried[-1].flaws)):
             hasty = bool(tried) or self._random.random() < tactics.hasty_share
             tried.append((yield from self._builder.build(round(tactics.thinning), hasty)))
+            self._owed += 0 if self._has_plan else _BUILD_EFFORT
         return min(tried, key=lambda built: built.flaws)
 
     def _built_share(self) -> float:
@@ -122,7 +133,6 @@ class PlanSearch:
 
     def _try_start(self, line: PlanLine, net: Net, kind: str) -> Iterator[None]:
         self._slices[kind] += 1
-        self._owed += _BUILD_EFFORT if kind == _BUILT else 1
         yield
         if line.start(net, is_right=kind == _OLD):
             yield from self._follow(line, kind)
