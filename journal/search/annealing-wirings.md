@@ -92,7 +92,8 @@ times as high on locked signals changed nothing. The checker now prefers a fair 
 
 On a real cluster `ring-15` was 22 to 195% over, and `dual-hub-16.fast` 13 to 32%, before the flaws could be replayed. Besides that, five runs with no proof cut the annealer's share to a fifth,
 and six drafts of a built start could go before it. Now only large votes count as failures so soon, and the annealer runs between drafts.
-With those, and a longer quench, 24 searchers of 4 CPU seconds reached 513 and 511 on the ring, and 845.5 and 855 on `dual-hub-16.fast`. The results above are from before them.
+With those, and a longer quench, 24 searchers of 4 CPU seconds reached 513 and 511 on the ring, and 845.5 and 855 on `dual-hub-16.fast`. From a spoke, nine votes of twelve
+had the origin's site-mate, which is far from all else. Voters are now drawn by their distance from all nodes too, which took that 855 to 835. The ring then got 516. The tables above are from before these changes.
 
 ## The roofline
 
@@ -109,6 +110,8 @@ Replays take 55% of the time. Each step of a decision diagram waits for the stor
 
 - **Dense problems.** With `byzantine:2` and `crash:3`, three liars, or two liars and a site, a run accepts only about 1,500 edits. With the first model it ends one to five flaws from right, often at 55 to 90% of
   the walk's price, and seldom closes the gap. Harder weights, longer endings, deeper audits, 16 inputs and starting from a built circuit did not help, though the last two were tried only while the penalty was stale.
-  There the annealer gets a fifth of the time, which costs the walks up to 8% in price after 5 s.
+  There the annealer gets a fifth of the time.
+- **One searcher gains less than a team.** On 80 varied problems with 20 fault models, 5 CPU seconds gave prices 2.4% lower on average. Most with one liar and a site fell by 13 to 37%. Twelve rose by 4 to 33%, and one with
+  two liars and a site, which had only a plan that could not be proved in time, got none.
 - **The built start is still shipped,** for that reason and because it gives a first plan in 0.2 to 0.9 s. The annealer has no outline of rounds, but its four kinds of signal are knowledge too.
 - **A run that has lost its quorum** is several messages from having one, and often stays so.

@@ -58,18 +58,19 @@ class Voting:
         return not has(self._too_few, voters)
 
     def by_distance(self) -> list[int]:
-        """The origin first, and then always a node that is cheap to reach from those before it."""
+        """The origin first, and then each node near those before it, and not far from the rest."""
         layout, random, order = self._layout, self._random, [0]
         noise = random.choice([0.1, 0.5, 1.2])
         crowding = random.choice([1, 2, 8, 64])  # a node is this much further for each that fails with it
         luck = {site: random.lognormvariate(0, noise) for site in layout.sites}
         if random.random() < 0.25:  # The origin's site is no nearer to the others than it is.
             luck[next(site for site in layout.sites if site & ORIGIN)] = math.inf
-        dearest = 2 * max(map(max, layout.prices))
+        dearest, centrality = 2 * max(map(max, layout.prices)), random.choice([0, 1, 1, 2, 3]) / layout.n
 
         def remoteness(node: int) -> tuple[bool, float]:
             site = next(site for site in layout.sites if site >> node & 1)
             distance = sum(layout.prices[node][other] or dearest for other in order)
+            distance += round(centrality * sum(price or dearest for price in layout.prices[node]))
             crowded: float = crowding ** (self._fellows[node] & mask(order[1:])).bit_count()
             is_last = luck[site] == math.inf or not layout.linked[0] >> node & 1
             return is_last, distance * crowded * luck[site] * random.lognormvariate(0, noise / 3)
