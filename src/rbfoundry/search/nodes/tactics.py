@@ -166,6 +166,7 @@ class Tactics(Struct, frozen=True):
     # New lines, and the archive that takes over from them.
     trial: float = 48_000  # that a new line is given
     fresh_share: float = 0.42  # of the work, for such trials
+    probation: float = 0  # visits without a gain that a new line has to itself, if it is at the bar
     visit: float = 8_000  # to an entry
     visit_heat: float = 0.35
     tolerance: float = 1  # an entry that is this much dearer than the cheapest is drawn 1/e as often
@@ -190,7 +191,8 @@ _THREE_FAULTS = Tactics(
         signal_terms=0.41,
         sends_and_relays=0.064,
         pure_echoes=0.1,
-        relay_count=0.28,
+        relays=0,
+        relay_count=0,
         broadcast_readers=-0.23,
         private_signals=0.52,
         readers_squared=0.14,
@@ -227,6 +229,7 @@ _THREE_FAULTS = Tactics(
     first_stall=24_000,
     follow_share=0.5,
     visit_heat=0.3,
+    probation=12,
     symmetric_share=0.8,
     symmetric_heat=0.45,
     symmetric_weight=0.52,
@@ -234,6 +237,7 @@ _THREE_FAULTS = Tactics(
     symmetric_kick=14,
     symmetric_rounds=1.2,
     strict_share=0.29,
+    imagined_share=0.2,
     limited_share=0.3,
     core_odds=0.38,
     outsize_odds=0.056,
@@ -319,13 +323,11 @@ _PATIENT = Tactics(
 
 
 def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
-    """For the archive's walks, which prove nothing unasked and never go over the limit on steps."""
+    """For the archive's walks, which prove nothing unasked."""
     values = tactics.values
     if following:  # Such signals need few relays of their own, so a bonus for them would only be farmed.
         values = replace(values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
-    return replace(
-        tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER, late_price=math.inf
-    )
+    return replace(tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER)
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:
