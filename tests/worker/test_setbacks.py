@@ -6,6 +6,7 @@ import os
 import signal
 import time
 from collections import Counter
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -49,7 +50,7 @@ class Catalog(Bench):
 
 def shift(catalog, coordinator=None, epoch=1):
     host = SimpleNamespace(address="here:1", shard=("", 0))
-    return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), None, Policy())
+    return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), Path(), Policy())
 
 
 def test_a_pause_does_not_use_up_a_rechecks_time(monkeypatch):
