@@ -85,6 +85,16 @@ Half of the first plans were inconclusive after a second, and one after six minu
 plan of price 492 takes 2,151 states, where 198,000 were not enough. A toll on the size of the rules, and dropping the terms that a plan can do without, keep most plans under that. Still, on the ring
 most early plans need over a second. So the search now refuses an improvement that the checker does not verify in 0.7 CPU seconds, where it used to hand it over as oversized. Plans are no shorter than the walk's.
 
+Many of those are not hard. Of twelve that the checker left inconclusive, five took 0.2 to 0.6 s once it was made to sweep: its samples had chosen another order. Five ran out of the sweep's batches or wires. A toll six
+times as high on locked signals changed nothing. The checker now prefers a fair sweep when there are over 100 rules, and then verified 7 of 12 other such plans in 0.35 to 1 s.
+
+## Sharing the time
+
+On a real cluster `ring-15` was 22 to 195% over, and `dual-hub-16.fast` 13 to 32%, before the flaws could be replayed. Besides that, five runs with no proof cut the annealer's share to a fifth,
+and six drafts of a built start could go before it. Now only large votes count as failures so soon, and the annealer runs between drafts.
+With those, and a longer quench, 24 searchers of 4 CPU seconds reached 513 and 511 on the ring, and 845.5 and 855 on `dual-hub-16.fast`. From a spoke, nine votes of twelve
+had the origin's site-mate, which is far from all else. Voters are now drawn by their distance from all nodes too, which took that 855 to 835. The ring then got 516. The tables above are from before these changes.
+
 ## The roofline
 
 | | The least that it could take at 3.4 GHz | Measured |
@@ -100,6 +110,8 @@ Replays take 55% of the time. Each step of a decision diagram waits for the stor
 
 - **Dense problems.** With `byzantine:2` and `crash:3`, three liars, or two liars and a site, a run accepts only about 1,500 edits. With the first model it ends one to five flaws from right, often at 55 to 90% of
   the walk's price, and seldom closes the gap. Harder weights, longer endings, deeper audits, 16 inputs and starting from a built circuit did not help, though the last two were tried only while the penalty was stale.
-  There the annealer gets a fifth of the time, which costs the walks up to 8% in price after 5 s.
+  There the annealer gets a fifth of the time.
+- **One searcher gains less than a team.** On 80 varied problems with 20 fault models, 5 CPU seconds gave prices 2.4% lower on average. Most with one liar and a site fell by 13 to 37%. Twelve rose by 4 to 33%, and one with
+  two liars and a site, which had only a plan that could not be proved in time, got none.
 - **The built start is still shipped,** for that reason and because it gives a first plan in 0.2 to 0.9 s. The annealer has no outline of rounds, but its four kinds of signal are knowledge too.
 - **A run that has lost its quorum** is several messages from having one, and often stays so.
