@@ -64,6 +64,10 @@ is also owed CPU time. A lone request ends by the clock. One that has waited get
 of which the search usually gets 48 or less. These figures come from that sum, and were not tuned on prices. In 16 drawn groups on four workers, the search took a median of 28 CPU-seconds a group
 and at most 51, proofs 4.8 s and the live run about 1 s. Workers had work 99% of the time.
 
+With 6 s of search from 12 nodes up, `benchmarks.network_fleet` answered 100 groups on 8 workers in 316 s, with at most 576 MiB for a worker and its children. But on 32 idle cores,
+lone requests of 15 and 16 nodes took 9.6 to 11.7 s with the cluster's start, while `triangle-9` ended after 5.3 s, and up to 4.7% dear. In two runs on the loaded machine, 2 to 3 s passed
+before the request was saved, the last finds and proofs took 0.5 s, and the live run 1.7 s. The search now lasts 4.25 s from 9 nodes up. What that does to prices was not measured.
+
 An origin with no plan used to be given up after 20 CPU-seconds in a backlog, and after 768 alone on 32 workers. It now gets up to 240 in either case, behind the searches that have had less.
 
 Pricing waits for a search's turn, or 500 requests would start with 3,000 jobs against an empty atlas. The processes that work out a network's bounds took calls in
