@@ -36,7 +36,7 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
             adversary = problem.ranked(plan.ranks).adversary
             key = key_of(parse(plan.source, adversary), adversary)
             kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
-        bound = lowest_price(one, limits.max_delay, limits.max_sends)
+        bound = lowest_price(one, limits.max_delay, limits.max_sends) if refusal else floors(one).price
         delay = floors(one).slowest.delay if question.prefer == "fastest" and bound is not None else 0
         each.append(Origin(one.id, nodes, bound, kept, least_delay=delay))
     question = replace(question, n=problem.n, faults=problem.faults)
