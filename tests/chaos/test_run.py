@@ -157,8 +157,8 @@ def a_live_run_whose_drills_were_not_judged(history: h.History) -> None:
 @shows_as(5, "no run had confirmed")
 def an_answer_before_its_live_run(history: h.History) -> None:
     call = first_answer(history, lambda r: r.front and r.id.startswith("planner") and not r.question.first)
-    winner = call.got.front[0]
-    call.got = replace(call.got, front=(replace(winner, proofs=(replace(winner.proofs[0], live=None),)),))
+    winner = call.got.answer.winner
+    change_answer(call, protocols=(replace(winner, proofs=(replace(winner.proofs[0], live=None),)),))
 
 
 @shows_as(6, "not found")
@@ -481,7 +481,7 @@ def test_an_empty_history_tests_nothing(tmp_path: Path) -> None:
     ("content", "complaint"),
     [
         (b"", "line 1: expected the start"),
-        (b'{"type":"Began","format":2,"seed":0}\n', "in format 3"),
+        (b'{"type":"Began","format":2,"seed":0}\n', "in format 4"),
         (b'{"type":"Began","format":3,"seed":0}\n\xff{', "line 2: expected a history's event"),
     ],
 )

@@ -43,9 +43,10 @@ def as_then(request: api.Request) -> api.Request:
     """Without the fields that have been added since, and with everything else. Cancelling left no answer."""
     answer = request.answer if request.state != "cancelled" else None
     if answer:
+        assert answer.winner == next(iter(answer.protocols), None)
         (over,) = plain([answer.cheapest_over_budget]) if answer.cheapest_over_budget else (None,)
         answer = replace(answer, protocols=plain(answer.protocols), cheapest_over_budget=over)
-        answer = replace(answer, lower_bound=None, simplest=None, searched=api.Effort())
+        answer = replace(answer, lower_bound=None, simplest=None, searched=api.Effort(), winner_key=None)
     return replace(request, answer=answer, front=plain(request.front), lower_bound=None, cheaper=None)
 
 
