@@ -10,6 +10,7 @@ from playwright.sync_api import expect
 from rbfoundry import api
 from testbed.known import source
 from tests.catalog.bench import committee
+from tests.coordinator.test_networks import PAIR
 from tests.launch.test_local_cluster import site, until  # noqa: F401
 from tests.web.test_plans_on_a_cluster import NAIVE, kill_with_the_leaders, on
 from tests.web.test_real_cluster import (
@@ -139,3 +140,22 @@ def test_a_long_search_goes_on_after_the_whole_cluster_has_restarted(site):  # n
         assert after.history[0].seconds == before.history[0].seconds
         assert after.history[-1].cost <= before.history[-1].cost
         until(lambda: client.request("long").effort.seconds > after.effort.seconds)
+
+
+def test_a_group_whose_preferred_plans_exceed_its_budget_gets_the_cheapest(cluster, tmp_path):  # noqa: F811
+    (network := tmp_path / "pair.toml").write_text(PAIR)
+    short = NAIVE.replace("deliver", "send B to all\non B from 4 of others: deliver")
+    (tmp_path / "short.rbp").write_text(short)
+    (tmp_path / "cheap.rbp").write_text(committee(8))
+    local = "--data", tmp_path / "data", "--workers", 1
+    cluster.run(
+        "search", "--network", network, "--fault", "byzantine:1", "--from", tmp_path, "--time", 0, *local
+    )
+    (file := tmp_path / "fleet.csv").write_text(
+        "group,size,must survive,budget,network file\n"
+        "loose,8,1 liar,99,pair.toml\ntight,8,1 liar,30,pair.toml\n"
+    )
+    options = "--prefer", "simplest", "--out", tmp_path / "report", "--json", *local, "--time", 0.01
+    groups = json.loads(cluster.run("fleet", file, *options))["groups"]
+    loose, tight = (max(plan["messages"] for plan in group["plans"]) for group in groups)
+    assert loose == 63 and tight <= 30

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Any, cast
 
+from rbfoundry import api
 from rbfoundry.catalog.records import unpack_body
 from rbfoundry.chaos.history import AuditCall, CheckCall, ShowCall, Struck
 from rbfoundry.chaos.judge.facts import Facts
@@ -119,8 +120,8 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
             whole = 0 < run.report["placements"] == run.report["placements_covered"]
             finding.demand(whole, f"the live run in {run.folder} was confirmed without all its drills")
     for request in facts.end.requests if facts.end else ():
-        winner = request.answer.winner if request.answer and not request.answer.retracted else None
-        ran = winner is None or all(proof.live for proof in winner.proofs)
+        front = request.answer.protocols if request.answer and not request.answer.retracted else ()
+        ran = not front or all(proof.live for proof in _winner(request, front).proofs)
         finding.demand(ran, f"the winner of request {request.id} was never run")
     awaited = [
         request
@@ -129,7 +130,7 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
         if request.question.seconds != 0
     ]
     for request in awaited:
-        winner = (request.answer and request.answer.winner) or request.front[0]
+        winner = _winner(request, request.front)
         confirmed = all(proof.live and proof.live.outcome == "confirmed" for proof in winner.proofs)
         finding.demand(
             confirmed, f"request {request.id} was answered with a winner that no run had confirmed"
@@ -137,3 +138,10 @@ def live_runs_hold(facts: Facts, finding: Finding) -> None:
     finding.rests_on(sum(r.question.seconds is None for r in awaited), "answers with default options")
     finding.rests_on(sum(run.outcome == "confirmed" for run in runs.values()), "confirmed live runs")
     finding.rests_on(sum(run.outcome == "inconclusive" for run in runs.values()), "that did not finish", 0)
+
+
+def _winner(request: api.Request, front: tuple[api.Found, ...]) -> api.Found:
+    """By what was asked, whichever the answer itself calls its winner."""
+    if request.question.prefer == "simplest" and request.answer and request.answer.simplest:
+        return request.answer.simplest
+    return front[-1 if request.question.prefer == "fastest" else 0]
