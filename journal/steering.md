@@ -38,4 +38,4 @@ A first version broke ties by the size at which a text was read. The record for 
 ## The history
 
 A list of gains in the coordinator's search record would be rewritten at every pulse, and would keep costs whose proofs later fall. Instead each entry of an index notes when it arrived,
-and the history is worked out when it is read.
+and the history is worked out when it is read. A closed request first filtered those entries by time, but two commands can share a time, and a dispute could uncover others. So it is stored as the request closes.

@@ -93,3 +93,13 @@ def test_the_history_of_plans_is_their_mean_price():
         world.run(3)
         world.fail_over()
     assert [gain.cost for gain in world.request("r").history] == [price(DEAR), price(GOOD)]
+
+
+def test_a_closed_request_keeps_its_fronts_and_history_while_the_atlas_moves_on():
+    world = Networked()
+    before = world.solved(DEAR)
+    world.search("later", seconds=2)
+    world.find_plan(GOOD)
+    world.run(4)
+    assert world.request("first") == before and before.history and before.fronts[0].plans
+    assert world.ask(c.GetAtlas(None)).networks[0].fronts[0].plans[0].price == price(GOOD)

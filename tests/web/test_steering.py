@@ -149,7 +149,16 @@ def test_a_group_whose_preferred_plans_exceed_its_budget_gets_the_cheapest(clust
     (tmp_path / "cheap.rbp").write_text(committee(8))
     local = "--data", tmp_path / "data", "--workers", 1
     cluster.run(
-        "search", "--network", network, "--fault", "byzantine:1", "--from", tmp_path, "--time", 0, *local
+        "search",
+        "--network",
+        network,
+        "--fault",
+        "byzantine:1",
+        "--from",
+        tmp_path,
+        "--prefer=simplest",
+        "--time=0",
+        *local,
     )
     (file := tmp_path / "fleet.csv").write_text(
         "group,size,must survive,budget,network file\n"

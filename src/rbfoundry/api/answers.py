@@ -177,7 +177,7 @@ class Request(Struct, frozen=True):
     `unproven` is a find within that limit that would be cheaper still, if its proof passed.
     `delay` says what holds up an open request, if that is a fault or a long proof.
     On a network, `plans` are the answer's, or the best so far, and `unserved` are the origins that have none.
-    `fronts` are what the atlas holds now for its origins, whatever the limits.
+    `fronts` are what the atlas holds for its origins, whatever the limits, or held when it closed.
     `offers` has a result for each offered protocol, once all have one. `history` shows how the best improved.
     """
 

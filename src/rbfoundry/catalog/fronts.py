@@ -12,7 +12,6 @@ from rbfoundry import api
 from rbfoundry.catalog.carrying import Carry, carries, earlier_carries, is_beaten
 from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.records import (
-    Arrival,
     Evidence,
     Indexed,
     Models,
@@ -81,13 +80,9 @@ def offer(tables: Tables, command: Offer) -> None:
         tables.touch("cell", problem_id)
 
 
-def arrival(tables: Tables, problem_id: ProblemId) -> Arrival:
+def arrival(tables: Tables, problem_id: ProblemId) -> float:
     search = tables.searches.get(problem_id)
-    return (
-        Arrival(tables.meta.version + 1, search.effort.seconds if search else 0.0)
-        if tables.format >= 6
-        else Arrival()
-    )
+    return search.effort.seconds if search and tables.format >= 6 else 0.0
 
 
 def proof_stands(tables: Tables, proof: ProofRecord) -> bool:

@@ -1,7 +1,7 @@
 """How a request's best cost fell during its search.
 
-Nothing is stored for it: each entry of an index says when it arrived. So it outlasts any restart, and shows
-only what is still proven.
+Each entry of an index says when it arrived, so an open request's history outlasts any restart, and shows only
+what is still proven. It is stored when the request closes.
 """
 
 from collections.abc import Iterator
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from rbfoundry import api
 from rbfoundry.catalog import plans
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import Arrival, Origins, RequestRecord
+from rbfoundry.catalog.records import Origins, RequestRecord
 from rbfoundry.catalog.tables import Tables
 
 MOST_GAINS = 50
@@ -21,7 +21,7 @@ MOST_GAINS = 50
 class _Entry(NamedTuple):
     """`began` is how long its problem had been searched before the request, and `weight` its origins."""
 
-    arrival: Arrival
+    arrival: float
     began: float
     fits: bool
     cost: int
@@ -32,7 +32,7 @@ class _Entry(NamedTuple):
 
     @property
     def seconds(self) -> float:
-        return round(max(0.0, self.arrival.seconds - self.began), 1)
+        return round(max(0.0, self.arrival - self.began), 1)
 
 
 def of_protocols(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
@@ -69,7 +69,7 @@ def of_plans(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[a
 
 def _gains(record: RequestRecord, entries: Iterator[_Entry], origins: int) -> tuple[api.Gain, ...]:
     """They begin once every origin has a protocol. Until one fits the budget, the cheapest is the best."""
-    if not record.has_history or record.offers_job or (record.closed and not record.effort.seconds):
+    if not record.has_history or record.offers_job:
         return ()
 
     def rank(one: _Entry) -> tuple[int, ...]:
@@ -77,9 +77,8 @@ def _gains(record: RequestRecord, entries: Iterator[_Entry], origins: int) -> tu
             (0, *record.question.rank(one.cost, one.time, one.lines)) if one.fits else (1, one.cost, one.time)
         )
 
-    timely = (one for one in entries if not record.closed or one.arrival.version <= record.closed_in)
     best, gains = dict[str, _Entry](), list[api.Gain]()
-    for seconds, new in groupby(sorted(timely, key=lambda one: one.seconds), key=lambda one: one.seconds):
+    for seconds, new in groupby(sorted(entries, key=lambda one: one.seconds), key=lambda one: one.seconds):
         for one in new:
             best[one.problem] = min(best.get(one.problem, one), one, key=rank)
         if sum(one.weight for one in best.values()) == origins:

@@ -48,6 +48,10 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
     for digest in {one.plan.digest: None for one in each if one.plan}:
         tables.handed.put(f"{tables.texts[digest].proofs[0].key}/{record.id}", record.id)
     plan_runs.order(tables, record)
+    if origins := record.origins:
+        gains = history.of_plans(tables, record, origins) if record.effort.seconds else ()
+        held = {name: plans.front_of(tables, name) for name in origins.by_problem()}
+        record = replace(record, history=gains, fronts=held)
     return record
 
 
@@ -111,15 +115,18 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         unserved=unserved,
         lower_bounds={one.name: one.lower_bound for one in origins.each},
         warnings=origins.warnings,
-        fronts=_fronts(tables, record),
+        fronts=_fronts(tables, record, as_closed=record.closed),
         offers=record.offers,
-        history=history.of_plans(tables, record, origins),
+        history=record.history if record.closed else history.of_plans(tables, record, origins),
     )
 
 
-def _fronts(tables: Tables, record: RequestRecord) -> tuple[api.PlanFront, ...]:
+def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> tuple[api.PlanFront, ...]:
     alike = record.origins.by_problem() if record.origins else {}
-    return tuple(plans.shown_front(tables, name, *(one.name for one in alike[name])) for name in alike)
+    held = record.fronts if as_closed else {name: plans.front_of(tables, name) for name in alike}
+    return tuple(
+        plans.shown_front(tables, held.get(name, []), *(one.name for one in alike[name])) for name in alike
+    )
 
 
 def note_design(tables: Tables, request_id: str, origins: Origins) -> None:

@@ -74,7 +74,7 @@ def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:
     return any(all((a or 0) <= (b or 0) for a, b in zip(one, charges, strict=True)) for one in others)
 
 
-def _front(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
+def front_of(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     front: list[IndexedPlan] = []
     for entry in standing(tables, problem_id):
         if not is_beaten(entry.charges, (other.charges for other in front)):
@@ -82,18 +82,19 @@ def _front(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     return front
 
 
-def shown_front(tables: Tables, problem_id: ProblemId, *origins: str) -> api.PlanFront:
+def shown_front(tables: Tables, entries: list[IndexedPlan], *origins: str) -> api.PlanFront:
     points = (
         api.PlanPoint(
             tables.texts[entry.digest].proofs[0].key, *rank(entry.charges), entry.charges.most_sends
         )
-        for entry in _front(tables, problem_id)
+        for entry in entries
+        if proof_of(tables, entry.digest)
     )
     return api.PlanFront(origins, tuple(points))
 
 
 def state(tables: Tables, problem_id: ProblemId) -> PlanState:
-    texts = tuple((entry, tables.texts[entry.digest].source) for entry in _front(tables, problem_id))
+    texts = tuple((entry, tables.texts[entry.digest].source) for entry in front_of(tables, problem_id))
     return PlanState(problems.load(tables, problem_id), texts)
 
 

@@ -15,7 +15,7 @@ from itertools import islice, starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, plan_requests, plan_runs, problems, runs
+from rbfoundry.catalog import history, jobs, plan_requests, plan_runs, problems, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
@@ -243,7 +243,6 @@ class Requests:
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables = self._tables
-        record = replace(record, closed_in=(tables.meta.version + 1) * record.has_history)
         if record.origins:
             record = plan_requests.answered(tables, record)
             save_ended(tables, record := replace(record, state=state, finished=tables.now))
@@ -252,6 +251,7 @@ class Requests:
         search = self._search(problem)
         failures = tuple(key for key in search.failures if tables.keys.get(key))
         effort = record.effort + (search.effort - record.searched)
+        record = replace(record, history=history.of_protocols(self._fronts, record) if effort.seconds else ())
         record = self._answered(
             replace(record, effort=effort, searched=search.effort, failures=failures), state
         )

@@ -39,7 +39,7 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         )
 
     in_time = [entry for entry in fronts.front(problem) if question.in_time(entry.steps)]
-    gains = history.of_protocols(fronts, record)
+    gains = record.history if record.closed else history.of_protocols(fronts, record)
     blank = api.Request(
         "", "", question, "queued", 0.0, lower_bound=least, offers=record.offers, history=gains
     )

@@ -449,7 +449,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
     def _predates_offer(self, aim: Aim, cheapest: tuple[int, int] | None) -> bool:
         """Whether it was searched before an engineer offered its best protocol, which is a new start."""
         offered = (one for one in self.entries if one.offered and (one.messages, one.steps) == cheapest)
-        since = (max(0.0, self.record.effort.seconds - one.arrival.seconds) for one in offered)
+        since = (max(0.0, self.record.effort.seconds - one.arrival) for one in offered)
         return any(aim.seconds > seconds + timing.PULSE for seconds in since)
 
     def _mature(self, covered: set[int]) -> None:

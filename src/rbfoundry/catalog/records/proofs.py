@@ -99,13 +99,6 @@ class Text(Record, frozen=True):
     offered: bool = False
 
 
-class Arrival(Record, frozen=True):
-    """When a text entered an index: in which `version` of the catalog, after how many `seconds` of search."""
-
-    version: int = 0
-    seconds: float = 0.0
-
-
 class Indexed(Record, frozen=True):
     """A proven text in a problem's index. It was `grown` if it was made from one for a smaller group.
 
@@ -121,7 +114,8 @@ class Indexed(Record, frozen=True):
     number: int = 0
     savings: tuple[int, ...] | None = None
     offered: bool = False
-    arrival: Arrival = Arrival()
+    arrival: float = 0.0
+    """The seconds for which its problem had been searched by then."""
 
 
 Order = tuple[int, ...]
@@ -136,7 +130,8 @@ class IndexedPlan(Record, frozen=True):
     charges: Charges
     number: int = 0
     lines: int = 0
-    arrival: Arrival = Arrival()
+    arrival: float = 0.0
+    """The seconds for which its problem had been searched by then."""
 
 
 class Bearings(Record, frozen=True):

@@ -2,7 +2,7 @@
 
 from msgspec import field
 
-from rbfoundry.api import MAX_BUDGET, Effort, OfferResult, Outcome, Question, RequestState
+from rbfoundry.api import MAX_BUDGET, Effort, Gain, OfferResult, Outcome, Question, RequestState
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import IndexedPlan, Order
 from rbfoundry.core.problem import ProblemId
@@ -120,8 +120,9 @@ class RequestRecord(Record, frozen=True):
     offers: tuple[OfferResult, ...] = ()
     has_history: bool = False
     """Up to format 5, nothing said when a protocol arrived."""
-    closed_in: int = 0
-    """The version of the catalog at which its history ends."""
+    history: tuple[Gain, ...] = ()
+    fronts: dict[ProblemId, list[IndexedPlan]] = field(default_factory=dict)
+    """These two are fixed as it closes. Only a request on a network has `fronts`."""
 
     @property
     def offers_job(self) -> str | None:
