@@ -298,7 +298,11 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.ShowKey():
             report = standing.report(tables, query.prefix)
             home = tables.plan_homes.get(report.key) if report.problem else None
-            return replace(report, front=plans.shown_front(tables, *home)) if home else report
+            return (
+                replace(report, front=plans.shown_front(tables, plans.front_of(tables, home[0]), home[1]))
+                if home
+                else report
+            )
         case c.ListAlarms():
             return list(islice(tables.alarms.values(reverse=True), max(0, min(query.limit, MAX_LISTED))))
         case c.ListHanded():
