@@ -157,8 +157,8 @@ def a_live_run_whose_drills_were_not_judged(history: h.History) -> None:
 @shows_as(5, "no run had confirmed")
 def an_answer_before_its_live_run(history: h.History) -> None:
     call = first_answer(history, lambda r: r.front and r.id.startswith("planner") and not r.question.first)
-    winner = call.got.answer.winner
-    change_answer(call, protocols=(replace(winner, proofs=(replace(winner.proofs[0], live=None),)),))
+    winner = call.got.front[0]
+    call.got = replace(call.got, front=(replace(winner, proofs=(replace(winner.proofs[0], live=None),)),))
 
 
 @shows_as(6, "not found")

@@ -14,6 +14,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
+from rbfoundry.language.printer import render
 from rbfoundry.language.tariff import charges
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
@@ -176,6 +177,13 @@ def test_no_plan_is_dearer_than_a_covering_protocol_in_any_rotation():
     world.offer(proved(GOOD, Model(8, liars=1)))
     world.search("r", seconds=0)
     assert world.prices("r") == everywhere(min(price(GOOD, LOCAL[at:] + LOCAL[:at]) for at in range(8)))
+
+
+def test_a_protocol_that_is_held_for_several_models_covers_too():
+    world, text = Networked(), render(parse(source("bracha"), Model(8, liars=2)))
+    world.offer(proved(text, Model(8, liars=1)), proved(text, Model(8, crashes=2)))
+    world.search("r", seconds=0, faults=("byzantine:1", "crash:2"))
+    assert world.prices("r") == everywhere(price(text))
 
 
 def test_a_wrong_find_is_never_served_and_bars_no_other():

@@ -124,6 +124,8 @@ def test_quorums_honest_sets_and_covering_models_follow_their_definitions():
     uniform = parse_adversary(FIVE, ["outage:1@site,uniform"])
     covers = [uniform.is_covered_by(Model(5, 0, *rest)) for rest in ((3, True), (3, False), (2, True))]
     assert covers == [True, False, False]
+    either, models = parse_adversary(FIVE, ["byzantine:1", "crash:2"]), (Model(5, 1), Model(5, 0, 2))
+    assert either.is_covered_by(*models) and not any(map(either.is_covered_by, models))
 
 
 @pytest.mark.parametrize("codec", [msgspec.json, msgspec.msgpack])

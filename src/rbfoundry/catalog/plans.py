@@ -11,7 +11,6 @@ from rbfoundry.catalog import fronts, problems
 from rbfoundry.catalog.commands import GetStarts, OfferPlan, PlanState, Starts
 from rbfoundry.catalog.records import IndexedPlan, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
 
@@ -108,8 +107,8 @@ def starts(tables: Tables, query: GetStarts) -> Starts:
         if (some := next(fronts.problems_after(tables, "", after), None)) is None:
             return page
         after = some.family
-        if len(some.faults) == 1 and (problem := proven.sizes(some.family).get(query.n)):
-            model: Model = problem.thresholds[0]
-            texts = (proven.found(entry.digest, (model,)) for entry in proven.indexed(problem))
-            page.protocols.extend((text.source, model) for text in texts if text)
+        if problem := proven.sizes(some.family).get(query.n):
+            models = problem.thresholds
+            texts = (proven.found(entry.digest, models) for entry in proven.indexed(problem))
+            page.protocols.extend((text.source, models) for text in texts if text)
     return Starts(page.plans, page.protocols, after)

@@ -115,12 +115,16 @@ class Adversary(NamedTuple):
         """Whether in every placement one of them does not lie."""
         return all(members & ~liars for liars in self.liar_sets)
 
-    def is_covered_by(self, model: Model) -> bool:
-        """Whether a protocol that is verified under that threshold model is verified here, in any ranks."""
-        return model.n == self.n and all(
-            liars.bit_count() <= model.liars
-            and crashers.bit_count() <= model.crashes
-            and uniform <= model.uniform
+    def is_covered_by(self, *models: Model) -> bool:
+        """Whether a protocol that is verified under all those models is verified here, in any ranks."""
+        return all(
+            any(
+                model.n == self.n
+                and liars.bit_count() <= model.liars
+                and crashers.bit_count() <= model.crashes
+                and uniform <= model.uniform
+                for model in models
+            )
             for liars, crashers, uniform in self.placements
         )
 

@@ -75,9 +75,9 @@ def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[str, Order, 
                 alike = problem.from_origin(names[0]).identity
                 if alike.digest == problem.digest:
                     yield source, tuple(map(alike.ranks.index, names)), key
-        for source, model in page.protocols:
-            if problem.adversary.is_covered_by(model):
-                without_f = render(parse(source, model))
+        for source, models in page.protocols:
+            if problem.adversary.is_covered_by(*models):
+                without_f = render(parse(source, models[0]))
                 yield from ((without_f, order, None) for order in job.rotations)
 
 

@@ -58,7 +58,7 @@ class Starts(Record, frozen=True):
     """Proven texts: plans, each with its key and bearings, and protocols, each with its model."""
 
     plans: list[tuple[str, str, Bearings]]
-    protocols: list[tuple[str, Model]]
+    protocols: list[tuple[str, tuple[Model, ...]]]
     next: str | None
 
 
