@@ -211,6 +211,17 @@ def test_a_lying_origin_and_one_other_node_may_not_separate_the_rest():
     assert impossible_plans([Problem.on_network(text, ["crash:1"])]) is None
 
 
+def test_an_outage_does_not_separate_a_node_that_it_takes_too():
+    text = """lan = { price = 1, delay = 1 }
+        links = [{ between = ["a", "b"], price = 9, delay = 9 }, { between = ["a", "b4"], absent = true }]
+        [sites]
+        a = ["a1", "a2", "a3", "a4"]
+        b = ["b1", "b2", "b3", "b4"]"""
+    problem = Problem.on_network(text, ["byzantine:1", "outage:1@site"])
+    assert impossible_plans(problem.origins()) is None
+    assert impossible_plans([problem.ranked(["a1", *problem.ranks[:0:-1]])]) is None
+
+
 def test_only_the_origins_that_are_asked_for_count():
     origins = problem_of("triangle-9").origins()
     assert impossible_plans(origins[::-1], budget=200).origin == "b3"

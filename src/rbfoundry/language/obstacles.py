@@ -79,6 +79,7 @@ class Obstacles:
         self.honest = self._faulty & ~holding(0, n)
         self._uniform = [placement for placement in adversary.placements if placement.uniform]
         self._deceits: dict[tuple[int, int], _Deceit] = {}
+        self._origins_deceits: dict[int, _Deceit] = {}
         self._unusable: dict[int, int] = {}
 
     @cached_property
@@ -120,14 +121,17 @@ class Obstacles:
         return None
 
     def split(self, neighbours: Sequence[int]) -> Split | None:
-        n, deceit = self.n, self._origins_deceit
+        n, loose = self.n, self._origins_deceit(0)  # It rules out most pairs, and all of them share it.
         for one in range(1, n):
             strangers = [other for other in range(one + 1, n) if not neighbours[one] >> other & 1]
-            if strangers and (sparing := deceit.both & ~holding(one, n)):
+            if strangers and (sparing := loose.both & ~holding(one, n)):
                 reaching = self._reaching(neighbours, one)
                 for other in strangers:
                     if cuts := sparing & ~holding(other, n) & ~reaching[other]:
-                        return Split(1 << one, 1 << other, *self._divided(cheapest(cuts, [1] * n)[1], deceit))
+                        deceit = self._origins_deceit(1 << one | 1 << other)
+                        if cuts := cuts & deceit.both:
+                            nodes = cheapest(cuts, [1] * n)[1]
+                            return Split(1 << one, 1 << other, *self._divided(nodes, deceit))
         return None
 
     def enough_writers(self, group: int) -> Family:
@@ -144,10 +148,15 @@ class Obstacles:
             allowed &= ~self._deceit(rank, 0).both
         return allowed
 
-    @cached_property
-    def _origins_deceit(self) -> _Deceit:
-        silent, lying = subsets(self.honest, self.n), self._lying & holding(0, self.n)
-        return _Deceit(silent, lying, unions(silent, lying, self.n))
+    def _origins_deceit(self, spared: int) -> _Deceit:
+        """The origin is among the liars. An outage that takes one of the `spared` nodes silences nobody."""
+        if spared not in self._origins_deceits:
+            n, honest, lying = self.n, self.honest, self._lying & holding(0, self.n)
+            for rank in ranks(spared):
+                honest &= ~holding(rank, n)
+            silent = subsets(honest, n)
+            self._origins_deceits[spared] = _Deceit(silent, lying, unions(silent, lying, n))
+        return self._origins_deceits[spared]
 
     def _deceits_of(self, group: int) -> list[_Deceit]:
         if group not in self._unusable:
