@@ -303,6 +303,7 @@ PLANTS = [
         "sweep-relay-obeys-the-lock", CIRCUIT, "if (rule->action == SEND) circuit->sends", "circuit->sends"
     ),
     Plant("sweep-relay-takes-the-lock", SWEEP, "lock & circuit->sends", "lock"),
+    Plant("sweep-helps-only-sixteen-counters", CIRCUIT, "unsigned __int128 Extra", "uint64_t Extra"),
     Plant(
         "sweep-help-is-obliged",
         SWEEP,
