@@ -56,8 +56,8 @@ class Networked(World):
         self.proofs, self.build, self.endless = 0, None, set()
         super().__init__(workers, quick=(PlanJob, PlansLiveJob, PriceJob, ReproveJob))
 
-    def search(self, name, network=PAIR, engineer="ada", **fields):
-        self.do(submission(name, engineer, api.Question(faults=FAULTS, network=network, **fields)))
+    def search(self, name, network=PAIR, engineer="ada", faults=FAULTS, **fields):
+        self.do(submission(name, engineer, api.Question(faults=faults, network=network, **fields)))
         self.run(0)
 
     def find_plan(self, text, ranks=LOCAL, network=PAIR, checked=True):
