@@ -72,3 +72,4 @@ A coordinator needs 0.3 s for each request's bounds, and the command submits one
 - Only liars and single members were suspects. With a site that was slow but connected, under `crash:1@site`, a pair tried that site's two relays in turn for ever. Every set that may fail together is now a suspect.
 - The first cure tried the newest network first, so a pair with a link in the running epoch could end up voting through a relay. It also kept one list of failed routes, so a route over links that did not exist yet
   cleared the true suspects, and a working route was never tried. The running network is now first, and each certificate has its own list.
+- Routes that were tried while the peer itself was down counted as failed, so a pair that met by the long way round kept it for ten minutes. Those routes now get a second try once the pair has met.

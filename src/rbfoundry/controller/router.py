@@ -41,6 +41,7 @@ class Router:
         self._new_channel, self._address_of = new_channel, address_of
         # When each route failed, by the certificate that it was chosen from. Another's links may not exist.
         self._failed: defaultdict[bytes, dict[tuple[int, Relays], float]] = defaultdict(dict)
+        self._unanswered: defaultdict[bytes, set[tuple[int, Relays]]] = defaultdict(set)  # with the peer away
         self._chosen_from: dict[bytes, Certificate] = {}  # for `routes`
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
 
@@ -59,7 +60,7 @@ class Router:
                 self._note_failure(key, certificate, route)
             else:
                 tried.add(route)
-                await self._try(key, certificate, route)
+                await self._try(key, certificate, route, was_away=True)
 
     async def keep(self, key: bytes) -> None:
         """Returns once the peer's present connection has ended, or has been replaced."""
@@ -101,6 +102,8 @@ class Router:
 
         While a change is under way, a route that works is left only for a link of the running epoch.
         """
+        for each in self._unanswered.pop(key, ()):  # the peer itself may have been down
+            self._failed[key].pop(each, None)
         if all(at < now - self._limits.timing.reroute for at in self._failed[key].values()):
             self._failed[key].clear()
         if not (certificates := self._certificates(key)):
@@ -156,11 +159,14 @@ class Router:
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 
-    async def _try(self, key: bytes, certificate: Certificate, route: Relays) -> None:
+    async def _try(self, key: bytes, certificate: Certificate, route: Relays, was_away: bool = False) -> None:
         if await self._dial(key, route):
             self._chosen_from[key] = certificate
-        else:
-            self._note_failure(key, certificate, route)
+            self._unanswered[key].discard((certificate.number, route))
+            return
+        self._note_failure(key, certificate, route)
+        if was_away:
+            self._unanswered[key].add((certificate.number, route))
 
     async def _dial(self, key: bytes, route: Relays) -> bool:
         path, loop, peers = (*route, key), asyncio.get_running_loop(), self._machine.peers

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import random
+import time
 from itertools import combinations
 from types import SimpleNamespace
 
@@ -200,3 +201,24 @@ async def test_a_route_is_kept_while_the_neighbours_lag_too(tmp_path, monkeypatc
         )
         await until(lambda: len(looks) > 3)
         assert channel.is_open
+
+
+async def test_a_route_is_not_blamed_for_a_peer_that_was_down():
+    (problem, plans), operator, tried = square(), Operator(), []
+    certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
+    machine = SimpleNamespace(peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=(1, 0))
+    own, far = operator.keys("a"), operator.keys("c").public
+    router = Router(machine, own, Limits(), dict.fromkeys({*certificate.keys} - {far}), None, None)
+
+    async def dial(key, route):
+        tried.append(operator.chain.name_of(*route))
+        if works := len(tried) == 2:
+            router.routes[key] = route
+        return works
+
+    router._dial = dial
+    for _ in range(2):
+        await router.connect(far)
+    for _ in range(2):
+        await router._economize(far, time.monotonic())
+    assert tried == ["b", "d", "b"]  # and b is then avoided, since it failed while c was there
