@@ -112,6 +112,7 @@ class Channel(asyncio.Protocol):
         self.is_open = False
         self.pause_seconds = 0.0  # the owner may ask for a pause after the present frame
         self.heard_at = time.monotonic()
+        self.made_at = self.opened_at = time.monotonic()
         self.greeted = asyncio.Event()  # it has opened, or never will
         self.closed = asyncio.Event()
         self.transport: asyncio.Transport | None = None
@@ -292,7 +293,7 @@ class Channel(asyncio.Protocol):
         if data != _WELCOME:
             return self._refuse("it does not accept this member's key")
         self._take, self._longest = self._take_frame, self._max_frame
-        self.is_open = True
+        self.is_open, self.opened_at = True, time.monotonic()
         self.greeted.set()
         self._owner.on_open(self)
 

@@ -25,6 +25,7 @@ from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
 from rbfoundry.system.gate import Entrant, Gate
 
+_RACE_SECONDS = 1.0
 _FIRST_RETRY_SECONDS = 0.005
 _MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
 _UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
@@ -189,8 +190,12 @@ class Links(Owner):
             return
         channel.pause_seconds = self._charge(key, _CONNECTION_SECONDS)
         if (old := self.channels.get(key)) is not None:
-            # If both have dialled, both keep the one that the lower key made.
-            if old.was_dialled != channel.was_dialled and old.was_dialled == (self.keys.public < key):
+            # If both dial at once, both keep the one that the lower key made. A peer that dials later has
+            # lost the old one, though a slow relay may not have said so yet.
+            is_race = (
+                old.was_dialled != channel.was_dialled and channel.made_at < old.opened_at + _RACE_SECONDS
+            )
+            if is_race and old.was_dialled == (self.keys.public < key):
                 channel.close()
                 return
             old.close()

@@ -21,6 +21,7 @@ from rbfoundry.core.protocol import mask
 from rbfoundry.system import names
 
 Relays = tuple[bytes, ...]  # their keys, in order
+_TRIES = 4  # connections that are given up before each gets longer
 
 
 class Router:
@@ -42,6 +43,7 @@ class Router:
         # When each route failed, by the certificate that it was chosen from. Another's links may not exist.
         self._failed: defaultdict[bytes, dict[tuple[int, Relays], float]] = defaultdict(dict)
         self._unanswered: defaultdict[bytes, set[tuple[int, Relays]]] = defaultdict(set)  # with the peer away
+        self._slowed: set[bytes] = set()  # a failure took long to notice, so another would too
         self._chosen_from: dict[bytes, Certificate] = {}  # for `routes`
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
 
@@ -53,7 +55,7 @@ class Router:
         for certificate in certificates:
             if key in self._channels:
                 return
-            if (route := self._choose(certificate, key)) is None:
+            if (route := self._choose(certificate, key, wary=True)) is None:
                 failed = self._failed[key].items()
                 self._failed[key] = {each: at for each, at in failed if each[0] != certificate.number}
             elif route in tried:
@@ -74,13 +76,14 @@ class Router:
             now = time.monotonic()
             if not self._is_held_up(key, channel):
                 up_at, self._given_up[key] = now, 0
-            elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key]):
+            elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key] // _TRIES):
                 self._given_up[key] += 1
                 channel.close()
             if channel.was_dialled and channel.is_open:
                 await self._economize(key, now)
         if channel.was_dialled and key not in self._channels and (route := self.routes.get(key)):
             self._note_failure(key, self._chosen_from[key], route)
+            self._note_delay(key, up_at)
 
     def _is_held_up(self, key: bytes, channel: Channel) -> bool:
         """A relay that lets only a trickle through is not silent, but the peer then seems to lag.
@@ -102,14 +105,16 @@ class Router:
 
         While a change is under way, a route that works is left only for a link of the running epoch.
         """
-        for each in self._unanswered.pop(key, ()):  # the peer itself may have been down
-            self._failed[key].pop(each, None)
+        for each in self._unanswered.pop(key, ()):
+            if key not in self._slowed:  # the peer itself may have been down
+                self._failed[key].pop(each, None)
         if all(at < now - self._limits.timing.reroute for at in self._failed[key].values()):
             self._failed[key].clear()
+            self._slowed.discard(key)
         if not (certificates := self._certificates(key)):
             return
         certificate, present = certificates[0], self.routes.get(key, ())
-        if (best := self._choose(certificate, key)) is None or best == present:
+        if (best := self._choose(certificate, key, key in self._slowed)) is None or best == present:
             return
         if best and len(certificates) > 1:
             return
@@ -140,7 +145,7 @@ class Router:
             return self._machine.chain.latest.layout is None
         return any(self._links(certificate, key) for certificate in certificates)
 
-    def _choose(self, certificate: Certificate, key: bytes) -> Relays | None:
+    def _choose(self, certificate: Certificate, key: bytes, wary: bool = False) -> Relays | None:
         """Only a member that can itself be reached is tried as a relay."""
         if self._links(certificate, key):
             return ()
@@ -156,15 +161,18 @@ class Router:
                 for number, route in self._failed[key]
                 if number == certificate.number
             ],
+            wary,
         )
         return None if route is None else tuple(certificate.keys[relay] for relay in route)
 
     async def _try(self, key: bytes, certificate: Certificate, route: Relays, was_away: bool = False) -> None:
+        began = time.monotonic()
         if await self._dial(key, route):
             self._chosen_from[key] = certificate
             self._unanswered[key].discard((certificate.number, route))
             return
         self._note_failure(key, certificate, route)
+        self._note_delay(key, began)
         if was_away:
             self._unanswered[key].add((certificate.number, route))
 
@@ -173,9 +181,13 @@ class Router:
         if not {key, path[0]} <= peers.keys():  # the epoch has changed during an earlier attempt
             return False
         name, (host, port) = peers[key].name, split_address(self._address_of(peers[path[0]]))
+        before = self._channels.get(key)
 
         async def attempt(place: str) -> Channel:
             connection = await reach(place, port, self._keys, path)
+            if self._channels.get(key) not in (None, before):
+                connection.close()
+                raise ConnectionAbortedError("the peer has connected by a quicker way")
             return (await loop.create_connection(lambda: self._new_channel(name, key), sock=connection))[1]
 
         with suppress(OSError, UnicodeError):
@@ -190,6 +202,10 @@ class Router:
     def _note_failure(self, key: bytes, certificate: Certificate, route: Relays) -> None:
         if route:
             self._failed[key][certificate.number, route] = time.monotonic()
+
+    def _note_delay(self, key: bytes, since: float) -> None:
+        if time.monotonic() - since >= self._limits.silence_seconds / 2:
+            self._slowed.add(key)
 
     def _onward(self, caller: bytes, hop: bytes, end: bytes) -> str | None:
         peers = self._machine.peers

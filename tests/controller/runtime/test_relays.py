@@ -6,6 +6,7 @@ import random
 import time
 from itertools import combinations
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -222,3 +223,44 @@ async def test_a_route_is_not_blamed_for_a_peer_that_was_down():
     for _ in range(2):
         await router._economize(far, time.monotonic())
     assert tried == ["b", "d", "b"]  # and b is then avoided, since it failed while c was there
+
+
+async def test_the_second_attempt_avoids_the_whole_site_of_a_relay_that_has_failed():
+    problem, operator, tried = problem_of("ring-15"), Operator(), []
+    keys = operator.certify(
+        problem.ranks, problem.faults, proven_bundle("ring-15"), network=problem.network
+    ).keys
+    machine = SimpleNamespace(peers=dict.fromkeys(keys), chain=operator.chain, epoch=(1, 0))
+    own, far = operator.keys("a1"), operator.keys("c1").public
+    router = Router(machine, own, Limits(silence_seconds=1e-9), dict.fromkeys({*keys} - {far}), None, None)
+
+    async def dial(key, route):
+        tried.append("".join(operator.chain.name_of(relay)[0] for relay in route))
+        router.routes[key] = route
+        return "b" not in tried[-1]
+
+    router._dial = dial
+    for _ in range(2):
+        await router.connect(far)
+    await router._economize(far, time.monotonic())  # after a slow failure, it stays away
+    assert tried == ["b", "ed"]
+
+
+@pytest.mark.parametrize("caller", [min, max])
+async def test_a_new_connection_replaces_one_whose_end_a_relay_has_not_passed_on(tmp_path, caller):
+    async with NetworkRig(tmp_path, silence_seconds=1000) as rig:
+        near, far = caller("ac", key=rig.key), caller("ac", key=lambda name: -int.from_bytes(rig.key(name)))
+        ours, theirs = rig.nodes[near].links, rig.nodes[far].links
+        theirs.second_dial_seconds, connect, theirs.router.connect = 0, theirs.router.connect, AsyncMock()
+        ours.drop(far)
+        await until(lambda: (one := ours.channels.get(rig.key(far))) and one.is_open and one.was_dialled)
+        await rig.settle()
+        stale = ours.channels[rig.key(far)]
+        stale.opened_at = time.monotonic() - 60
+        ours.router._economize, theirs.router.connect = AsyncMock(), connect
+        for name in "bd":
+            for arrival in rig.nodes[name].links.router.relay.open[rig.key(near), rig.key(far)]:
+                arrival.other.other = None  # so that it says nothing when the far end hangs up
+                arrival.data_received = lambda _: None
+        theirs.drop(near)
+        await until(lambda: ours.channels.get(rig.key(far), stale) is not stale)
