@@ -4,6 +4,7 @@ docs/bounds.md proves each under the name that it has here. The origin is rank 0
 the origin is correct in it. Any of a placement's liars alone make a placement, but its crashers may not.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from typing import NamedTuple
@@ -76,6 +77,7 @@ class Obstacles:
         self.everyone = (1 << n) - 1
         self._faulty = family_of((placement.faulty for placement in adversary.placements), n)
         self._lying = family_of((placement.liars for placement in adversary.placements), n)
+        self._sparing = [holding(rank, n) >> (1 << rank) for rank in range(n)]  # the sets without each node
         self.honest = self._faulty & ~holding(0, n)
         self._uniform = [placement for placement in adversary.placements if placement.uniform]
         self._deceits: dict[tuple[int, int], _Deceit] = {}
@@ -176,13 +178,14 @@ class Obstacles:
 
     def _reaching(self, neighbours: Sequence[int], start: int) -> list[Family]:
         """For each node, the sets of nodes that some path to it from the rank `start` avoids."""
-        reaching = [0] * self.n
-        reaching[start], waiting = complements(holding(start, self.n), self.n), [start]
-        for rank in waiting:
-            for other in ranks(neighbours[rank]):
-                if (grown := reaching[other] | reaching[rank] & ~holding(other, self.n)) != reaching[other]:
+        reaching, sparing = [0] * self.n, self._sparing
+        reaching[start], waiting = sparing[start], deque([start])
+        while waiting:
+            for other in ranks(neighbours[rank := waiting.popleft()]):
+                if (grown := reaching[other] | reaching[rank] & sparing[other]) != reaching[other]:
                     reaching[other] = grown
-                    waiting.append(other)
+                    if other not in waiting:
+                        waiting.append(other)
         return reaching
 
     def _divided(self, nodes: int, deceit: _Deceit) -> tuple[int, int]:
