@@ -228,8 +228,10 @@ def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
     world.find_plan(GOOD, SPREAD, network)
     world.quick = (PriceJob, PlansLiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
+    latest = world.now + timing.PLAN_STRETCH
     while world.sizes():
         world.run(TICK)
+        assert world.now <= latest
     world.run(3)
     assert world.prices("r") == {"a1": price(GOOD, SPREAD, network)}
 
