@@ -481,7 +481,7 @@ def test_an_empty_history_tests_nothing(tmp_path: Path) -> None:
     ("content", "complaint"),
     [
         (b"", "line 1: expected the start"),
-        (b'{"type":"Began","format":2,"seed":0}\n', "in format 3"),
+        (b'{"type":"Began","format":2,"seed":0}\n', "in format 4"),
         (b'{"type":"Began","format":3,"seed":0}\n\xff{', "line 2: expected a history's event"),
     ],
 )

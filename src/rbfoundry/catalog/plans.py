@@ -11,7 +11,6 @@ from rbfoundry.catalog import fronts, problems
 from rbfoundry.catalog.commands import GetStarts, OfferPlan, PlanState, Starts
 from rbfoundry.catalog.records import IndexedPlan, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.core.model import Model
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
 
@@ -74,7 +73,7 @@ def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:
     return any(all((a or 0) <= (b or 0) for a, b in zip(one, charges, strict=True)) for one in others)
 
 
-def _front(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
+def front_of(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     front: list[IndexedPlan] = []
     for entry in standing(tables, problem_id):
         if not is_beaten(entry.charges, (other.charges for other in front)):
@@ -82,18 +81,19 @@ def _front(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     return front
 
 
-def shown_front(tables: Tables, problem_id: ProblemId, *origins: str) -> api.PlanFront:
+def shown_front(tables: Tables, entries: list[IndexedPlan], *origins: str) -> api.PlanFront:
     points = (
         api.PlanPoint(
             tables.texts[entry.digest].proofs[0].key, *rank(entry.charges), entry.charges.most_sends
         )
-        for entry in _front(tables, problem_id)
+        for entry in entries
+        if proof_of(tables, entry.digest)
     )
     return api.PlanFront(origins, tuple(points))
 
 
 def state(tables: Tables, problem_id: ProblemId) -> PlanState:
-    texts = tuple((entry, tables.texts[entry.digest].source) for entry in _front(tables, problem_id))
+    texts = tuple((entry, tables.texts[entry.digest].source) for entry in front_of(tables, problem_id))
     return PlanState(problems.load(tables, problem_id), texts)
 
 
@@ -107,8 +107,8 @@ def starts(tables: Tables, query: GetStarts) -> Starts:
         if (some := next(fronts.problems_after(tables, "", after), None)) is None:
             return page
         after = some.family
-        if len(some.faults) == 1 and (problem := proven.sizes(some.family).get(query.n)):
-            model: Model = problem.thresholds[0]
-            texts = (proven.found(entry.digest, (model,)) for entry in proven.indexed(problem))
-            page.protocols.extend((text.source, model) for text in texts if text)
+        if problem := proven.sizes(some.family).get(query.n):
+            models = problem.thresholds
+            texts = (proven.found(entry.digest, models) for entry in proven.indexed(problem))
+            page.protocols.extend((text.source, models) for text in texts if text)
     return Starts(page.plans, page.protocols, after)
