@@ -256,6 +256,7 @@ def test_an_installed_plan_is_kept_unless_another_is_5_percent_cheaper(line, is_
     assert cheap < old and world.prices("r") == {"a1": old if is_kept else cheap, "a2": cheap, "a3": cheap}
     assert [plan.origin for plan in request.plans if plan.kept] == ["a1"] * is_kept
     assert "from a2 cannot be kept" in request.warnings[0]
+    assert ["from a3 has no proof" in warning for warning in request.warnings] == [False, True]
 
 
 def test_a_new_coordinator_goes_on_with_the_saved_plans_and_effort():

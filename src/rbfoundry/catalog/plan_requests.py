@@ -51,7 +51,13 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
     if origins := record.origins:
         gains = history.of_plans(tables, record, origins) if record.effort.seconds else ()
         held = {name: plans.front_of(tables, name) for name in origins.by_problem()}
-        record = replace(record, history=gains, fronts=held)
+        unproven = (
+            f"The installed plan from {one.name} has no proof under these faults, and may be unsafe."
+            for one in origins.each
+            if one.installed and not plans.proof_of(tables, one.installed[0])
+        )
+        origins = replace(origins, warnings=(*origins.warnings, *unproven))
+        record = replace(record, origins=origins, history=gains, fronts=held)
     return record
 
 
