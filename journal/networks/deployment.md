@@ -75,4 +75,4 @@ A coordinator needs 0.3 s for each request's bounds, and the command submits one
 - Routes that were tried while the peer itself was down counted as failed, so a pair that met by the long way round kept it for ten minutes. Those routes now get a second try once the pair has met.
 - Getting round a slow site still took over 70 s, for three reasons. The cheapest unsuspected route led through the same site's next relay, so a pair without a connection now takes the route whose relays are in the fewest suspect sets.
   The patience grew with each route, and now grows with every fourth. And an end that had not heard of the old connection's close refused the new one, as if both had dialled at once, so the good route was blamed.
-  With all three cured, a ring of ten was level after 23 s instead of 79 s, and a ring of fifteen after 49 s. Each figure is one run on a loaded machine, and the cures were not timed apart.
+  With all three cured, a ring of ten was level after 23 s instead of 79 s, and a ring of fifteen after 49 s. Each figure is one run on a loaded machine, and the cures were not timed apart. Other seeds took 63 s and 46 s.
