@@ -25,14 +25,6 @@ DESIGNS = {
     "prove-all": [("coordinator/candidates.py", "owed=carried)", "owed=True)")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
     "moving-front": [("coordinator/family.py", "any(other.needs.closing for", "any(False for")],
-    # Gains at other sizes are carried only when a request arrives, and when its search ends.
-    "lazy-carry": [
-        (
-            "coordinator/search.py",
-            "needs.carry |= bool(carries)",
-            "needs.carry |= bool(carries) and (not (winner and waiter.searched) or left <= 0.5)",
-        )
-    ],
     # A winner is run only when its search has ended, or early however many problems there are.
     "late-live": [("coordinator/threshold_search.py", "left <= roomy * timing.HEAD_START", "left <= 0")],
     "always-early": [("coordinator/searches.py", "ROOMY_WORKERS = 8", "ROOMY_WORKERS = 0")],

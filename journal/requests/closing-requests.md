@@ -74,7 +74,7 @@ run had become three times as fast (`benchmarks/alternatives/scheduling.py`, two
 | With all the rules | 4.14 s | 4.26 s | |
 | Early live runs however crowded (`always-early`) | 5.13 s | 5.08 s | The rule stays. Some of the loss is the longer stretch, which the same switch allows |
 | Live runs on every worker, not on half | 3.93 s | 3.81 s | The rule was deleted |
-| Every gain carried at once, not at a search's start and end (`lazy-carry` is the loser) | 3.58 s | 3.98 s | The rule was deleted |
+| Every gain carried at once, not at a search's start and end (`lazy-carry` is the loser, last kept in a491700c) | 3.58 s | 3.98 s | The rule was deleted |
 | Every find proved at once (`prove-all`) | 4.33 s | 3.84 s | No difference on 32 workers. It stays for clusters of hundreds, and for the ledger's size |
 | Finds proved while a request closes (`moving-front`) | 4.33 s | 3.72 s | No difference here. It stays, because it is what bounds the number of runs |
 

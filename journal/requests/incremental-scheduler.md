@@ -66,7 +66,8 @@ and at most 51, proofs 4.8 s and the live run about 1 s. Workers had work 99% of
 
 With 6 s of search from 12 nodes up, `benchmarks.network_fleet` answered 100 groups on 8 workers in 316 s, with at most 576 MiB for a worker and its children. But on 32 idle cores,
 lone requests of 15 and 16 nodes took 9.6 to 11.7 s with the cluster's start, while `triangle-9` ended after 5.3 s, and up to 4.7% dear. In two runs on the loaded machine, 2 to 3 s passed
-before the request was saved, the last finds and proofs took 0.5 s, and the live run 1.7 s. The search now lasts 4.25 s from 9 nodes up. What that does to prices was not measured.
+before the request was saved, the last finds and proofs took 0.5 s, and the live run 1.7 s. With a search of 4.25 s from 9 nodes up, those requests took 6.4 to 8.6 s in two quiet runs, and `ring-15` was 11 and 19% dear.
+In a third run, on a contended host, they took 8.6 to 13.8 s and `ring-15` was 193% dear. Preparing a request has since become quicker, so the search now lasts 5.25 s.
 
 An origin with no plan used to be given up after 20 CPU-seconds in a backlog, and after 768 alone on 32 workers. It now gets up to 240 in either case, behind the searches that have had less.
 

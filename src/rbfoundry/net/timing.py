@@ -71,7 +71,7 @@ SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_STRETCH, PLAN_CPU, STALLED_CPU, PLAN_NODES = 4.25, 48.0, 60.0, 9
+PLAN_STRETCH, PLAN_CPU, STALLED_CPU, PLAN_NODES = 5.25, 48.0, 60.0, 9
 """How long a request on a network is searched, the CPU time that its origins usually share under a backlog,
 and the least after which one origin's search may end early. With fewer nodes, all go by their square."""
 PLAN_GRACE = 60.0
