@@ -63,6 +63,7 @@ ONCE_FAILED = {
     "a stretch of a gap stayed a head": 2175480,
     "a liar's many small pieces passed for a livelock": 2463229,
     "a closed batch was put off again and again, and never reported": 30013526,
+    "a source a little below the least rate was asked again for ever": 40091759,
 }
 
 

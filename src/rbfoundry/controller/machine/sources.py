@@ -235,7 +235,8 @@ class Sources:
         for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
             search.got += size
             search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
-            if search.got >= context.limits.progress_bytes * context.timing.stall:
+            keeps_pace = search.until >= context.now + context.timing.stall
+            if keeps_pace and search.got >= context.limits.progress_bytes * context.timing.stall:
                 search.second_round = False
         if not bodies or (batch.offset + len(batch.data) == batch.length and self._is_stored(lane, ref)):
             for search in mine:
