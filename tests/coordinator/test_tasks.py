@@ -116,6 +116,21 @@ def test_one_cancel_ends_the_resizing_to_all_other_sizes():
     assert world.costs("larger")
 
 
+def test_work_for_the_atlas_is_listed_while_it_waits_for_a_worker():
+    world = asked(seconds=1)
+    world.find(FAIR)
+    world.run(1)
+    world.quick = (LiveJob, ResizeJob)
+    world.run(2 * timing.CALM)
+    (name,) = (task.id for task in overview(world).tasks if "proving" in task.workers)
+    world.silent.update(world.stamps)
+    world.run(timing.OVERDUE)
+    assert {task.id: task.workers for task in overview(world).tasks}[name] == {}
+    cancel(world, name, BOB)
+    world.run(timing.OVERDUE)
+    assert name not in [task.id for task in overview(world).tasks]
+
+
 def test_work_that_a_request_waits_for_is_listed_and_cancelled_as_that_request():
     world = with_a_find_left_out()
     name = task_for(world, "proving").id

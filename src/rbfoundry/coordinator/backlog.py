@@ -157,6 +157,9 @@ class Backlog:
     def sources(self, job_id: str) -> list[str]:
         return list(self._wants.get(job_id, ()))
 
+    def has_wants(self, source: str) -> bool:
+        return any(source in self._wants.get(job_id, ()) for job_id in self._wanted_by.get(source, ()))
+
     def auditor(self, audit_id: str) -> str | None:
         return self._audits[audit_id].audit.engineer if audit_id in self._audits else None
 

@@ -1,6 +1,7 @@
 """Groups all that the workers do into tasks, each with an id that `cancel` takes. Pure.
 
-The list is made from the workers' orders and not from the queue, so no work can be missing from it.
+The list is made from the workers' orders, so no work can be missing from it. Work for the atlas is also
+listed while it waits, since cancelling one such task would otherwise only bring up the next.
 """
 
 from collections import defaultdict
@@ -89,6 +90,8 @@ class Tasks:
             for search in family.searches.values():
                 if search.id in self._searches.active or not search.is_optimal:
                     self.subjects[r.task_id(search.subject)] = search.subject
+                if not search.waiters and self._backlog.has_wants(search.id):
+                    self._of_problem(search.id)
             yield
 
     def listed(self) -> Steps[tuple[api.Task, ...]]:

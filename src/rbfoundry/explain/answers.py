@@ -195,7 +195,7 @@ def unproven_in_words(request: Request) -> str | None:
 
 
 def workers_in_words(task: Task) -> str:
-    return ", ".join(f"{count:,} {activity}" for activity, count in task.workers.items())
+    return ", ".join(f"{count:,} {activity}" for activity, count in task.workers.items()) or "waiting"
 
 
 def live_result(found: Found) -> str:
