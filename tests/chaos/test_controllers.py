@@ -68,14 +68,16 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])
     warned = [h.NodeOutput(last.node, missed), h.NodeOutput(last.node, silent | {"faults_left": 1})]
     assert "after it had missed" in judged(8, [*events, *warned])
-    whole = {one.node for one in got} - {one.node for one in outputs if one.printed["event"] == "missed"}
-    lie = next(one for one in got if one.node in whole and one.printed["text"].startswith("breaker"))
-    only_here = lie.printed | {"id": "new", "text": f"{lie.printed['text']}?", "version": "z"}
-    assert "lacks 1 of the liars'" in judged(9, [*events, h.NodeOutput(lie.node, only_here)])
+    lie = next(one for one in got if one.printed["text"].startswith("breaker"))
+    only_here = lie.printed | {"id": "!new", "text": f"{lie.printed['text']}?", "version": "z"}
+    # After a closing, a liar can make every member report its lane as missed, which would excuse one line.
+    unexcused = [e for e in events if not (isinstance(e, h.NodeOutput) and e.printed["event"] == "missed")]
+    split = [*unexcused, h.NodeOutput(lie.node, only_here)]
+    assert "of the liars' broadcasts, such as !new" in judged(9, split)
     assert "two payloads" in judged(9, [*events, h.NodeOutput(lie.node, lie.printed | {"text": "other"})])
     assert "or versions" in judged(9, [*events, h.NodeOutput(lie.node, lie.printed | {"version": "z"})])
     assert "again" in judged(9, [*events, lie])
-    assert "ends as" in judged(10, [*events, h.NodeOutput(lie.node, only_here)])
+    assert f"{lie.node!r}: {only_here['text'].partition('=')[2]!r}" in judged(10, split)
     assert judge(h.History(events[:-1])).outcome == "untested"
     early = next(one for one in deliveries if one.node == "node-4")  # which is removed
     gap = [event for event in events if getattr(event, "node", "") != early.node or not has(event, early)]
