@@ -55,3 +55,13 @@ at places that a peer has skipped, so two liars could then cause a false `missed
 **An abandoned certificate.** A connection began with only the number of each end's newest certificate. A member with a rival of that number therefore took its peers' proof of the epoch for false, and called them liars.
 Each end now first sends the newest certificate whose number both have, unless it is the first. A rival bears the operator's signature, so a liar that shows one silences only itself. Letting the member drop its own for the one that a
 quorum runs would save its folder, but it may already have signed `Ready` for it, or numbered new keys by it.
+
+## Three runs of 100,000 fresh seeds
+
+| First seed | Commit | The one failure |
+|---|---|---|
+| 30,000,000 | f64ea8cf | 30013526, the unreported closed batch above. Fixed |
+| 40,000,000 | 333f2736 | 40091759: a source a little below the least rate was asked again for ever. Fixed |
+| 50,000,000 | 5c0dc5cd | 50050881: three deliveries in a liar's own lane wait on a gap that it serves 100 bytes at a time, so a member that has restarted stays `recovering`. Open, and not diagnosed further |
+
+The last two are of one kind. A rule for it might be that a start does not wait for a lane in which only its origin serves.

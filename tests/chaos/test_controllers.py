@@ -70,7 +70,7 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert "after it had missed" in judged(8, [*events, *warned])
     lie = next(one for one in got if one.printed["text"].startswith("breaker"))
     only_here = lie.printed | {"id": "!new", "text": f"{lie.printed['text']}?", "version": "z"}
-    # After a closing, a liar can make every member report its lane as missed, which would excuse one line.
+    # A liar that withholds old batches can make every member report a miss, which would excuse one line.
     unexcused = [e for e in events if not (isinstance(e, h.NodeOutput) and e.printed["event"] == "missed")]
     split = [*unexcused, h.NodeOutput(lie.node, only_here)]
     assert "of the liars' broadcasts, such as !new" in judged(9, split)

@@ -97,7 +97,7 @@ class Listener:
             await client.close()
         except Exception as error:
             self._controller.fail(error)
-        del self._clients[client]
+        self._clients.pop(client, None)  # `part` may have taken it
 
 
 class _Client:

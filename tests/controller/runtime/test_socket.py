@@ -13,6 +13,7 @@ import urllib.error
 import urllib.request
 from asyncio import to_thread
 from contextlib import ExitStack, suppress
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -23,7 +24,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from rbfoundry.controller import messages
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
-from rbfoundry.controller.listener import MAX_CLIENTS
+from rbfoundry.controller.listener import MAX_CLIENTS, Listener
 from rbfoundry.controller.messages import Accepted, Confirmed, prefixed
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
@@ -327,3 +328,11 @@ async def test_a_stop_is_clean_while_a_client_has_yet_to_take_its_last_replies(t
             await until(lambda: pair.got)
             node.terminate()
             assert await ended(node) == 0
+
+
+async def test_a_client_may_hang_up_while_the_node_parts_from_it():
+    listener = Listener(Mock(), Mock())
+    client = AsyncMock(serve=listener.part)
+    serving = listener._clients[client] = asyncio.create_task(listener._serve(client))
+    await asyncio.wait([serving])
+    assert serving.exception() is None

@@ -7,6 +7,7 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
+from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -70,6 +71,11 @@ ONCE_FAILED = {
 @pytest.mark.parametrize("fault", ONCE_FAILED)
 def test_a_seed_that_once_failed(fault):
     assert simulate(ONCE_FAILED[fault])["delivery"]
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a liar's trickle holds up a gap in its own lane")
+def test_a_member_ends_its_start_though_a_liar_serves_a_gap_slowly():
+    simulate(50050881)
 
 
 def test_a_seed_tells_the_same_story_again():
