@@ -354,6 +354,17 @@ def test_a_theorem_answers_at_once():
     )
 
 
+def test_an_impossible_request_shows_the_plans_that_the_atlas_held():
+    world = Networked()
+    world.search("r")
+    world.find_plan(GOOD)
+    world.run(LONG)
+    world.search("too little", budget=3)
+    request = world.request("too little")
+    assert request.answer.outcome == "impossible"
+    assert [plan.price for plan in request.fronts[0].plans] == [price(GOOD)]
+
+
 def swapped(problem):
     return problem.ranked(("a1", "b1", "a2", "b2", "a3", "b3", "a4", "b4"))
 

@@ -50,15 +50,20 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
     plan_runs.order(tables, record)
     if origins := record.origins:
         gains = history.of_plans(tables, record, origins) if record.effort.seconds else ()
-        held = {name: plans.front_of(tables, name) for name in origins.by_problem()}
         unproven = (
             f"The installed plan from {one.name} has no proof under these faults, and may be unsafe."
             for one in origins.each
             if one.installed and not plans.proof_of(tables, one.installed[0])
         )
         origins = replace(origins, warnings=(*origins.warnings, *unproven))
-        record = replace(record, origins=origins, history=gains, fronts=held)
-    return record
+        record = replace(record, origins=origins, history=gains)
+    return with_fronts(tables, record)
+
+
+def with_fronts(tables: Tables, record: RequestRecord) -> RequestRecord:
+    """A request that closes keeps what the atlas then holds."""
+    names = record.origins.by_problem() if record.origins else ()
+    return replace(record, fronts={name: plans.front_of(tables, name) for name in names})
 
 
 def _beside(one: api.Effort, other: api.Effort) -> api.Effort:

@@ -123,6 +123,7 @@ class Requests:
             record = replace(
                 record, state="done", finished=tables.now, outcome="impossible", reason=command.impossible
             )
+            record = plan_requests.with_fronts(tables, record)
         elif command.origins:
             self._open(record)
             plan_requests.note_design(tables, record.id, command.origins)
