@@ -359,8 +359,8 @@ def test_an_impossible_request_shows_the_plans_that_the_atlas_held():
     world.search("r")
     world.find_plan(GOOD)
     world.run(LONG)
-    world.search("too little", budget=3)
-    request = world.request("too little")
+    world.search("stingy", budget=3)
+    request = world.request("stingy")
     assert request.answer.outcome == "impossible"
     assert [plan.price for plan in request.fronts[0].plans] == [price(GOOD)]
 
