@@ -77,7 +77,7 @@ def front_of(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     front: list[IndexedPlan] = []
     for entry in standing(tables, problem_id):
         if not is_beaten(entry.charges, (other.charges for other in front)):
-            front.append(entry)
+            front = [*(other for other in front if not is_beaten(other.charges, [entry.charges])), entry]
     return front
 
 

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from rbfoundry import api
+from rbfoundry.system.pools import end_pool
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
 MOST_PROCESSES = 4
@@ -66,6 +67,6 @@ class Computing:
             return await asyncio.wrap_future(pool.submit(compute))
         except (RuntimeError, OSError) as error:
             if pool is not None and pool is self._pool:
-                pool.shutdown(wait=False)
+                end_pool(pool)
                 self._pool = None
             raise api.Unavailable(f"the coordinator could not work on the network: {error}") from error

@@ -21,6 +21,7 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.replica.life import Life
 from rbfoundry.replica.threads import off_the_loop
+from rbfoundry.system.pools import end_pool
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
 BULK_AT_ONCE = 24
@@ -68,7 +69,7 @@ class Intake:
 
     def close(self) -> None:
         if self._pool is not None:
-            self._pool.shutdown(wait=False)
+            end_pool(self._pool)
             self._pool = None
 
     async def _save(self, life: Life, request: wire.Submit, role: Role) -> wire.Answer:
