@@ -34,3 +34,7 @@ Any bound on a sharded proof, in time or in states, leaves out the finds just pa
 ## In 0.6.0
 
 The answer now [names the find](../requests/tasks.md), and its proof can be seen and cancelled. The expected failure became `test_an_answer_names_a_cheaper_find_whose_proof_needs_shards_until_that_is_proved`.
+
+The search over crowds then made slow proofs common. With a loose budget at n=24 under `byzantine:5`, its cheapest finds took 10 to 50 s to prove, and the answer came after 15 to 57 s
+where 0.5.0 took 5. So under default options, a find that the search could not check in 0.25 s is again awaited only for 1 s of computing for each 5% that it would save. The answer names it,
+and it enters the atlas when its proof ends. A request with `--time` still waits for the whole proof. Since one slow proof hid all the dearer finds behind it, spare workers now prove four costs at once.

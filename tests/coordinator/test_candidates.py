@@ -20,6 +20,15 @@ def test_a_carried_text_waits_for_a_cheaper_one_only_if_that_proof_is_limited_to
     assert set(proved(candidates)) == {*large, "carried"}
 
 
+def test_spare_workers_prove_unchecked_finds_of_a_few_costs_at_once():
+    candidates = Candidates()
+    for number, messages in enumerate([390, 390, 393, 397, 404, 415]):
+        candidates.add(Find(f"text {number}", messages, 6, checked=False), [])
+    candidates.owe()
+    assert proved(candidates) == ["text 0"]
+    assert [one.entry.messages for one in candidates.to_prove(roomy=True)] == [390, 393, 397, 404]
+
+
 def test_a_resized_text_that_the_search_had_found_too_is_awaited_as_a_carried_one():
     candidates = Candidates()
     candidates.add(Find("text", 40, 4, checked=True), [])

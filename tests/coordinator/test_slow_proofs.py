@@ -1,7 +1,8 @@
-"""A slow proof holds up no search. A request that has a protocol awaits it unless it needs shards."""
+"""A slow proof holds up no search. A request that has a protocol awaits it for as long as it is worth."""
 
 import pytest
 
+from rbfoundry import api
 from rbfoundry.catalog.records import LiveJob, ProveJob
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS
 from rbfoundry.net import timing
@@ -25,8 +26,9 @@ def with_a_background_proof(workers, found_at=15):
     return world
 
 
-@pytest.mark.parametrize("options", [{}, {"seconds": 3}])
-@pytest.mark.parametrize("checked", [True, False])
+@pytest.mark.parametrize(
+    ("options", "checked"), [({}, True), ({"seconds": 3}, True), ({"seconds": 3}, False)]
+)
 @pytest.mark.parametrize("takeover", [True, False])
 def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, checked, takeover):
     world = asked(**options)
@@ -43,6 +45,40 @@ def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, check
     world.quick = EVERYTHING
     world.run(TICK)
     assert world.costs("r") == [(30, 2)]
+
+
+def with_unchecked_finds(*finds):
+    """A default request has 48 messages, and its search has just ended. These finds' proofs do not end."""
+    world = asked(8)
+    world.find(TWO_STEP)
+    world.run(timing.LONG_STRETCH - 1)
+    world.quick, world.finds["byzantine:1/07"] = (LiveJob,), finds
+    world.run(1 + TICK)
+    return world
+
+
+def test_a_default_request_names_a_slightly_cheaper_find_and_does_not_await_its_slow_proof():
+    world = with_unchecked_finds(Find(SLOW.source, 47, 3))
+    world.run(timing.SLOW_PROOF)
+    assert (world.costs("r"), world.request("r").unproven) == ([(48, 2)], api.Unproven(47, 3))
+    assert world.holders(ProveJob)
+
+
+@pytest.mark.parametrize("in_time", [True, False])
+@pytest.mark.parametrize("takeover", [True, False])
+def test_a_much_cheaper_unchecked_find_is_in_the_answer_or_is_named_and_then_saved(in_time, takeover):
+    world = with_unchecked_finds(Find(FAIR, 30, 2))
+    if takeover:
+        world.fail_over()
+        world.find(FAIR, checked=False)
+    world.run(timing.GAIN_GRACE / 2)
+    assert not world.request("r").closed
+    if not in_time:
+        world.run(timing.GAIN_GRACE / 2)
+        assert (world.costs("r"), world.request("r").unproven) == ([(48, 2)], api.Unproven(30, 2))
+    world.quick = EVERYTHING
+    world.run(timing.CALM + TICK)
+    assert world.costs("r") == [(30, 2)] if in_time else world.request("r").cheaper.messages == 30
 
 
 def test_a_request_that_needs_no_search_is_not_held_up_by_the_slow_proof_of_idle_workers_find():

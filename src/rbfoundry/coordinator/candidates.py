@@ -15,6 +15,8 @@ from rbfoundry.net.messages import Find
 MOST_CANDIDATES = 32
 MOST_PROOFS, MOST_ROOMY_PROOFS = 4, 12
 """Of one problem at a time. With workers to spare, a whole front is proved in one round."""
+MOST_RACING = 4
+"""With workers to spare, unchecked finds of this many costs are proved at once. Any of them may be slow."""
 MOST_REJECTED = 64
 MOST_TRIES = 16
 """Of one proof, that are remembered."""
@@ -59,6 +61,11 @@ class Candidate:
         same = (own.messages, own.steps) == (other.messages, other.steps)
         briefer = self.checked and (own.lines < other.lines if same else own.lines * BRIEFER <= other.lines)
         return other.messages <= own.messages and other.steps <= own.steps and not briefer
+
+    def may_overtake(self, better: "Candidate") -> bool:
+        """Whether its proof could well end first. Finds of one cost are mostly one protocol, reworded."""
+        is_limited = better.checked or better.carried or self.carried
+        return not is_limited and better.entry.messages < self.entry.messages
 
 
 class Candidates:
@@ -150,8 +157,10 @@ class Candidates:
             ahead = [other for other in chosen if other.carried or other.checked or not one.carried]
             if one.checked or one.entry.digest in sole:
                 ahead = [other for other in ahead if other.computed < SLOW_SECONDS]
-            rivals = (other.entry for other in ahead if other.checked or not one.checked)
-            if len(ahead) < most + one.checked and not any(map(one.is_beaten_by, rivals)):
+            rivals = [other for other in ahead if other.checked or not one.checked]
+            better = [other for other in rivals if one.is_beaten_by(other.entry)]
+            may_race = roomy and len(better) < MOST_RACING and all(map(one.may_overtake, better))
+            if len(ahead) < most + one.checked and (may_race or not better):
                 chosen.append(one)
         return chosen
 
