@@ -91,6 +91,12 @@ def test_an_installed_copy_finds_proves_saves_and_confirms(package, tmp_path):
     verdict = user.json("check", *group, "--shards", 2)
     assert (verdict["verdict"], verdict["rechecked"], verdict["key"]) == ("verified", True, winner["key"])
 
+    network = user.write("network.toml", (CHECKOUT / "testbed/data/networks/pair-8.toml").read_text())
+    plans = user.json("search", "--network", network, "--fault", "crash:1", "--time", 2, "--workers", 2)[
+        "plans"
+    ]
+    assert [plan["live"] for plan in plans] == ["confirmed"] * 8
+
     # These two need the templates that ship in the package.
     user.run("export", winner["key"], "--out", "evidence")
     assert {".pml", ".tla", ".rbp"} <= {path.suffix for path in (home / "evidence").iterdir()}
