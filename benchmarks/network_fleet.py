@@ -16,10 +16,12 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from random import Random
+from statistics import fmean, geometric_mean
 
 import click
 import psutil
 
+from benchmarks.scheduler.accounts import CpuTimes, jobs_in
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.parse import parse
@@ -57,11 +59,12 @@ def write_fleet(folder: Path, groups: int, seed: int) -> list[tuple[Problem, int
 
 def watch(process: subprocess.Popen) -> Counter[str]:
     """Until it ends. The most MiB of each kind of process. Pages that forked ones share are counted once."""
-    peaks = Counter[str]()
+    peaks, times = Counter[str](), CpuTimes()
     while process.poll() is None:
         with suppress(psutil.Error):
             root, families, owners = psutil.Process(process.pid), Counter[int](), {}
-            for one in (root, *root.children(recursive=True)):
+            times.read(processes := [root, *root.children(recursive=True)])
+            for one in processes:
                 with suppress(psutil.Error):
                     is_worker = re.match(r"rbfoundry worker-\d", " ".join(one.cmdline()))
                     owner = owners[one.pid] = owners.get(one.ppid()) or (one.pid if is_worker else None)
@@ -74,7 +77,9 @@ def watch(process: subprocess.Popen) -> Counter[str]:
             peaks |= Counter(
                 {"a worker with its live nodes and children": max(families.values(), default=0) >> 20}
             )
-        time.sleep(1)
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(2)
+    click.echo(times)
     return peaks
 
 
@@ -127,6 +132,7 @@ def main(groups: int, workers: int | None, seed: int, effort: float | None, roll
             return json.loads((folder / "printed").read_text()), time.monotonic() - began, memory
 
         printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
+        click.echo(jobs_in(folder))
         for _ in range(2 * rollout):
             again, its_seconds, *_ = fleet("--rollout=rollout")
             click.echo(
@@ -140,6 +146,9 @@ def main(groups: int, workers: int | None, seed: int, effort: float | None, roll
         if wrong := [one for some in pool.map(flaws, answers, *zip(*asked, strict=True)) for one in some]:
             raise click.ClickException("; ".join(wrong))
     searches = len({origin.digest for problem, _ in asked for origin in problem.origins()})
+    for kind, some in ("common designs", answers[::2]), ("one-offs", answers[1::2]):
+        prices = [fmean(plan["price"] for plan in one["plans"]) for one in some if one["plans"]]
+        click.echo(f"Geometric mean of the prices of {len(prices)} {kind}: {geometric_mean(prices):.1f}")
     click.echo(
         f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
         f"All {sum(len(one['plans']) for one in answers)} plans were proved again. "
