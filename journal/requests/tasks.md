@@ -29,6 +29,11 @@ the queue, and may hold hours of work, so the test is whether its find is still 
 
 **A standby's list was old.** It copies the active coordinator's view twice a second, so a test that asked one and then the other failed now and then. `status` now uses the answer that it fetches anyway.
 
+**A listed task was unknown.** The id of background work is a digest, and a coordinator looked up its subject in the active one's memory. A recorded fault test got two 404s for
+tasks that stayed listed: a standby that was cut off from the active coordinator knew no subjects. A coordinator that had just taken over would have known none either. Answering 503 in those
+cases would have been true, but of no help, and an id that spells its subject would be up to 80 characters long. Every subject comes from the ledger's families, winners or jobs, so the ledger now
+finds it, in pages. The tests' cancels all go through a standby that knows nothing, and 22 of the 31 failed before.
+
 **The find that was left out.** The ledger already had the cost of each unproven find, in case its text was lost. A closed request now shows the cheapest as `unproven`. It is beside the answer,
 like `cheaper`, since an answer never changes.
 

@@ -1,13 +1,18 @@
 """All that a worker does is listed, and can be cancelled by the id that it is listed under."""
 
+import asyncio
 import random
+from types import SimpleNamespace
+from unittest.mock import DEFAULT, patch
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog import tasks
 from rbfoundry.catalog.records import AuditJob, CheckJob, LiveJob, ProveJob, ReproveJob, ResizeJob
+from rbfoundry.coordinator import process, service
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
@@ -23,7 +28,17 @@ def overview(world):
 
 
 def cancel(world, name, by=OPERATOR):
-    result = world.do(c.CancelTask(name, by, overview(world).subjects.get(name, "")))
+    """Through a standby that can reach the ledger, and has never heard from the active coordinator."""
+
+    async def call(message):
+        return world.do(message) if isinstance(message, c.Command) else world.ask(message)
+
+    with patch.multiple(process, Credentials=DEFAULT, CatalogClient=DEFAULT):
+        standby = process.Coordinator(2, SimpleNamespace(credentials=None, coordinators=()))
+    with patch.multiple(service, Tokens=DEFAULT, CatalogClient=DEFAULT):
+        served = service.Service(standby)
+    with patch.object(served, "_call", call), patch.object(tasks, "PAGE_SUBJECTS", 1, create=True):
+        result = asyncio.run(served.cancel_task(by, name))
     world.run(TICK)
     return result
 

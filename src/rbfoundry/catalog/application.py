@@ -287,6 +287,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return plans.proof_of(tables, query.digest) is not None
         case c.GetStarts():
             return plans.starts(tables, query)
+        case c.FindTask():
+            return tasks.find(tables, query)
         case c.GetAtlas():
             return plan_requests.atlas(tables, query.after)
         case c.GetCheck():

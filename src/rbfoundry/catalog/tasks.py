@@ -3,15 +3,62 @@
 A request, a check or an audit ends for good. Background work has no record to end, since the coordinator
 derives it anew in each plan. Its cancellation is therefore a record itself, which outlasts a coordinator, and
 holds until a request has to wait for that work.
+
+The id of such work is a digest of its subject. Every subject comes from something that the ledger holds, so
+the ledger alone says what an id means, whatever a coordinator knows or has forgotten.
 """
+
+from collections.abc import Iterator
 
 from rbfoundry import api
 from rbfoundry.catalog import audits, jobs
-from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask
+from rbfoundry.catalog.commands import Cancel, CancelCheck, CancelTask, FindTask, TaskPage
 from rbfoundry.catalog.fronts import Fronts
-from rbfoundry.catalog.records import BACKGROUND_AUDIT, PlansLiveJob, background_kind, task_id
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    AnyLiveJob,
+    PlansLiveJob,
+    ReproveJob,
+    background_kind,
+    other_sizes,
+    task_id,
+)
 from rbfoundry.catalog.requests import Requests
+from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.core.model import MAX_NODES
+from rbfoundry.core.problem import Problem
+
+PAGE_SUBJECTS = 256
+
+
+def find(tables: Tables, query: FindTask) -> TaskPage:
+    seen = 0
+    for subjects, position in _subjects(tables, *query.after):
+        if subject := next((one for one in subjects if task_id(one) == query.id), None):
+            return TaskPage(subject, None)
+        if (seen := seen + 1 + len(subjects)) >= PAGE_SUBJECTS and position != query.after:
+            return TaskPage("", position)
+    return TaskPage("", None)
+
+
+def _subjects(tables: Tables, problem_id: str, job_id: str) -> Iterator[tuple[list[str], tuple[str, str]]]:
+    """Those of each family after that problem, and then each stored job after that one, with its position."""
+    yield [BACKGROUND_AUDIT], (problem_id, job_id)
+    fronts = Fronts(tables)
+    while entry := next(tables.asked.items(start=f"{problem_id}0"), None):
+        first = Problem.named(entry[0])
+        solved = fronts.sizes(first.family)
+        problems = [first.resized(n).id for n in range(min([first.n, *solved]), MAX_NODES + 1)]
+        winners = (
+            fronts.found(best.digest, one.thresholds)
+            for one in solved.values()
+            for best in fronts.front(one)[:1]
+        )
+        runs = [live_job_id(proof.key) for one in winners if one for proof in one.proofs if not proof.live]
+        yield [other_sizes(first.family), *problems, *runs], (problem_id := problems[-1], job_id)
+    for job in tables.jobs.values(start=f"{job_id}\0"):
+        yield [job.id] * isinstance(job, AnyLiveJob | ReproveJob), (problem_id, job.id)
 
 
 def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:

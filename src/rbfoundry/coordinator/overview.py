@@ -72,7 +72,6 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
         background=len(tasks.jobs.keys() - asked) + improved,
         tasks=shown,
         on_shards=tasks.on_shards(),
-        subjects=tasks.subjects,
         proving=tasks.proving,
     )
 

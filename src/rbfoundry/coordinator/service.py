@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import CheckJob
+from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator import status
 from rbfoundry.coordinator.cancels import Cancels
@@ -207,11 +207,10 @@ class Service:
         return await self._call(c.CancelCheck(check_id, engineer))
 
     async def cancel_task(self, engineer: api.Engineer, name: str) -> api.Cancellation:
-        coordinator = self._coordinator
-        overview = await coordinator.fresh_overview()
-        if name not in overview.subjects and coordinator.scheduler is None:  # A standby's copy may be old.
-            overview = await coordinator.ask(coordinator.leader.number) or overview
-        return await self._call(c.CancelTask(name, engineer, overview.subjects.get(name, "")))
+        page = await self._call(c.FindTask(name)) if name.startswith(TASK_PREFIX) else c.TaskPage("", None)
+        while page.next:
+            page = await self._call(c.FindTask(name, page.next))
+        return await self._call(c.CancelTask(name, engineer, page.subject))
 
     async def start_audit(self, engineer: api.Engineer, audit_id: str) -> api.Audit:
         return await self._call(c.StartAudit(audit_id, engineer.name))

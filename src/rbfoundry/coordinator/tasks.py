@@ -6,7 +6,6 @@ listed while it waits, since cancelling one such task would otherwise only bring
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import chain, islice
 from typing import Any, get_args
 
 from rbfoundry import api
@@ -19,8 +18,6 @@ from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
 from rbfoundry.core.problem import Problem, ProblemId
 
-MOST_QUEUED = 1000
-"""Live runs and repeated proofs that can be cancelled before they start. They start in this order."""
 _ACTIVITIES: dict[type[r.Job], api.Activity] = {
     r.ProveJob: "proving",
     r.ReproveJob: "proving",
@@ -56,11 +53,6 @@ class Tasks:
         self._by_problem: dict[ProblemId, _Entry] = {}
         self.proving: dict[ProblemId, str] = {}
         """For each problem that has a find being proved, the id of its background work."""
-        self.subjects: dict[str, str] = {}
-        """By the id of background work, what the ledger must be told to cancel it.
-
-        Work that was listed a moment ago may have given way to a request, so it need not have a worker.
-        """
         self.jobs: dict[str, r.AnyJob] = {}
         """All that the workers hold."""
         self._progress: dict[str, dict[str, Any]] = {}
@@ -82,14 +74,9 @@ class Tasks:
             self._of_job(hosted).workers["holding shards"].add(worker.name)
 
     def add_background(self) -> Steps[None]:
-        """All such work that is under way or may yet be taken up, whether or not it has a worker."""
-        redone = (job.id for job in self._backlog.stored.values() if isinstance(job, r.ReproveJob))
-        queued = r.BACKGROUND_AUDIT, *islice(chain(self._backlog.runs, redone), MOST_QUEUED)
-        self.subjects |= {r.task_id(subject): subject for subject in queued}
+        """The work for the atlas that is wanted, whether or not it has a worker."""
         for family in list(self._searches.atlas.families.values()):
             for search in family.searches.values():
-                if search.id in self._searches.active or not search.is_optimal:
-                    self.subjects[r.task_id(search.subject)] = search.subject
                 if not search.waiters and self._backlog.has_wants(search.id):
                     self._of_problem(search.id)
             yield
@@ -162,8 +149,7 @@ class Tasks:
         return self._by_problem[problem_id]
 
     def _background(self, subject: str, about: str) -> _Entry:
-        self.subjects[name := r.task_id(subject)] = subject
-        return _Entry(name, r.background_kind(subject), about)
+        return _Entry(r.task_id(subject), r.background_kind(subject), about)
 
 
 def _on_network(record: r.RequestRecord) -> _Entry:

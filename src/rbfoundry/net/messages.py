@@ -234,8 +234,7 @@ class Overview(Struct, array_like=True, frozen=True):
     `delays` says why a job, or the requests of a problem, are held up. A request on a network has
     several problems, and is in `searching` and `delays` as request/ID.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
-    `subjects` has the subject of each id of background work, and `proving` that id for each problem whose
-    finds are being proved.
+    `proving` has the id of the background work of each problem whose finds are being proved.
     """
 
     searching: dict[str, int] = {}
@@ -252,7 +251,6 @@ class Overview(Struct, array_like=True, frozen=True):
     background: int = 0
     tasks: tuple[Task, ...] = ()
     on_shards: tuple[dict[str, Any], ...] = ()
-    subjects: dict[str, str] = {}
     proving: dict[ProblemId, str] = {}
 
 

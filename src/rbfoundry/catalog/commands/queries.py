@@ -70,6 +70,19 @@ class GetStarts(Query[Starts], frozen=True):
     after: str = ""
 
 
+class TaskPage(Record, frozen=True):
+    subject: str
+    """Empty if the work is not on this page."""
+    next: tuple[str, str] | None
+
+
+class FindTask(Query[TaskPage], frozen=True):
+    """Look for the background work that has this id. `after` is the last page's `next`."""
+
+    id: str
+    after: tuple[str, str] = "", ""
+
+
 class GetAtlas(Query[api.Atlas], frozen=True):
     after: str | None
 
@@ -248,6 +261,7 @@ AnyQuery = (
     | GetText
     | IsProven
     | GetStarts
+    | FindTask
     | GetAtlas
     | GetCheck
     | ListChecks

@@ -11,6 +11,7 @@ from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
 
 BACKGROUND_AUDIT = "background"
+TASK_PREFIX = "task-"
 
 
 class Job(Record, frozen=True, tag=True):
@@ -146,7 +147,7 @@ def is_background(job: AnyJob | None) -> bool:
 @lru_cache(maxsize=4096)
 def task_id(subject: str) -> str:
     """Names background work. Its subject is a problem's or job's id, `other_sizes` or `BACKGROUND_AUDIT`."""
-    return f"task-{text_digest(subject)[:12]}"
+    return f"{TASK_PREFIX}{text_digest(subject)[:12]}"
 
 
 def other_sizes(family: FamilyId) -> str:
