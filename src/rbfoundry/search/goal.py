@@ -40,12 +40,13 @@ class Goal(Struct, frozen=True):
 
 
 class Checked(Struct, frozen=True):
-    """An exhaustive check of the canonical text `source`."""
+    """An exhaustive check of the canonical text `source`. A plan has `ranks`, as in `Found`."""
 
     key: str
     model: Model
     source: str
     verdict: Verdict
+    ranks: tuple[str, ...] = ()
 
 
 class Found(Struct, frozen=True):
@@ -67,10 +68,11 @@ class Harvest(Struct):
 
     The checker verified everything in `found` under every model. What is in `oversized` passed the screens
     but takes too long to check in a slice. `checked` holds the failures that are worth saving, and
-    `screened` counts all candidates proposed.
+    `screened` counts all candidates proposed. `notes` are for the policy's trainer.
     """
 
     checked: list[Checked] = field(default_factory=list)
     found: list[Found] = field(default_factory=list)
     oversized: list[Found] = field(default_factory=list)
     screened: int = 0
+    notes: list[bytes] = field(default_factory=list)

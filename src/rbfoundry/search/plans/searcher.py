@@ -23,6 +23,9 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.policy.families import network_family
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.weights import Policy
 
 _SLICE_SECONDS = 0.003  # about what one step takes
 _SEEDS_REMEMBERED, _SEEDS_WAITING, _NETS_KEPT = 1024, 32, 8
@@ -37,6 +40,7 @@ class PlanSearcher:
         problem: Problem,
         seed: int,
         *,
+        policy: Policy | None = None,
         tactics: PlanTactics | None = None,
         checker: Callable[..., Verdict] = check,
     ) -> None:
@@ -48,6 +52,8 @@ class PlanSearcher:
         self._nets: deque[tuple[Net, Charges | None]] = deque(
             maxlen=_NETS_KEPT
         )  # for targets that come later
+        self._guide = Guide(network_family(problem.adversary), seed, policy)
+        self.aim([])
 
     @property
     def settled(self) -> bool:
@@ -59,6 +65,14 @@ class PlanSearcher:
         self._referee.targets = list(targets) or [Limits()]
         wanted = {limits._replace(budget=None) for limits in self._referee.targets}
         self._searches = {limits: search for limits, search in self._searches.items() if limits in wanted}
+        self._guide.set_request(f"{self._problem.digest} {sorted(map(str, wanted))}")
+
+    def set_policy(self, policy: Policy) -> None:
+        self._guide.set_policy(policy)
+
+    def take_notes(self, period: float | None) -> None:
+        """Harvests are to have a note for each `period` seconds of work. The search goes the same way."""
+        self._guide.period = period
 
     def add_seed(self, source: str, ranks: Sequence[str]) -> None:
         """A plan for these nodes, from any origin, right or wrong. If it improves, it is an answer."""
@@ -83,7 +97,7 @@ class PlanSearcher:
         harvest = self._referee.harvest = Harvest()
         deadline = time.perf_counter() + seconds
         while not self.settled:
-            if self._arrivals:
+            if is_seed := bool(self._arrivals):
                 with suppress(InputError):  # A seed is only a hint.
                     self._take_seed(*self._arrivals.popleft())
             else:
@@ -91,6 +105,10 @@ class PlanSearcher:
                 harvest.screened += SLICE
             self._referee.clock += _SLICE_SECONDS
             self._referee.hand_over()
+            for found in harvest.found + harvest.oversized:
+                if found.charges and not is_seed:
+                    self._guide.gained(found.charges.price)
+            harvest.notes += self._guide.notes(self._referee.clock)
             if harvest.found or harvest.oversized or time.perf_counter() >= deadline:
                 break
         return harvest

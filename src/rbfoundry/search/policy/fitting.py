@@ -1,0 +1,110 @@
+"""Fits one head to a round of samples. The same samples give the same bytes on any machine.
+
+It uses only arithmetic that IEEE 754 rounds exactly, and adds in a fixed order. So it calls no BLAS, no
+`exp` and no `sum` of an array, whose results depend on the processor and the number of threads.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rbfoundry.search.policy.head import Fit, Head
+from rbfoundry.search.policy.notes import UNIT, Lesson
+from rbfoundry.search.policy.weights import ONE, Table
+
+Vector = NDArray[np.float64]
+_GRADIENT_STEPS, _NEWTON_STEPS = 30, 4
+_LEAST_CURVATURE = 0.01  # of a sample's loss, or a rare event that was thought impossible would overshoot
+
+
+def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]]) -> Table:
+    """Each lesson comes with its request."""
+    rows, size = _Rows(head, lessons), head.contexts * head.features
+    start = head.keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    change = np.zeros(size)
+    for _ in range(_NEWTON_STEPS if head.fit is Fit.ODDS else 1):
+        expected = np.zeros(len(rows.targets)) if head.fit is Fit.GAIN else rows.scores(start + change)
+        curvature = rows.weights
+        if head.fit is Fit.ODDS:
+            expected = _logistic(expected)
+            curvature = curvature * np.maximum(expected * (1 - expected), _LEAST_CURVATURE)
+        slope = rows.pull(rows.weights * (rows.targets - expected)) - head.damping * change
+        change = change + _solved(rows, curvature, head.damping, slope)
+    weights = np.clip(np.nan_to_num(start + head.step * change), -head.limit, head.limit)
+    return Table(old.rounds + 1 if old else 1, tuple(np.rint(weights * ONE).astype(np.int64).tolist()))
+
+
+class _Rows:
+    """The samples as a sparse matrix, with a column for each pair of a context and a feature."""
+
+    def __init__(self, head: Head, lessons: Sequence[tuple[str, Lesson]]) -> None:
+        samples = [sample for _, lesson in lessons for sample in lesson.samples]
+        sizes, one = [len(sample.features) // 2 for sample in samples], UNIT.to_bytes(2, "little")
+        values = b"".join(sample.values or one * size for sample, size in zip(samples, sizes, strict=True))
+        self._head, self._rows = head, np.repeat(np.arange(len(samples)), sizes)
+        self._columns = np.frombuffer(b"".join(one.features for one in samples), "<u2").astype(np.intp)
+        self._values = np.frombuffer(values, "<i2") / UNIT
+        self._contexts = np.array([lesson.context for _, lesson in lessons for _ in lesson.samples]).T / UNIT
+        self.targets: Vector = np.array([sample.target for sample in samples]) / UNIT
+        self.weights: Vector = np.array([sample.weight for sample in samples]) / UNIT
+        numbers: dict[tuple[str, int], int] = {}
+        groups = ((request, sample.group) for request, lesson in lessons for sample in lesson.samples)
+        self._groups = np.array([numbers.setdefault(group, len(numbers)) for group in groups])
+        self._crossed = [context[self._rows] * self._values for context in self._contexts]
+
+    def scores(self, table: Vector) -> Vector:
+        terms = np.zeros(len(self._rows))
+        for crossed, weights in zip(self._crossed, table.reshape(self._head.contexts, -1), strict=True):
+            terms += crossed * weights[self._columns]
+        return self._centred(_totals(self._rows, terms, len(self.targets)))
+
+    def pull(self, errors: Vector) -> Vector:
+        """The transpose of `scores`."""
+        spread = self._centred(errors)[self._rows]
+        return self._by_column([crossed * spread for crossed in self._crossed])
+
+    def diagonal(self, curvature: Vector) -> Vector:
+        spread = curvature[self._rows]
+        return self._by_column([crossed * crossed * spread for crossed in self._crossed])
+
+    def _by_column(self, terms: list[Vector]) -> Vector:
+        return np.concatenate([_totals(self._columns, some, self._head.features) for some in terms])
+
+    def _centred(self, numbers: Vector) -> Vector:
+        if not self._head.centred:
+            return numbers
+        means: Vector = _totals(self._groups, numbers, 0) / np.bincount(self._groups)
+        return np.asarray(numbers - means[self._groups])
+
+
+def _solved(rows: _Rows, curvature: Vector, damping: float, slope: Vector) -> Vector:
+    """A damped Newton step, by conjugate gradients with a diagonal preconditioner."""
+    scale = rows.diagonal(curvature) + damping
+    step, way = np.zeros(len(slope)), slope / scale
+    size = first = _dot(slope, way)
+    for _ in range(_GRADIENT_STEPS):
+        if size <= first * 1e-8:
+            break
+        bent = damping * way + rows.pull(curvature * rows.scores(way))
+        stride = size / _dot(way, bent)
+        step, slope = step + stride * way, slope - stride * bent
+        before, size = size, _dot(slope, slope / scale)
+        way = slope / scale + size / before * way
+    return step
+
+
+def _totals(places: NDArray[np.intp], terms: Vector, size: int) -> Vector:
+    return np.bincount(places, terms, size).astype(np.float64)
+
+
+def _dot(left: Vector, right: Vector) -> float:
+    return math.fsum((left * right).tolist())
+
+
+def _logistic(scores: Vector) -> Vector:
+    odds = 1 + np.clip(scores, -30, 30) / 65536
+    for _ in range(16):
+        odds = odds * odds
+    return np.asarray(odds / (1 + odds))

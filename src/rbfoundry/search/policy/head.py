@@ -1,0 +1,34 @@
+"""A head is one table of the policy, with the way in which it is fitted. Plain data."""
+
+from enum import Enum
+
+from msgspec import Struct
+
+
+class Fit(Enum):
+    """What a sample's *score*, the sum of its features times their weights, is to mean."""
+
+    VALUE = "value"  # its target, by least squares
+    ODDS = "odds"  # the natural logarithm of the odds that its target is 1 and not 0
+    GAIN = "gain"  # a preference, which each round moves towards the features of samples with high targets
+
+
+class Head(Struct, frozen=True):
+    """Its table has a weight for each pair of a context and a feature, and all zeros when it is untrained.
+
+    A *context* is a few numbers that describe the request, of which the first is 1. A search must behave
+    as its tuned constants say when the weights are zero. Give a head a new name when its features change.
+    """
+
+    name: str
+    features: int
+    fit: Fit
+    contexts: int = 1
+    centred: bool = False  # only differences count, among the samples of one request and group
+    round_size: int = 4000  # samples
+    request_share: float = 0.125  # the most of a round that one request may fill
+    damping: float = 30  # the penalty on the square of a round's change
+    step: float = 1  # the share of that change which is made
+    keep: float = 1  # the share of the old table which stays
+    limit: float = 100  # on the size of a weight
+    about: str = ""  # what it decides, in a few plain words for operators

@@ -1,0 +1,117 @@
+"""The policy's weights, notes and trainer, on heads whose right weights are known."""
+
+import hashlib
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.head import Fit, Head
+from rbfoundry.search.policy.notes import NOTE_BYTES, Note, Sample
+from rbfoundry.search.policy.training import Folded, Trainer
+from rbfoundry.search.policy.weights import HEADS, UNTRAINED, Policy, Table, shipped
+
+TRUTH = (1.0, -2.0, 0.0, 0.5)
+VALUE = Head("value", 4, Fit.VALUE, contexts=2, centred=True, round_size=2000, damping=1)
+ODDS = Head("odds", 4, Fit.ODDS, contexts=2, round_size=2000, damping=1)
+GAIN = replace(VALUE, name="gain", fit=Fit.GAIN)
+
+
+def notes_for(head, count, policy=UNTRAINED, requests=1000):
+    """The right weights are TRUTH where the second context is 1, and 0 where it is -1."""
+    random, notes = Random(1), []
+    for number in range(count):
+        guide, sign = Guide("some", number, policy), number % 2 * 2 - 1
+        guide.period = 1
+        guide.set_request(str(number % requests))
+        for _ in range(100):
+            features = {feature: random.randint(-4, 4) / 4 for feature in range(4)}
+            score = sum(TRUTH[feature] * value for feature, value in features.items()) * (sign > 0)
+            hit = random.random() < 1 / (1 + math.exp(-score))
+            guide.record(head, (1, sign), Sample.of(features, hit if head is ODDS else score + number % 7))
+        notes += guide.notes(1)
+    return notes
+
+
+def trained(head, notes):
+    trainer = Trainer(UNTRAINED, [head])
+    return trainer, [trainer.fold(note) for note in notes]
+
+
+@pytest.mark.parametrize(("head", "times"), [(VALUE, 1), (ODDS, 1), (GAIN, 2)])
+def test_two_rounds_find_the_weights_for_each_context(head, times):
+    trainer, results = trained(head, notes_for(head, 40))
+    assert results == ([Folded.LEARNED] * 19 + [Folded.CLOSED]) * 2
+    guide = Guide("some", 0, Policy.from_bytes(trainer.policy().to_bytes()))
+    assert guide.weights(head, (1, 1)) / times == pytest.approx(TRUTH, abs=0.3)
+    assert guide.weights(head, (1, -1)) == pytest.approx([0] * 4, abs=0.3)
+
+
+def test_the_same_notes_give_the_same_bytes_on_every_machine():
+    policies = b"".join(trained(head, notes_for(head, 40))[0].policy().to_bytes() for head in (VALUE, ODDS))
+    assert hashlib.sha256(policies).hexdigest()[:16] == "cc69384e07413b6c"
+
+
+def test_a_restart_after_every_note_changes_nothing():
+    notes, trainer = notes_for(ODDS, 30), Trainer(UNTRAINED, [ODDS])
+    for note in notes:
+        trainer.fold(note)
+        trainer = Trainer.restore(trainer.checkpoint(), [ODDS])
+    assert trainer.checkpoint() == trained(ODDS, notes)[0].checkpoint()
+    with pytest.raises(InputError, match="other heads"):
+        Trainer.restore(trainer.checkpoint(), [replace(ODDS, features=3)])
+
+
+def test_notes_from_old_weights_teach_nothing():
+    trainer, _ = trained(VALUE, notes_for(VALUE, 40))
+    before = trainer.checkpoint()
+    assert trainer.fold(notes_for(VALUE, 1)[0]) is Folded.STALE
+    assert trainer.checkpoint() == before
+    assert trainer.fold(notes_for(VALUE, 1, trainer.policy())[0]) is Folded.LEARNED
+
+
+def test_one_request_cannot_fill_a_round():
+    trainer, results = trained(VALUE, notes_for(VALUE, 40, requests=1))
+    assert results[-1] is Folded.UNUSED
+    assert trainer.progress() == {"value": (0, VALUE.request_share)}
+
+
+@pytest.mark.parametrize("head", [VALUE, ODDS])
+def test_damaged_notes_never_stop_the_trainer(head):
+    random, trainer, results = Random(2), Trainer(UNTRAINED, [head]), set()
+    for note in map(bytearray, notes_for(head, 150)):
+        for _ in range(random.randint(1, 3)):
+            note[random.randrange(len(note))] = random.randrange(256)
+        before = trainer.checkpoint()
+        results.add(result := trainer.fold(bytes(note)))
+        assert (trainer.checkpoint() != before) == (result in (Folded.LEARNED, Folded.CLOSED))
+    assert {Folded.MALFORMED, Folded.CLOSED} <= results
+    assert Policy.from_bytes(trainer.policy().to_bytes()) == trainer.policy()
+
+
+def test_a_full_note_holds_an_even_draw_of_the_samples():
+    guide = Guide("some", 0, UNTRAINED)
+    guide.period = 0.5
+    for number in range(10_000):
+        guide.record(VALUE, (1, 1), Sample.of({0: 0.5, 1: 2, 2: 3}, number / 100))
+    assert not guide.notes(0.4)
+    (data,) = guide.notes(0.6)
+    note = Note.from_bytes(data)
+    targets = [sample.target / 256 for sample in note.lessons[0].samples]
+    assert 0.9 * NOTE_BYTES < len(data) <= NOTE_BYTES
+    assert (note.age, note.trained) == (500, False)
+    assert sum(targets) / len(targets) == pytest.approx(50, abs=6)
+
+
+def test_a_family_that_is_switched_off_is_searched_untrained():
+    policy = Policy({"value": Table(1, (99,) * 8)}, switched_off=("some",))
+    assert not Guide("some", 0, policy).weights(VALUE, (1, 1)).any()
+    assert Guide("other", 0, policy).weights(VALUE, (1, 1)).all()
+
+
+def test_each_shipped_table_fits_a_head():
+    sizes = {name: len(table.weights) for name, table in shipped().tables.items()}
+    assert sizes.items() <= {head.name: head.contexts * head.features for head in HEADS}.items()
