@@ -122,6 +122,7 @@ class Tactics(Struct, frozen=True):
     audit_states: float = 30
     late_price: float = 3.1
     late_rise: float = 0.01
+    trust: float = 1
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right
@@ -168,6 +169,7 @@ class Tactics(Struct, frozen=True):
     fresh_share: float = 0.42  # of the work, for such trials
     visit: float = 8_000  # to an entry
     visit_heat: float = 0.35
+    visit_trust: float = 1
     tolerance: float = 1  # an entry that is this much dearer than the cheapest is drawn 1/e as often
     novelty: float = 1  # its odds fall with its visits to this power
     renewal: float = 0.3  # how much higher a net's price may be than that of the like one which it replaces
@@ -327,7 +329,7 @@ def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
     values = tactics.values
     if following:  # Such signals need few relays of their own, so a bonus for them would only be farmed.
         values = replace(values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
-    return replace(tactics, values=values, heat=tactics.visit_heat, calm=_NEVER, full_calm=_NEVER)
+    return replace(tactics, values=values, heat=tactics.visit_heat, trust=tactics.visit_trust, calm=_NEVER, full_calm=_NEVER)
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:

@@ -348,6 +348,7 @@ _REAL_TACTICS = [
     "late_price",
     "late_rise",
     "promotion",
+    "trust",
 ]
 _WHOLE_TACTICS = [
     "slack",

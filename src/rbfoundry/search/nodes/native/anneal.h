@@ -42,6 +42,7 @@ struct Walk {
     int messages, depth;
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
     Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
+    float value; /* the learned one, which only an edit that passes the pool is judged by */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,
@@ -175,15 +176,19 @@ static void reassess(Walk *walk) {
     adopt(walk, messages, price_of(walk, messages), replay_pool(walk, walk->order, false, INFINITY));
 }
 
+static void set_gates(Net *net, const Gate *gates) {
+    memcpy(net->gate, gates, sizeof net->gate);
+    net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
+    settle(net);
+}
+
 static void load(Walk *walk, const Gate *gates) {
     Net *net = &walk->net;
-    memcpy(net->gate, gates, sizeof net->gate);
     walk->trusted = net->cycled = net->wrapping = 0;
     for (int node = 1; node <= net->tactics->cycle * net->tactics->cycles; node++)
         net->cycled |= net->own[node], net->wrapping |= node % net->tactics->cycle ? 0 : net->own[node];
-    net->wiring = (Wiring){0}, net->unsettled = (net->usable | net->deliveries) & ~BROADCAST;
-    settle(net);
-    sort_signals(net, walk->order);
+    set_gates(net, gates);
+    sort_signals(net, walk->order), walk->value = value_of(net);
 }
 
 static void store(Walk *walk, int lane, const Scenario *scenario) {
@@ -280,6 +285,10 @@ static inline void try_move(Walk *walk) {
         }
         return;
     }
+    float value = value_of(net);
+    if (value > walk->value && penalty + walk->trial_late * walk->late_price + value - walk->value > limit)
+        return undo_edit(net);
+    walk->value = value;
     if (net->touched & ~net->deliveries) sort_signals(net, walk->order);
     if (net->shuffled) walk->trusted = 0;
     if (penalty > walk->penalty)

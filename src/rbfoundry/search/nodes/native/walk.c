@@ -19,8 +19,10 @@
 #include "link_moves.h"
 
 #include "editing.h"
+#include "motif.h"
 #include "outline.h"
 #include "pool.h"
+#include "value.h"
 #include "refute.h"
 
 #include "clocks.h"
@@ -110,7 +112,7 @@ static void drop_anchor(Walk *walk) {
     if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
-    top->messages = walk->messages;
+    walk->progress->anchored = top->messages = walk->messages;
 }
 
 /* To the newest anchor that has not been refuted since, or else the first. */
@@ -120,7 +122,7 @@ static void go_back(Walk *walk) {
         reassess(walk);
         if (!walk->depth || survives(walk, 2 * walk->net.tactics->mutants)) break;
     }
-    walk->anchored = walk->clock, walk->unprobed = false;
+    walk->anchored = walk->clock, walk->unprobed = false, walk->progress->anchored = walk->messages;
 }
 
 /* Searches one placement for an attack. One that has any moves to the front, since it is likely to have more.
@@ -244,6 +246,13 @@ void walk_start(Walk *walk, const Gate *gates) {
 
 int walk_delay(const Walk *walk) {
     return slowest_run(&walk->net, walk->order).delay;
+}
+
+/* Of these gates, or with NULL of the newest anchor. Returns how many there are. */
+int walk_motifs(const Walk *walk, const Gate *gates, uint16_t *motifs) {
+    Net net = walk->net;
+    set_gates(&net, gates ? gates : walk->anchors[walk->depth].gate);
+    return list_motifs(&net, motifs);
 }
 
 void walk_prove(Walk *walk, bool brief) {
