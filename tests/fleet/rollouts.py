@@ -12,6 +12,8 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.differences import Provers
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.orders import orders_for
+from rbfoundry.fleet.records import Applied, Stamp
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Rollout
 from testbed.known import source
@@ -57,10 +59,12 @@ def roll(tmp_path):
         rollout = Rollout(
             tmp_path / "out", signer, Provers(prove, prove_plans), lambda asked: words.get(asked, "verified")
         )
-        changes = rollout.write(results, **orders)
+        names = [group.name for group in groups]
+        decision = rollout.decide(results, orders_for(names, epochs.groups_in(rollout.folder), **orders))
+        rollout.write(decision, Applied(Stamp.now(), signer.public, "fleet.csv", ""))
         if is_reported:
             rollout.mark_reported()
-        return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in changes}
+        return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in decision.changes}
 
     unprovable = roll.unprovable = set()
     return roll

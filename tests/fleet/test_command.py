@@ -10,6 +10,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.cli import fleet_answers
 from rbfoundry.cli.commands import fleet
 from rbfoundry.core.errors import InputError
 from testbed.known import source
@@ -45,7 +46,7 @@ def run(tmp_path, monkeypatch):
         report = api.KeyReport("", 4, "crash:1", "", "withdrawn" if refusal else "verified", ())
         client = Mock(submit=submit, request=request, cancel=cancel, show=lambda key: report)
         monkeypatch.setattr(fleet, "connected", lambda *_: nullcontext(client))
-        return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", *options])
+        return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", "--offline", *options])
 
     return run
 
@@ -58,7 +59,7 @@ def test_only_confirmed_groups_exit_0(run, live, code):
 
 def test_progress_says_what_holds_the_requests_up(run, monkeypatch):
     shown = []
-    monkeypatch.setattr(fleet, "status_line", lambda: nullcontext(shown.append))
+    monkeypatch.setattr(fleet_answers, "status_line", lambda: nullcontext(shown.append))
     assert "waiting, since the workers' disks" in run(delay="the workers' disks are full").output
     assert "waiting for 1 of 1 group; the workers' disks are full" in shown
 

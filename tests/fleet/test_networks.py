@@ -118,7 +118,7 @@ def run(text, *options, extra="", live="confirmed", outcome="found"):
     Path("fleet.csv").write_text(text)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(fleet, "connected", lambda *_: nullcontext(client))
-        arguments = ["fleet.csv", "--out", "report", "--rollout", "out", "--json", *options]
+        arguments = ["fleet.csv", "--out", "report", "--rollout", "out", "--offline", "--json", *options]
         printed = json.loads(CliRunner().invoke(fleet.command, arguments, catch_exceptions=False).stdout)
     *_, last = saved.values()
     return printed["groups"][0] | printed["rollout"][0] | {"asked": last.question}

@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from rbfoundry.cli import inventories
 from rbfoundry.cli.commands import fleet
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import cells, inventory, outside
@@ -270,7 +271,7 @@ def dry_run(tmp_path, monkeypatch):
 
     def run(text, *options, typed=None):
         (tmp_path / "fleet.csv").write_text(text)
-        monkeypatch.setattr(fleet, "_is_interactive", lambda: typed is not None)
+        monkeypatch.setattr(inventories, "_is_interactive", lambda: typed is not None)
         done = CliRunner().invoke(
             fleet.command, ["fleet.csv", "--dry-run", *options], typed, catch_exceptions=False
         )

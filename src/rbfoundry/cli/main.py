@@ -17,7 +17,7 @@ INTERRUPTED = 130
 _SECTIONS = {
     "Find and check protocols": {
         "search": "Find proven protocols within a message budget.",
-        "fleet": "Answer every group of a CSV or xlsx inventory.",
+        "fleet": "Answer every group of a CSV or xlsx inventory, and roll the answers out.",
         "atlas": "Show the best protocols known, and how far each is from its lower bound.",
         "check": "Check protocol files against every run and every placement of faults.",
         "replay": "Replay a counterexample, and tell it as a story.",
@@ -39,6 +39,7 @@ _SECTIONS = {
         "keys": "Sign a group's first epoch or its next, and make its members' keys.",
         "enrol": "Make a member's key on its own device.",
         "bundle": "Prove a protocol and sign it for controllers.",
+        "passphrase": "Set or change a signing key's passphrase.",
         "node": "Run one controller of a group.",
         "send": "Broadcast through a running controller.",
         "receive": "Print a running controller's events.",

@@ -1,133 +1,144 @@
-"""The part of `rbfoundry fleet` that writes a rollout: its options, its use of the ledger, and its output."""
+"""What the commands that change a rollout share: their options, their use of the ledger, and their output."""
 
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, replace
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import NoReturn
 
 import click
 
 from rbfoundry.api import InstalledPlan, KeyReport, NotFound
-from rbfoundry.cli.options import file_option, folder_option
+from rbfoundry.cli.inventories import MOST_SHOWN, all_of, digest_of
+from rbfoundry.cli.options import file_option
 from rbfoundry.cli.proofs import prove_plans, prove_text
-from rbfoundry.cli.terminal import paragraph
+from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
+from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, trust_in
-from rbfoundry.fleet.epochs import Signer, epochs_of
+from rbfoundry.fleet.epochs import Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.orders import Orders
+from rbfoundry.fleet.proposal import Proposal, Refused
+from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
-from rbfoundry.fleet.rollout import Change, Rollout
+from rbfoundry.fleet.rollout import Change, Decision, Rollout
 
-Command = TypeVar("Command", bound=Callable[..., Any])
+REFUSED, INCOMPLETE = 10, 20
 
-_OPTIONS = (
-    folder_option(
-        "--rollout",
-        help="Also write the folder that each controller starts from. Changed groups get a new epoch.",
+ORDERS = ("renew", "roll_back", "new_keys", "renew_keys", "continue_keys", "close", "upgrade")
+_for_groups = partial(click.option, metavar="GROUP", multiple=True)
+order_options = all_of(
+    _for_groups("--renew", help="Move this group, or `all`, to its winning protocol."),
+    _for_groups(
+        "--roll-back",
+        metavar="GROUP EPOCH",
+        nargs=2,
+        help="Put back the protocol of this epoch, or the `previous` protocol, for this group or `all`.",
     ),
-    file_option(
-        "--key",
-        "key_file",
-        help="The key that signs the rollout. It is made on first use.  [default: DIR/foundry.key]",
-    ),
-    click.option("--renew", metavar="GROUP", multiple=True, help="Move this group to its winning protocol."),
-    click.option(
+    _for_groups(
         "--new-key",
         "new_keys",
         metavar="GROUP CONTROLLER",
         nargs=2,
-        multiple=True,
         help="Replace this controller's lost or stolen key.",
     ),
-    click.option(
-        "--close", metavar="GROUP", multiple=True, help="Close this group's earlier epochs. All must be up."
+    _for_groups(
+        "--renew-keys", help="Begin to replace every key of this group, or of `all`, a few an epoch."
     ),
+    click.option("--continue-keys", is_flag=True, help="Take the next step of each renewal of keys."),
+    _for_groups("--close", help="Close the earlier epochs of this group, or of `all`. All must be up."),
     click.option(
         "--upgrade", is_flag=True, help="Give each group of 0.5.0 or earlier files for this release."
     ),
 )
+key_option = file_option(
+    "--key", "key_file", help="The key that signs the rollout.  [default: foundry.key in its folder]"
+)
+signing_options = all_of(
+    key_option,
+    click.option("--note", metavar="TEXT", default="", help="Put this in the log, such as a work order."),
+    click.option(
+        "--offline", is_flag=True, help="Do not ask the controllers whether they have later epochs."
+    ),
+)
 
 
-def rollout_options(command: Command) -> Command:
-    for option in reversed(_OPTIONS):
-        command = option(command)
-    return command
-
-
-@dataclass(frozen=True)
-class RolloutOptions:
-    folder: Path | None
-    key_file: Path | None
-    renew: tuple[str, ...]
-    new_keys: tuple[tuple[str, str], ...]
-    close: tuple[str, ...]
-    upgrade: bool
-
-    def check(self, groups: Iterable[Group]) -> None:
-        named = {
-            "--renew": self.renew,
-            "--new-key": [group for group, _ in self.new_keys],
-            "--close": self.close,
-        }
-        if not self.folder:
-            for option, value in ({"--key": self.key_file, "--upgrade": self.upgrade} | named).items():
-                if value:
-                    raise InputError(f"{option} belongs to a rollout: expected --rollout DIR as well")
-        known = {file_name(group.name) for group in groups}
-        for option, names in named.items():
-            if unknown := set(map(file_name, names)) - known:
-                raise InputError(f"{option} {min(unknown)}: the inventory has no such group")
-
-
-def _report(client: Client, key: str) -> KeyReport | None:
+def key_report(client: Client, key: str) -> KeyReport | None:
     try:
         return client.show(key)
     except NotFound:
         return None
 
 
-def make_rollout(client: Client, folder: Path, signer: Signer) -> Rollout:
+def make_rollout(
+    client: Client, folder: Path, signer: Signer, offline: bool, on_progress: Callable[[str], None]
+) -> Rollout:
     return Rollout(
-        folder, signer, Provers(cache(prove_text), prove_plans), lambda key: trust_in(_report(client, key))
+        folder,
+        signer,
+        Provers(cache(prove_text), prove_plans),
+        lambda key: trust_in(key_report(client, key)),
+        on_progress=on_progress,
     )
 
 
+def write_rollout(
+    rollout: Rollout, decision: Decision, inventory: Path, note: str, proposal: Proposal | None = None
+) -> None:
+    source = printable(str(inventory.absolute())), digest_of(inventory)
+    origin = (proposal.id, proposal.by) if proposal else (None, None)
+    rollout.write(decision, Applied(Stamp.now(), rollout.signer.public, *source, printable(note), *origin))
+
+
+@contextmanager
+def writing(advice: str) -> Iterator[None]:
+    """Says what to do if the writing is cut short."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        click.echo(f"Interrupted. {advice}.", err=True)
+        raise
+    except OSError as error:
+        raise InputError(f"cannot write {error.filename or 'a file'}: {error.strerror}. {advice}") from error
+
+
 def installed_plans(
-    rollout: Rollout, groups: Iterable[Group], options: RolloutOptions
+    rollout: Rollout, groups: Iterable[Group], orders: Mapping[str, Orders]
 ) -> dict[Group, tuple[InstalledPlan, ...]]:
     """What each group on a network runs today, unless it is to be renewed."""
-    found, renewed = {}, set(map(file_name, options.renew))
+    found = {}
     for group in groups:
-        if options.folder and group.network and (name := file_name(group.name)) not in renewed:
-            bundle = rollout.deployed(next(reversed(epochs_of(options.folder, name)), None))
+        if group.network and not orders.get(name := file_name(group.name), Orders()).renew:
+            bundle = rollout.deployed(rollout.latest(name))
             plans = as_nodes(bundle, group.network) if bundle else ()
             found[group] = tuple(InstalledPlan(plan.source, plan.ranks) for plan in plans)
     return found
 
 
-def roll_out(
-    client: Client, rollout: Rollout, results: Sequence[Result], options: RolloutOptions
-) -> tuple[list[Result], list[Change]]:
-    """Also returns the results again, each with the protocol that its group is to run."""
-    changes = rollout.write(
-        results, options.renew, upgrade=options.upgrade, close=options.close, new_keys=options.new_keys
-    )
-    describe, shown = cache(partial(as_found, show=partial(_report, client))), []
+def as_deployed(
+    client: Client, rollout: Rollout, results: Sequence[Result], changes: Sequence[Change]
+) -> list[Result]:
+    """Each result with the protocol that its group is to run."""
+    describe, shown = cache(partial(as_found, show=partial(key_report, client))), []
     for result, change in zip(results, changes, strict=False):
         bundle = None if change.state == "blocked" else rollout.deployed(change.folder)
         if bundle and (network := result.group.network):
             running = {(plan.ranks, plan.source) for plan in as_nodes(bundle, network)}
             if running != {(plan.ranks, plan.source) for plan in result.plans}:
-                result = replace(result, deployed_plans=as_plans(bundle, network, partial(_report, client)))
+                result = replace(
+                    result, deployed_plans=as_plans(bundle, network, partial(key_report, client))
+                )
         elif bundle and not (result.winner and result.winner.source == bundle.source):
             result = replace(result, deployed=describe(bundle))
         shown.append(result)
-    return shown, changes
+    return shown
 
 
 def print_changes(changes: list[Change], said: set[str | None]) -> None:
@@ -139,3 +150,54 @@ def print_changes(changes: list[Change], said: set[str | None]) -> None:
             )
         elif why and why not in said:
             paragraph(f"{group} is {state}: {why}." + f" Copy out {folder}." * (state == "changed"), "- ")
+
+
+def steps_to_json(steps: Sequence[Step], folder: Path) -> list[dict[str, object]]:
+    return [
+        {"group": step.group, "state": step.state, "folder": _folder_of(step, folder)}
+        | {"why": step.why, "protocol": step.protocol or None}
+        for step in steps
+    ]
+
+
+def _folder_of(step: Step, folder: Path) -> str | None:
+    name = step.group if step.state == "unlisted" else file_name(step.group)
+    return str(folder / name / f"epoch-{step.epoch}") if step.epoch is not None else None
+
+
+def print_steps(steps: Sequence[Step], folder: Path) -> None:
+    """What needs attention comes first. Groups that stay as they are get no line of their own."""
+    order = ("blocked", "changed", "new", "unlisted")
+    if shown := sorted((one for one in steps if one.state in order), key=lambda one: order.index(one.state)):
+        table(
+            ("Group", "State", "Folder", "Protocol", "Why"),
+            ((one.group, one.state, _folder_of(one, folder), one.protocol or None, one.why) for one in shown),
+        )
+    print_notes((step.group, step.why) for step in steps if step.state == "unchanged")
+
+
+def print_notes(notes: Iterable[tuple[str, str | None]]) -> None:
+    """Takes groups with a note on each, and prints each note once."""
+    groups: dict[str, list[str]] = {}
+    for name, note in notes:
+        if note:
+            groups.setdefault(note, []).append(name)
+    for note, names in groups.items():
+        others = f" and {counted(len(names) - 1, 'other group')}" * (len(names) > 1)
+        paragraph(f"{names[0]}{others}: {note}", "note: ")
+
+
+def print_some(lines: Sequence[str]) -> None:
+    for line in lines[:MOST_SHOWN]:
+        paragraph(f"{line}.", "- ")
+    if more := len(lines[MOST_SHOWN:]):
+        paragraph(f"--json has {more:,} more.", "- ")
+
+
+def refuse(verdict: str, refusal: Refused, as_json: bool) -> NoReturn:
+    if as_json:
+        print_json({"outcome": "refused", "causes": refusal.causes})
+    else:
+        click.secho(f"REFUSED: {verdict}", bold=True)
+        print_some(refusal.causes)
+    sys.exit(REFUSED)

@@ -1,43 +1,92 @@
-"""The files that hold the foundry's and the operator's signing keys."""
+"""The files that hold the foundry's and the operator's signing keys, with or without a passphrase."""
 
+import os
+import sys
+from contextlib import suppress
+from getpass import getpass
 from pathlib import Path
 
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.files import read_bytes, write_new
-from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.files import read_text, write_new
+from rbfoundry.controller.keys import key_from_hex, public_key
 from rbfoundry.core.errors import InputError
+
+PASSPHRASE = "RBFOUNDRY_PASSPHRASE"
+
+_unlocked: dict[bytes, Ed25519PrivateKey] = {}
+"""By their encrypted files, so that a command asks for a passphrase once, and copies no key without it."""
 
 
 def public_path(key_path: Path) -> Path:
     return key_path.with_name(key_path.name + ".pub")
 
 
-def signing_key(path: Path) -> Ed25519PrivateKey:
-    """The key at `path`. If there is none, one is made, with its public half beside it."""
+def signing_key(path: Path, passphrase: str | None = None) -> Ed25519PrivateKey:
+    """The key at `path`. If there is none, one is made, with `passphrase` or else the environment's."""
     if path.suffix == ".pub":
         raise InputError(f"{path}: that is the name of a public key: expected the signing key beside it")
     if path.exists():
-        return read_signing_key(path)
-    made = Ed25519PrivateKey.generate()
-    write_new(public_path(path), public_key(made).hex().encode() + b"\n")
-    write_new(path, to_pem(made), secret=True)
-    return made
+        key = read_signing_key(path)
+    elif public_path(path).exists():
+        raise InputError(f"{path} does not exist, but {public_path(path)} does: put the key back beside it")
+    else:
+        key = Ed25519PrivateKey.generate()
+        write_new(path, to_pem(key, passphrase), secret=True)
+    if not public_path(path).exists():
+        with suppress(InputError):  # The key may be on a medium that is read-only.
+            write_new(public_path(path), public_key(key).hex().encode() + b"\n")
+    return key
 
 
-def to_pem(key: Ed25519PrivateKey) -> bytes:
+def to_pem(key: Ed25519PrivateKey, passphrase: str | None = None) -> bytes:
+    """By default a key keeps the passphrase that it was read with, and any other gets the environment's."""
+    if passphrase is None:
+        for pem, known in _unlocked.items():
+            if known is key:
+                return pem
+        passphrase = os.environ.get(PASSPHRASE)
+    lock = serialization.BestAvailableEncryption(os.fsencode(passphrase)) if passphrase else None
     encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    return key.private_bytes(encoding, layout, serialization.NoEncryption())
+    return key.private_bytes(encoding, layout, lock or serialization.NoEncryption())
 
 
 def read_signing_key(path: Path) -> Ed25519PrivateKey:
-    data = read_bytes(path, "a signing key")
+    pem = read_text(path, "a signing key").encode()
+    if pem in _unlocked:
+        return _unlocked[pem]
+    password = os.fsencode(_passphrase_of(path)) if b"ENCRYPTED PRIVATE KEY" in pem else None
     try:
-        key = serialization.load_pem_private_key(data, password=None)
+        key = serialization.load_pem_private_key(pem, password)
     except (ValueError, TypeError, UnsupportedAlgorithm):
+        if password is not None:
+            raise InputError(f"{path}: the passphrase is wrong, or the file is damaged") from None
         key = None
     if not isinstance(key, Ed25519PrivateKey):
-        raise InputError(f"{path}: expected an Ed25519 private key in PEM form, without a password")
+        raise InputError(f"{path}: expected an Ed25519 private key in PEM form")
+    if password:
+        _unlocked[pem] = key
     return key
+
+
+def _passphrase_of(path: Path) -> str:
+    if given := os.environ.get(PASSPHRASE):
+        return given
+    if not sys.stdin.isatty():
+        raise InputError(f"{path} has a passphrase: run this at a terminal, or put it in {PASSPHRASE}")
+    return getpass(f"Passphrase of {path}: ")
+
+
+def read_public_key(path: Path) -> bytes:
+    text = read_text(path, "the foundry's public key").strip()
+    if text.startswith("-----"):
+        raise InputError(f"{path} is a private key: expected the .pub file beside it")
+    return key_from_hex(text, "the foundry's")
+
+
+def public_half(path: Path) -> bytes:
+    """Of the signing key at `path`. It needs no passphrase as long as the .pub file lies beside it."""
+    public = public_path(path)
+    return read_public_key(public) if public.exists() else public_key(read_signing_key(path))

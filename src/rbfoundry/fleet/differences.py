@@ -1,16 +1,18 @@
 """Why the epoch that a group runs no longer serves it, by the inventory and by the ledger."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.group import Member
+from rbfoundry.controller.upgrade.groups import EarlierMember
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.fleet import installed
 from rbfoundry.fleet.epochs import Roster
-from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.inventory import Group
 
 Trust = Literal["verified", "doubted", "unknown"]
 
@@ -35,9 +37,9 @@ def trust_in(report: KeyReport | None) -> Trust:
 
 
 def differences(
-    result: Result, before: Roster, bundle: Bundle, trusts: set[Trust], provers: Provers
+    group: Group, before: Roster, bundle: Bundle, trusts: set[Trust], provers: Provers
 ) -> list[str]:
-    network, found = result.group.network, list(_in_the_inventory(result, before, bundle))
+    network, found = group.network, list(in_the_inventory(group, before, bundle))
     if "doubted" in trusts:
         found.append(DOUBTED)
     elif "unknown" in trusts and not (found and bundle.origins):
@@ -48,14 +50,11 @@ def differences(
                 provers.protocol(bundle.source, tuple(before.models))
         except InputError:
             found.append("its protocol could not be proved again")
-    if network and not found and result.is_confirmed:
-        found += installed.gains(result.plans, network, bundle)
     return found
 
 
-def _in_the_inventory(result: Result, before: Roster, bundle: Bundle) -> Iterator[str]:
-    group = result.group
-    old, new = ({one.name: one.address for one in some} for some in (before.members, group.roster))
+def roster_changes(before: Sequence[Member | EarlierMember], after: Sequence[Member]) -> Iterator[str]:
+    old, new = ({one.name: one.address for one in some} for some in (before, after))
     for what, names in (
         ("added", new.keys() - old.keys()),
         ("removed", old.keys() - new.keys()),
@@ -63,17 +62,29 @@ def _in_the_inventory(result: Result, before: Roster, bundle: Bundle) -> Iterato
     ):
         if names:
             yield f"{what} {', '.join(sorted(names))}"
+
+
+def in_the_inventory(group: Group, before: Roster, bundle: Bundle) -> Iterator[str]:
+    yield from roster_changes(before.members, group.roster)
     if set(before.faults) != set(group.faults):
         yield f"its fault model is now {group.fault}"
-    if bool(group.network) != bool(bundle.origins):
-        yield "it has a network now" if group.network else "it has no network any more"
-    elif group.network:
+    if group.network and bundle.origins:
         if not isinstance(before, Certified) or before.certificate.bundle != bundle.digest:
             yield "the folder lacks its latest bundle"
-        elif old.keys() == new.keys():
-            yield from installed.misfits(group, group.network, before.certificate, bundle)
-    else:
-        if bundle.proofs[0].messages > (group.budget or 0):
-            yield f"its budget is now {group.budget}"
-        if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):
-            yield f"its limit on steps is now {group.max_steps}"
+            return
+        if set(before.names) != {one.name for one in group.roster}:
+            return
+        yield from installed.misfits(group.network, before.certificate)
+    yield from over_limits(group, bundle)
+
+
+def over_limits(group: Group, bundle: Bundle) -> Iterator[str]:
+    if bool(group.network) != bool(bundle.origins):
+        yield "it has a network now" if group.network else "it has no network any more"
+        return
+    if group.budget is not None and any(proof.messages > group.budget for proof in bundle.proofs):
+        yield f"its budget is now {group.budget}"
+    if group.max_steps is not None and any((p.steps or 0) > group.max_steps for p in bundle.proofs):
+        yield f"its limit on steps is now {group.max_steps}"
+    if group.network and group.max_delay is not None:
+        yield from installed.too_slow(group.network, bundle, group.max_delay)

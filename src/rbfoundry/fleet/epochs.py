@@ -4,6 +4,7 @@ An epoch appears whole or not at all, and is never written again, so a run that 
 It carries the reason for it until a run has reported it, so such a run loses no news either.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -11,13 +12,15 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from jinja2 import Environment, PackageLoader, StrictUndefined
+from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.files import pretty, write_json
 from rbfoundry.controller.group import GROUP_FILE, Group, Keys
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
 from rbfoundry.controller.keys import public_key
-from rbfoundry.controller.signing_keys import public_path, read_signing_key, signing_key
+from rbfoundry.controller.signing_keys import public_half, public_path, read_signing_key, signing_key
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, new_folder
@@ -37,10 +40,38 @@ class Signer(NamedTuple):
 
     key: Ed25519PrivateKey
     record: Record
+    stands_for: str | None = None  # In a dry run, a throwaway key stands in for this public key.
 
     @property
     def public(self) -> str:
-        return public_key(self.key).hex()
+        return self.stands_for or public_key(self.key).hex()
+
+    def adopt(self, group: Group) -> Group:
+        """A stand-in signs the chain anew, so that a dry run can make the next epoch as a real run does."""
+        if not (self.stands_for and group.keyring):
+            return group
+        chain: list[Certificate] = []
+        for one in group.chain:
+            previous = chain[-1].digest if chain else b""
+            chain.append(replace(one, previous=previous, operator=public_key(self.key)).signed(self.key))
+        return Group.of(chain, group.keyring)
+
+
+def key_path(folder: Path, key_file: Path | None) -> Path:
+    return key_file or folder / "foundry.key"
+
+
+def expected_key(folder: Path, key_file: Path | None) -> str | None:
+    """The public key that is to sign for `folder`, unless there is none yet. Its secret need not be here."""
+    path = key_path(folder, key_file)
+    if path.exists():
+        return _require_signer(folder, path, public_half(path).hex())
+    return next((public for public, _ in Counter(_signers(folder)).most_common()), None)
+
+
+def stand_in(folder: Path, key_file: Path | None, public: str | None) -> Signer:
+    key = Ed25519PrivateKey.generate()
+    return Signer(key, Record(key_path(folder, key_file)), public or public_key(key).hex())
 
 
 @contextmanager
@@ -58,19 +89,27 @@ def opened(folder: Path, key_file: Path | None) -> Iterator[Signer]:
 
 
 def _key_for(folder: Path, key_file: Path | None) -> Signer:
-    path, groups = key_file or folder / "foundry.key", groups_in(folder)
+    path = key_path(folder, key_file)
     if not path.exists():
-        if groups:
+        if groups_in(folder):
             raise InputError(f"{path} does not exist: name the key that signed {folder} with --key")
-        if key_file is None:  # A run that was cut short may have left this half, which no group trusts.
+        if key_file is None:  # An earlier release's run may have left this half, which no group trusts.
             public_path(path).unlink(missing_ok=True)
-    signer, signers = Signer(signing_key(path), Record(path)), set()
-    for name in groups:
-        with suppress(InputError):  # That group will be blocked.
-            signers.add(roster_of(epochs_of(folder, name)[-1]).foundry)
-    if signers and signer.public not in signers:
-        raise InputError(f"{folder} was signed with another key than {path}: name that one with --key")
+    signer = Signer(signing_key(path), Record(path))
+    _require_signer(folder, path, signer.public)
     return signer
+
+
+def _signers(folder: Path) -> Iterator[str | None]:
+    for name in groups_in(folder):
+        with suppress(InputError):  # That group will be blocked.
+            yield roster_of(epochs_of(folder, name)[-1]).foundry
+
+
+def _require_signer(folder: Path, path: Path, public: str) -> str:
+    if public not in _signers(folder) and any(_signers(folder)):
+        raise InputError(f"{folder} was signed with another key than {path}: name that one with --key")
+    return public
 
 
 def groups_in(folder: Path) -> list[str]:
@@ -82,6 +121,10 @@ def epochs_of(folder: Path, name: str) -> list[Path]:
     """Oldest first."""
     epochs = [path for path in (folder / name).glob("epoch-*") if path.name[6:].isdecimal()]
     return sorted(epochs, key=number_of)
+
+
+def path_of(folder: Path, group: Roster) -> Path:
+    return folder / group.name / f"epoch-{group.epoch}"
 
 
 def number_of(epoch: Path) -> int:
@@ -112,11 +155,11 @@ def mark_reported(epoch: Path) -> None:
 
 
 def roster_of(epoch: Path) -> Roster:
-    return load_any_group(_a_home_in(epoch) / GROUP_FILE)
+    return load_any_group(a_home_in(epoch) / GROUP_FILE)
 
 
 def bundle_of(epoch: Path, roster: Roster) -> Bundle:
-    return load_bundle(_a_home_in(epoch) / BUNDLE, roster)
+    return load_bundle(a_home_in(epoch) / BUNDLE, roster)
 
 
 def continued(folder: Path, group: Roster, signer: Signer) -> Roster:
@@ -128,18 +171,18 @@ def continued(folder: Path, group: Roster, signer: Signer) -> Roster:
         return group
     chain = group.chain.extended(signer.record.chain_of(group.certificate) or ())
     key, other = signer.key, folder / group.name / OPERATOR_KEY
-    if chain.latest.operator != public_key(key):
+    if chain.latest.operator.hex() != signer.public:
         if not other.exists():
             raise InputError(
                 f"only another key can sign its next epoch; name that one with --key, or copy it to {other}"
             )
-        key = read_signing_key(other)
+        key = key if signer.stands_for else read_signing_key(other)
     signed = [epoch for epoch in epochs_of(folder, group.name) if number_of(epoch) >= chain.first.number]
     files = {name: [epoch / name / KEYS for epoch in reversed(signed)] for name in chain.latest.names}
     return Group.of(chain, Keyring(key, key_files=files))
 
 
-def _a_home_in(epoch: Path) -> Path:
+def a_home_in(epoch: Path) -> Path:
     if not (files := sorted(epoch.glob(f"*/{GROUP_FILE}"))):
         raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
     return files[0].parent
@@ -149,7 +192,7 @@ def write_epoch(
     folder: Path, group: Group, keys: list[Keys], bundle: Bundle, signer: Signer, news: str
 ) -> Path:
     """A controller whose key is not in `keys` gets no key file, and so keeps the one that it has."""
-    epoch = folder / group.name / f"epoch-{group.epoch}"
+    epoch = path_of(folder, group)
     # The new folder is synced at the end, which is quicker than file by file.
     with signer.record.adding(group.chain), new_folder(epoch) as draft:
         save_bundle(draft / BUNDLE, bundle, signer.key)

@@ -8,14 +8,13 @@ from dataclasses import replace
 from itertools import combinations
 
 from rbfoundry import api
-from rbfoundry.controller.bundle import Bundle, OriginPlan
+from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.routes import cheapest_route
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.inventory import Group
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Limits, charges, undelayed
 
@@ -31,12 +30,24 @@ def as_nodes(bundle: Bundle, problem: Problem) -> tuple[OriginPlan, ...]:
     return bundle.renamed({file_name(node): node for node in problem.ranks}).origins
 
 
-def bundle_of(plans: Sequence[api.Plan], problem: Problem, prove: ProvePlans) -> Bundle:
-    proven = prove([OriginPlan(plan.ranks, plan.source) for plan in plans], problem)
-    return proven.renamed({node: file_name(node) for node in problem.ranks})
+def as_members(bundle: Bundle) -> Bundle:
+    """The other way round."""
+    return bundle.renamed({node: file_name(node) for node in bundle.origins[0].ranks})
 
 
-def misfits(group: Group, problem: Problem, signed: Certificate, bundle: Bundle) -> Iterator[str]:
+def bundle_of(plans: Sequence[api.Plan], problem: Problem, prove: ProvePlans | None) -> Bundle:
+    """Without `prove`, its proofs are the answer's, and it must not be signed."""
+    plans = sorted(plans, key=lambda plan: plan.ranks)
+    origins = tuple(OriginPlan(plan.ranks, plan.source) for plan in plans)
+    proofs = (
+        Proof(adversary.fault, plan.key, plan.messages, plan.steps, adversary)
+        for plan in plans
+        for adversary in [problem.ranked(plan.ranks).adversary]
+    )
+    return as_members(prove(origins, problem) if prove else Bundle("", problem.n, tuple(proofs), origins))
+
+
+def misfits(problem: Problem, signed: Certificate) -> Iterator[str]:
     """Why an epoch with the same members no longer serves. A new tariff matters only if it moves a route."""
     order = [{file_name(node): node for node in problem.ranks}[name] for name in signed.names]
     now, before = members_network(problem.ranked(order)), signed.network
@@ -45,16 +56,17 @@ def misfits(group: Group, problem: Problem, signed: Certificate, bundle: Bundle)
     pairs = combinations(range(signed.n), 2)
     if any(cheapest_route(now, *pair) != cheapest_route(before, *pair) for pair in pairs):
         yield "its links or their cheapest routes have changed"
-    if group.budget is not None and any(proof.messages > group.budget for proof in bundle.proofs):
-        yield f"its budget is now {group.budget}"
-    for plan in as_nodes(bundle, problem) if group.max_delay is not None else ():
+
+
+def too_slow(problem: Problem, bundle: Bundle, max_delay: int) -> Iterator[str]:
+    for plan in as_nodes(bundle, problem):
         ranked = problem.ranked(plan.ranks)
         try:
             charged = charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network)
         except InputError:  # A link is gone, which has been said.
             continue
-        if not Limits(max_delay=group.max_delay).admit(charged):
-            yield f"the plan from {plan.ranks[0]} takes more than {group.max_delay} ms"
+        if not Limits(max_delay=max_delay).admit(charged):
+            yield f"the plan from {plan.ranks[0]} takes more than {max_delay} ms"
             return
 
 

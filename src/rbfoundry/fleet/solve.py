@@ -126,6 +126,17 @@ def solve(
     return [results[group] for group in groups]
 
 
+def ledger_first(
+    groups: Sequence[Group], answer: Callable[[Sequence[Group], float | None], list[Result]]
+) -> list[Result]:
+    """What the ledger holds. A group waits for a search or for a live run only if it lacks one."""
+    results = {result.group: result for result in answer(groups, 0)}
+    for outcome, seconds in (("none-found", None), ("found", _AGAIN_SECONDS)):
+        if some := [one.group for one in results.values() if one.outcome == outcome and not one.is_confirmed]:
+            results |= zip(some, answer(some, seconds), strict=True)
+    return [results[group] for group in groups]
+
+
 def _one_for_each_speed(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:
     """Of a shape's budgets that have reached the same steps, the loosest is the first to allow fewer."""
     loosest = {}

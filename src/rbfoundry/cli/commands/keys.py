@@ -13,11 +13,10 @@ from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import Bundle, load_bundle
 from rbfoundry.controller.certificate import DEFAULT_SHARE, Entry
 from rbfoundry.controller.changes import check_servable
-from rbfoundry.controller.files import read_text
 from rbfoundry.controller.group import Group, Keys, Member, make_group, save_group
 from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.keys import key_from_hex
-from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.controller.signing_keys import read_public_key, signing_key
 from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
@@ -101,7 +100,7 @@ def command(
     own_keys = {
         member: key_from_hex(key, f"{member}'s") for member, key in _once(enrolled, "NAME=KEY").items()
     }
-    trusted = _foundry_key(foundry) if foundry else last.foundry if last else None
+    trusted = read_public_key(foundry).hex() if foundry else last.foundry if last else None
     protocol = load_bundle(bundle, SimpleNamespace(name=name, foundry=trusted)) if bundle else None
     faults = faults or _usual_faults(last, protocol)
     on_network = _network(network, faults, last, protocol)
@@ -194,13 +193,6 @@ def _prefixes(texts: Iterable[str], listeners: Iterable[str]) -> dict[str, list[
             raise InputError(f"the options for {name[:80]!r} contradict: expected prefixes, none or no limit")
     silent: dict[str, list[bytes] | None] = {name: [] for name in listeners}
     return silent | {name: None if b"" in prefixes else prefixes for name, prefixes in given.items()}
-
-
-def _foundry_key(path: Path) -> str:
-    text = read_text(path, "the foundry's public key").strip()
-    if text.startswith("-----"):
-        raise InputError(f"{path} is a private key: expected the .pub file beside it")
-    return key_from_hex(text, "the foundry's").hex()
 
 
 def _report(

@@ -1,0 +1,41 @@
+"""`rbfoundry passphrase`: protect a signing key."""
+
+import sys
+from pathlib import Path
+
+import click
+
+from rbfoundry.cli.options import FILE
+from rbfoundry.cli.terminal import printable
+from rbfoundry.controller.signing_keys import public_path, signing_key, to_pem
+from rbfoundry.core.errors import InputError
+from rbfoundry.system.durable import write_file
+
+
+@click.command()
+@click.argument("file", metavar="KEY", type=FILE)
+@click.option("--remove", is_flag=True, help="Store the key without a passphrase.")
+def command(file: Path, remove: bool) -> None:
+    """Set or change a signing key's passphrase.
+
+    If there is no file KEY, a key is made. Without a terminal, the new passphrase is the first line of
+    standard input. A command that signs asks for the passphrase, or takes it from RBFOUNDRY_PASSPHRASE.
+    """
+    if file.exists():
+        key = signing_key(file)
+        write_file(file.resolve(), to_pem(key, "" if remove else _new_passphrase()), secret=True)
+        said = "has no passphrase now" if remove else "has the new passphrase. Its earlier copies do not"
+        click.echo(printable(f"{file} {said}."))
+    elif remove:
+        raise InputError(f"{file} does not exist: expected a signing key")
+    else:
+        signing_key(file, _new_passphrase())
+        click.echo(printable(f"Made the signing key {file}, with that passphrase, and {public_path(file)}."))
+
+
+def _new_passphrase() -> str:
+    if sys.stdin.isatty():
+        return str(click.prompt("New passphrase", hide_input=True, confirmation_prompt=True, err=True))
+    if not (line := sys.stdin.readline().rstrip("\r\n")):
+        raise InputError("expected the new passphrase on standard input, or --remove")
+    return line

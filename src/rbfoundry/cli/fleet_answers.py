@@ -1,0 +1,111 @@
+"""The part of `rbfoundry fleet` that searches: its progress, its report's folder, and its output."""
+
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+from msgspec.structs import asdict
+
+from rbfoundry.api import InstalledPlan, OfferedProtocol, Preference
+from rbfoundry.cli.inventories import tally
+from rbfoundry.cli.rollouts import print_notes
+from rbfoundry.cli.terminal import paragraph, printable, status_line, table
+from rbfoundry.client import Client
+from rbfoundry.core.errors import InputError
+from rbfoundry.explain.words import counted
+from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.plan_report import Cell
+from rbfoundry.fleet.report import LINKS
+from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.rollout import Change
+from rbfoundry.fleet.solve import solve
+from rbfoundry.language.theorems import lower_bound
+
+_ONLY_IN_THE_REPORT = (
+    "Textbook protocol",
+    "Proof",
+    "Protocol file",
+    "Keys",
+    "Why not",
+    "Most steps",
+    "Rollout note",
+    "Network",
+)
+
+
+def answer(
+    client: Client,
+    seed: int | None,
+    installed: dict[Group, tuple[InstalledPlan, ...]],
+    prefer: Preference,
+    offered: tuple[OfferedProtocol, ...],
+    groups: Sequence[Group],
+    seconds: float | None,
+) -> list[Result]:
+    noted: set[str] = set()
+    with status_line() as show:
+
+        def progress(waiting: int, delay: str | None) -> None:
+            if delay and delay not in noted and not sys.stderr.isatty():  # A log must say so too.
+                noted.add(delay)
+                click.echo(f"note: waiting, since {printable(delay)}", err=True)
+            why = f"; {delay}" if delay else ""
+            show(f"waiting for {waiting:,} of {counted(len(groups), 'group')}{why}")
+
+        return solve(client, groups, seconds, seed, progress, installed, prefer, offered)
+
+
+def require_writable(folder: Path, file: Path) -> None:
+    """Refuse now what would otherwise fail, or do harm, after the whole search."""
+    if file.resolve() in ((folder / name).resolve() for name in ("answers.csv", "answers.xlsx", LINKS)):
+        raise InputError(f"the report would overwrite {file}: choose another folder with --out")
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError as error:
+        raise InputError(f"cannot write in {folder}: {error.strerror}; choose a folder with --out") from error
+
+
+def result_to_json(result: Result) -> dict[str, object]:
+    winner = result.winner
+    return result.group.to_json() | {
+        "outcome": result.outcome,
+        "reason": result.why_not,
+        "unproven": result.unproven,
+        "lower_bound": lower_bound(result.request.question.models(), result.group.max_steps)
+        if result.request and not result.group.network
+        else None,
+        "request": (result.request and result.request.id) or None,
+        "protocol": asdict(winner) | {"live": result.live} if winner else None,
+        "warnings": result.warnings,
+        "plans": [asdict(plan) | {"live": result.live} for plan in result.plans],
+    }
+
+
+def print_verdict(results: list[Result], changes: list[Change], folder: Path) -> None:
+    confirmed = sum(result.is_confirmed for result in results)
+    verb = "has" if 1 in (confirmed, len(results)) else "have"
+    click.secho(f"{confirmed:,} of {counted(len(results), 'group')} {verb} a confirmed protocol.", bold=True)
+    report = printable(str(folder / "report.html"))
+    click.echo(f"Groups: {tally(result.outcome for result in results)}. The report is {report}")
+    if changes:
+        click.echo(f"Rollout: {tally(change.state for change in changes)}.")
+
+
+def print_results(results: list[Result], rows: list[dict[str, Cell]]) -> None:
+    titles = [title for title in rows[0] if title not in _ONLY_IN_THE_REPORT]
+    if all(result.group.network_file for result in results):
+        titles = [title for title in titles if any(cells[title] is not None for cells in rows)]
+    table(titles, ([cells[title] for title in titles] for cells in rows))
+    click.echo()
+    for result in results:
+        if result.why_not and not result.group.provisional:  # Its questions stand above.
+            paragraph(f"{result.group.name}: {result.why_not}", "- ")
+        elif result.proofs and not (result.is_confirmed or result.why_not):
+            live = result.live
+            advice = "run again with a --time above 0" if live == "not run" else "run again"
+            said = "it has had no live run" if live == "not run" else f"its live run is {live}"
+            paragraph(f"{result.group.name} is not confirmed, since {said}: {advice}.", "- ")
+    print_notes((one.group.name, note) for one in results for note in (one.unproven, *one.warnings))

@@ -1,0 +1,195 @@
+"""How the `fleet` commands read an inventory: the options, the questions, and the account of the reading."""
+
+import sys
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from hashlib import sha256
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from rbfoundry.cli.options import file_option
+from rbfoundry.cli.terminal import paragraph, printable, table
+from rbfoundry.controller.files import read_bytes
+from rbfoundry.core.errors import InputError
+from rbfoundry.explain.words import counted
+from rbfoundry.fleet.claims import in_words
+from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
+from rbfoundry.fleet.questions import Key, Question, load_answers, save_questions
+from rbfoundry.fleet.report import as_csv
+from rbfoundry.system.durable import write_file
+
+Command = TypeVar("Command", bound=Callable[..., Any])
+
+MOST_SHOWN = 12
+
+
+def all_of(*options: Callable[[Any], Any]) -> Callable[[Command], Command]:
+    def decorate(command: Command) -> Command:
+        for option in reversed(options):
+            command = option(command)
+        return command
+
+    return decorate
+
+
+def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, ...]) -> dict[str, str]:
+    split = str.rpartition if option.name == "meanings" else str.partition  # The file's words may hold "=".
+    pairs = [[part.strip() for part in split(value, "=")] for value in values]
+    if not all(map(all, pairs)):
+        raise click.BadParameter(f"expected {option.metavar}")
+    return {name.lower(): value for name, _, value in pairs}
+
+
+reading_options = all_of(
+    file_option(
+        "--mapping", help="The answers to questions about FILE.  [default: FILE's name with .mapping.toml]"
+    ),
+    click.option(
+        "--column",
+        "columns",
+        metavar="ROLE=NAME",
+        multiple=True,
+        callback=_pairs,
+        help=(
+            "Take group, controller, size, kind, count, crashes, liars, uniform, budget, steps, network, "
+            "delay, status, region, address or port from this column: a header, a letter, or none."
+        ),
+    ),
+    click.option(
+        "--sheet", "sheets", metavar="NAME", multiple=True, help="Read this sheet. May be repeated."
+    ),
+    click.option(
+        "--meaning",
+        "meanings",
+        metavar="WORDS=MODEL",
+        multiple=True,
+        callback=_pairs,
+        help='What a failure kind or status in the file means, as in "class A=crash:3 or byzantine:2".',
+    ),
+    click.option(
+        "--both",
+        type=click.Choice(["separately", "together"]),
+        help="Whether crashes and liars strike at once, where the file names both and does not say.",
+    ),
+    click.option(
+        "--inactive",
+        type=click.Choice(["skip", "count"]),
+        help="What to do with rows that are hidden, struck or greyed out, or have a status such as retired.",
+    ),
+)
+
+
+def digest_of(file: Path) -> str:
+    return sha256(read_bytes(file, "an inventory")).hexdigest() if file.is_file() else ""
+
+
+def read(file: Path, mapping: Path, options: ReadOptions, may_ask: bool) -> Inventory:
+    """Adds open questions to the mapping file. At a terminal, it asks them and reads the file again."""
+    passed: set[Key] = set()
+    while True:
+        inventory = read_inventory(file, replace(options, answers=load_answers(mapping)))
+        fresh = [
+            one for one in inventory.questions if one.key not in passed and may_ask and _is_interactive()
+        ]
+        try:
+            if inventory.questions:
+                save_questions(mapping, inventory.questions, {})
+        except InputError as error:
+            click.echo(f"note: {printable(str(error))}", err=True)
+            return inventory
+        for question in fresh:
+            if answer := _prompt(question):
+                save_questions(mapping, [question], {question.key: answer})
+                break  # One answer may settle other questions, or raise new ones.
+            passed.add(question.key)
+        else:
+            return inventory
+
+
+def _is_interactive() -> bool:
+    return sys.stdin.isatty() and sys.stdout.isatty()
+
+
+def _prompt(question: Question) -> str:
+    paragraph(f"{question.place}: {question.text}")
+    for line in question.advice.split("; "):
+        paragraph(line, "  ")
+    while True:
+        answer: str = click.prompt(
+            "Answer, or Enter to leave it open", default="", show_default=False
+        ).strip()
+        if not answer or question.accepts(answer):
+            click.echo()
+            return answer
+        paragraph(f'"{answer}" is not one of the answers: {", ".join(question.choices)}.')
+
+
+def write_table(inventory: Inventory, path: Path, inputs: tuple[Path, ...]) -> None:
+    if path.resolve() in map(Path.resolve, inputs):
+        raise InputError(f"--table would overwrite {path}: choose another file")
+    try:
+        write_file(path, as_csv(list(inventory.understood())))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def reading_to_json(inventory: Inventory, mapping: Path) -> dict[str, object]:
+    questions = [
+        {"key": one.name, "place": one.place, "text": one.text, "answers": one.choices, "groups": groups}
+        for one in inventory.questions
+        for groups in [inventory.touched_by(one)]
+    ]
+    names = ("columns", "sheets", "notes", "balance")
+    return {name: getattr(inventory, name) for name in names} | {
+        "questions": questions,
+        "mapping": str(mapping),
+    }
+
+
+def print_reading(inventory: Inventory, mapping: Path) -> None:
+    paragraph(f"Rows: {in_words(inventory.balance)}.")
+    sheets = "".join(f'Sheet "{name}". ' for name in inventory.sheets)
+    columns = ", ".join(f'{role}="{name}"' for role, name in inventory.columns.items())
+    paragraph(f"{sheets}Columns: {columns}. Change them with --column.")
+    for note in inventory.notes[:MOST_SHOWN]:
+        paragraph(note, "note: ")
+    if more := len(inventory.notes[MOST_SHOWN:]):
+        paragraph(f"see the report or --json for {more:,} more", "note: ")
+    if questions := inventory.questions:
+        click.echo()
+        paragraph(f"Answer {counted(len(questions), 'open question')} in {mapping}, or at a terminal:")
+        for one in questions[:MOST_SHOWN]:
+            paragraph(
+                f"{one.place}: {one.text} It touches {counted(len(inventory.touched_by(one)), 'group')}.",
+                "- ",
+            )
+    click.echo()
+
+
+def print_groups(inventory: Inventory, mapping: Path) -> None:
+    groups = inventory.groups
+    states = [
+        "provisional" if one.provisional else "unreadable" if one.problem else "clear" for one in groups
+    ]
+    size = counted(sum(group.n or 0 for group in groups), "controller")
+    verdict = f"{counted(len(groups), 'group')} with {size}: {tally(states)}."
+    click.secho(verdict, bold=True)
+    print_reading(inventory, mapping)
+    shown = {
+        "Group": "name",
+        "Size": "n",
+        "Fault model": "fault",
+        "Budget": "budget",
+        "Most steps": "max_steps",
+    }
+    if any(group.network_file for group in groups):
+        shown |= {"Network": "network_file", "Most delay (ms)": "max_delay"}
+    rows = ([*(getattr(group, field) for field in shown.values()), group.problem or ""] for group in groups)
+    table((*shown, "Problem"), rows)
+
+
+def tally(words: Iterable[str]) -> str:
+    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common())

@@ -1,0 +1,321 @@
+"""Decides whether one group gets a new epoch, and what is in it. Writes nothing, and knows no other group."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from rbfoundry.controller.bundle import Bundle, Proof
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.changes import UnsafeChange, check_change
+from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.group import Keys, make_group
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.core.protocol import mask
+from rbfoundry.explain.answers import question_in_words
+from rbfoundry.explain.words import counted
+from rbfoundry.fleet import epochs, installed
+from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.differences import Provers, Trust, differences, over_limits
+from rbfoundry.fleet.epochs import Roster, Signer
+from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.orders import Earlier, Orders
+from rbfoundry.fleet.records import EpochRecord, Provenance, record_of
+from rbfoundry.fleet.results import Result
+
+_LIVE_RUNS = {
+    "not run": "it has had no live run",
+    "inconclusive": "its live run is inconclusive",
+    "violated": "its live run violated a property",
+}
+
+
+class Choice(NamedTuple):
+    """What an epoch is to run."""
+
+    bundle: Bundle
+    provenance: Provenance | None
+    is_pinned: bool = False
+    is_winner: bool = False  # or else an earlier epoch has run it
+
+
+class NextEpoch(NamedTuple):
+    """It is ready to be written."""
+
+    roster: Certified
+    keys: list[Keys]
+    choice: Choice
+    why: str
+    keys_due: tuple[bytes, ...] = ()
+    before: Roster | None = None
+
+    def record(self, proposal: str | None) -> EpochRecord:
+        return EpochRecord("", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance)
+
+
+class MustFollow(InputError):
+    """The next epoch is safe only after one that no run has reported yet."""
+
+
+class Decider:
+    """`trust` asks the ledger about a key, as it stands now."""
+
+    def __init__(self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust]) -> None:
+        self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
+
+    def trusts(self, bundle: Bundle) -> set[Trust]:
+        return set(map(self._trust, {proof.key for proof in bundle.proofs}))
+
+    def decide(self, result: Result, orders: Orders) -> NextEpoch | str:
+        """A group that needs no epoch gets hints. Raises InputError if it needs one that it cannot have."""
+        group = result.group
+        running = epochs.in_service(self._folder, file_name(group.name))
+        if not running:
+            if orders.close or orders.roll_back is not None:
+                raise InputError(f"it has no epoch to {'close' if orders.close else 'go back to'}")
+            return self._next(group, None, self._winner(result, ""), orders, [])
+        written, bundle = self._read(running[-1], orders.renew)
+        before = epochs.continued(self._folder, written, self._signer)
+        record, trusts = record_of(self._folder, written), self.trusts(bundle)
+        reasons = differences(group, before, bundle, trusts, self._provers)
+        keeps = record.is_pinned or orders.new_keys or orders.renew_keys or record.keys_due
+        if group.network and result.is_confirmed and not (reasons or keeps or orders.roll_back):
+            reasons += installed.gains(result.plans, group.network, bundle)
+        reasons += ["it was renewed"] * orders.renew
+        if before.epoch > written.epoch:
+            reasons.insert(0, f"this key has signed its epoch {before.epoch}, which the folder lacks")
+        choice, put_back = Choice(bundle, record.provenance, record.is_pinned), None
+        if orders.roll_back is not None and (put_back := self._earlier(group, orders.roll_back, bundle)):
+            choice = put_back[1]
+            reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
+        others = list(_ordered(before, orders, is_changing=bool(reasons)))
+        due = _keys_due(before, record, orders)
+        # A step of a renewal that no run has reported is reported, and not followed by the next.
+        is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
+        is_renewing &= not (record.keys_due and running[1:])
+        if not (reasons or others or is_renewing or orders.new_keys):
+            return joined(_hints(result, before, choice, trusts, len(due), orders))
+        if reasons and not put_back:
+            may_stay = record.is_pinned and not orders.renew
+            choice = self._serving(result, choice if may_stay else None, joined([*reasons, *others]))
+        reasons += others
+        if is_renewing and isinstance(before, Certified):
+            epoch = self._renewing(group, before, choice, orders, reasons, due)
+        else:
+            epoch = self._next(group, before, choice, orders, reasons)
+        _require_continuity(running, epoch.roster)
+        left = tuple(key for key in due if key in epoch.roster.certificate.index)
+        progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
+        return epoch._replace(before=before, keys_due=left, why=joined([epoch.why, *progress]))
+
+    def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:
+        with suppress(InputError):
+            if pinned:
+                return pinned._replace(bundle=self._proved_for(result.group, pinned.bundle))
+        return self._winner(result, why)
+
+    def _winner(self, result: Result, why: str) -> Choice:
+        """It is proved once more before it is signed. A dry run takes the ledger's word."""
+        group, winner, request = result.group, result.winner, result.request
+        if result.live != "confirmed" or request is None:
+            lack = _LIVE_RUNS[result.live] if result.proofs else "it has no protocol"
+            raise InputError(f"{why}, but {lack}" if why else lack)
+        if group.network:
+            prove = None if self._signer.stands_for else self._provers.plans
+            bundle = installed.bundle_of(result.plans, group.network, prove)
+        elif winner and self._signer.stands_for:
+            proofs = (Proof(one.fault, one.key, winner.messages, one.steps) for one in winner.proofs)
+            order = [model.fault for model in _models(group)]
+            proofs_in_order = sorted(proofs, key=lambda proof: order.index(proof.fault))
+            bundle = Bundle(winner.source, len(group.roster), tuple(proofs_in_order))
+        else:
+            bundle = self._provers.protocol(winner.source if winner else "", _models(group))
+        asked = request.id, request.engineer, request.submitted, question_in_words(request.question)
+        return Choice(bundle, Provenance(*asked, result.proofs), is_winner=True)
+
+    def _earlier(self, group: Group, wanted: Earlier, present: Bundle) -> tuple[int, Choice] | None:
+        """None if the group runs that protocol already, or has never run another."""
+        for epoch in reversed(epochs.epochs_of(self._folder, file_name(group.name))):
+            if wanted in ("previous", number := epochs.number_of(epoch)):
+                roster, bundle = self._read(epoch, any_key=False)
+                if bundle.digest != present.digest:
+                    try:
+                        bundle = self._proved_for(group, bundle)
+                    except InputError as error:
+                        raise InputError(f"it cannot go back to epoch {number}: {error}") from None
+                    return number, Choice(bundle, record_of(self._folder, roster).provenance, is_pinned=True)
+                if wanted == number:
+                    return None
+        if wanted != "previous":
+            raise InputError(f"its folder has no epoch {wanted} to go back to")
+        return None
+
+    def _proved_for(self, group: Group, bundle: Bundle) -> Bundle:
+        """An earlier epoch's protocol, for the group as it is now. Raises InputError unless it serves."""
+        if "doubted" in self.trusts(bundle):
+            raise InputError("that protocol was disputed or withdrawn")
+        if bundle.n != len(group.roster):
+            raise InputError(f"that protocol is for {bundle.n} controllers, and it has {len(group.roster)}")
+        if why := next(over_limits(group, bundle), None):
+            raise InputError(why)
+        if network := group.network:
+            return installed.as_members(self._provers.plans(installed.as_nodes(bundle, network), network))
+        if set(_models(group)) != {Model.parse(bundle.n, proof.fault) for proof in bundle.proofs}:
+            raise InputError(f"its fault model is now {group.fault}")
+        return self._provers.protocol(bundle.source, _models(group))
+
+    def _renewing(
+        self,
+        group: Group,
+        before: Certified,
+        choice: Choice,
+        orders: Orders,
+        reasons: list[str],
+        due: tuple[bytes, ...],
+    ) -> NextEpoch:
+        """Replaces as many of the `due` keys as is safe in one epoch."""
+        staying = {member.name for member in group.roster}
+        names = [one.name for one in before.certificate.members if one.key in due and one.name in staying]
+        away = [name for name in before.names if name not in staying or name in orders.new_keys]
+        batch = _may_restart(before.certificate, away, names)
+        while batch[1:]:
+            with suppress(UnsafeChange):
+                return self._next(group, before, choice, orders, reasons, batch)
+            batch.pop()
+        return self._next(group, before, choice, orders, reasons, batch)
+
+    def _next(
+        self,
+        group: Group,
+        before: Roster | None,
+        choice: Choice,
+        orders: Orders,
+        reasons: list[str],
+        renewed: Iterable[str] = (),
+    ) -> NextEpoch:
+        name, old = file_name(group.name), before.names if before else []
+        members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
+        new_keys = sorted({*orders.new_keys, *renewed})
+        try:
+            roster, keys = make_group(
+                name,
+                members,
+                group.faults,
+                epoch=before.epoch + 1 if before else 1,
+                foundry=self._signer.public,
+                after=self._signer.adopt(before) if isinstance(before, Certified) else None,
+                bundle=choice.bundle,
+                network=installed.members_network(group.network) if group.network else None,
+                new_keys=new_keys,
+                close=orders.close,
+                operator=self._signer.key,
+            )
+        except UnsafeChange as error:
+            raise UnsafeChange(
+                f"{error}. If controllers were only renamed, restore the names. Or move "
+                f"the folder {name} away to start a new group, and empty every controller's data folder"
+            ) from None
+        if before and new_keys:
+            reasons = [*reasons, f"{', '.join(new_keys)} got a new key, and must be restarted with it"]
+        if lacking := sorted(set(roster.names) - {own.member for own in keys}):
+            reasons = [*reasons, f"the key of {', '.join(lacking)} is not here, so keep the controller's own"]
+        return NextEpoch(roster, keys, choice, joined(reasons))
+
+    def _read(self, epoch: Path, any_key: bool) -> tuple[Roster, Bundle]:
+        roster = epochs.roster_of(epoch)
+        if (roster.name, f"epoch-{roster.epoch}") != (epoch.parent.name, epoch.name):
+            raise InputError(
+                f"{epoch} holds epoch {roster.epoch} of the group {roster.name}, and running controllers "
+                "keep their group's name and its epochs' numbers; restore the names"
+            )
+        if roster.foundry != self._signer.public and not any_key:
+            raise InputError(
+                f"{epoch} was signed with another key; "
+                "name that one with --key, or move to this one with --renew"
+            )
+        return roster, epochs.bundle_of(epoch, roster)
+
+
+def _models(group: Group) -> tuple[Model, ...]:
+    return tuple(Model.parse(len(group.roster), one) for one in group.faults)
+
+
+def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]:
+    """The reasons for a new epoch that need no other protocol, apart from new keys."""
+    if isinstance(before, Certified):
+        if orders.close:
+            yield f"the epochs before {before.epoch} were closed"
+    elif orders.close:
+        raise InputError("its files are for rbfoundry 0.5.0 or earlier, so it has no epoch to close")
+    elif is_changing or orders.upgrade or orders.new_keys or orders.renew_keys:
+        yield f"it leaves rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}"
+
+
+def _keys_due(before: Roster, record: EpochRecord, orders: Orders) -> tuple[bytes, ...]:
+    if not isinstance(before, Certified):  # Its first certificate has new keys for all.
+        return ()
+    due = tuple(key for key in record.keys_due if key in before.certificate.index)
+    return due or before.certificate.keys * orders.renew_keys
+
+
+def _may_restart(certificate: Certificate, away: list[str], names: list[str]) -> list[str]:
+    """The first of `names` that can be restarted with new keys while a quorum runs on."""
+    batch: list[str] = []
+    for name in names:
+        absent = {*away, *batch, name}
+        if len(absent) == 1 or (
+            certificate.adversary.is_quorum(~mask(map(certificate.names.index, absent)))
+            if certificate.layout
+            else len(absent) <= min(model.f for model in certificate.models)
+        ):
+            batch.append(name)
+    return batch
+
+
+def _keys_left(count: int) -> str:
+    return f"--continue-keys has {counted(count, 'more key')} to renew"
+
+
+def _hints(
+    result: Result, before: Roster, running: Choice, trusts: set[Trust], keys_due: int, orders: Orders
+) -> Iterator[str]:
+    winner, proofs = result.winner, running.bundle.proofs
+    if "unknown" in trusts:
+        yield "this ledger has no proof of its protocol, so it was proved again"
+    if keys_due:
+        yield _keys_left(keys_due)
+    if orders.roll_back == "previous":
+        yield "it has run no other protocol"
+    elif orders.roll_back is not None:
+        yield f"it runs the protocol of epoch {orders.roll_back} already"
+    elif running.is_pinned:
+        yield "it keeps the protocol that was put back, until you --renew it"
+    elif winner and result.preference == "fastest" and winner.steps < max(one.steps or 0 for one in proofs):
+        yield f"--renew would move it to {winner.steps} steps and {winner.messages} messages"
+    elif winner and winner.messages < proofs[0].messages:
+        yield f"--renew would move it to {winner.messages} messages"
+    elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
+        yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}"
+    if not isinstance(before, Certified):
+        yield "its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all"
+
+
+def _require_continuity(running: list[Path], roster: Certified) -> None:
+    """The controllers may come to the new epoch from any of those that they may be running."""
+    numbers = [epochs.number_of(epoch) for epoch in running[:-1]]
+    try:
+        for certificate in filter(None, map(roster.chain.get, numbers)):
+            check_change(certificate, roster.certificate)
+    except UnsafeChange:
+        raise MustFollow(
+            f"a run that was cut short wrote {running[-1]}, which the controllers need before "
+            "their next change. Copy it out, and then run again"
+        ) from None
+    if roster.certificate.closed_before > epochs.number_of(running[0]):
+        raise MustFollow(f"copy out {running[-1]}, and close only when all controllers are up in it")
+
+
+def joined(reasons: Iterable[str]) -> str:
+    return "; ".join(filter(None, reasons))

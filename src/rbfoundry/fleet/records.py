@@ -1,0 +1,133 @@
+"""What a rollout remembers beside its epochs: where each came from, and a log of who wrote what.
+
+No controller needs any of it, and the folders of 0.5.0 or earlier have none.
+"""
+
+import os
+import pwd
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.controller.files import pretty, read_json
+from rbfoundry.controller.group import Group
+from rbfoundry.fleet.epochs import Roster
+from rbfoundry.system.durable import write_file
+
+LOG = "applied.log"  # No group's folder has a dot in its name.
+
+State = Literal["new", "changed", "unchanged", "blocked", "unlisted"]
+
+
+class Stamp(Struct, frozen=True):
+    user: str
+    host: str
+    at: float
+
+    @classmethod
+    def now(cls) -> "Stamp":
+        try:
+            user = pwd.getpwuid(os.getuid()).pw_name
+        except KeyError:
+            user = f"user {os.getuid()}"
+        if caller := os.environ.get("SUDO_USER"):
+            user = f"{caller} (as {user})"
+        return cls(user, socket.gethostname(), time.time())
+
+    @property
+    def who(self) -> str:
+        return f"{self.user} on {self.host}"
+
+
+class Provenance(Struct, frozen=True):
+    """The request that chose a bundle's protocol, and the evidence that its answer had."""
+
+    request: str
+    engineer: str
+    submitted: float
+    question: str
+    proofs: tuple[api.Proof, ...]
+
+
+class EpochRecord(Struct, frozen=True, omit_defaults=True):
+    certificate: str = ""  # its digest
+    proposal: str | None = None
+    is_pinned: bool = False  # Its protocol was put back, and stays for as long as it serves.
+    keys_due: tuple[bytes, ...] = ()  # the public keys that a renewal has yet to replace
+    provenance: Provenance | None = None
+
+
+def _record_path(folder: Path, roster: Roster) -> Path:
+    return folder / roster.name / f"record-{roster.epoch}.json"
+
+
+def write_record(folder: Path, roster: Group, record: EpochRecord) -> None:
+    """Call it before the epoch is written. If that never happens, the digest matches nothing."""
+    record = replace(record, certificate=roster.certificate.digest.hex())
+    write_file(_record_path(folder, roster), pretty(record))
+
+
+def record_of(folder: Path, roster: Roster) -> EpochRecord:
+    if isinstance(roster, Group) and (path := _record_path(folder, roster)).exists():
+        record = read_json(path, EpochRecord, "an epoch's record")
+        if record.certificate == roster.certificate.digest.hex():
+            return record
+    return EpochRecord()
+
+
+class Step(Struct, frozen=True, omit_defaults=True):
+    """What a run does about one group, as proposals and the log state it."""
+
+    group: str
+    state: State
+    epoch: int | None
+    why: str = ""
+    protocol: str = ""
+    follows: str = ""  # names the latest epoch before the run, with a digest of it
+    bundle: str = ""  # the digest of what the new epoch runs, if the run writes one
+
+
+class Applied(Struct, frozen=True):
+    """One run in the log. Unless it `finished`, it may have written only some of its `steps`."""
+
+    by: Stamp
+    key: str
+    inventory: str
+    inventory_sha256: str
+    note: str = ""
+    proposal: str | None = None
+    proposed_by: Stamp | None = None
+    steps: tuple[Step, ...] = ()
+    finished: float | None = None
+
+    @property
+    def what(self) -> str:
+        named = ", ".join(f"{step.group} epoch {step.epoch}" for step in self.steps)
+        epochs = f"{len(self.steps):,} epochs" if self.steps[3:] else named or "no epoch"
+        return epochs if self.finished else f"{epochs} (not finished)"
+
+
+def _entries(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.glob(f"{LOG}/*.json") if path.stem.isdecimal())
+
+
+@contextmanager
+def logged(folder: Path, entry: Applied) -> Iterator[None]:
+    """The entry is on disk before any of its epochs, so there is no epoch that the log does not name."""
+    number = max((int(path.stem) for path in _entries(folder)), default=0) + 1
+    path = folder / LOG / f"{number:06}.json"
+    write_file(path, pretty(entry))
+    yield
+    write_file(path, pretty(replace(entry, finished=time.time())))
+
+
+def read_log(folder: Path) -> dict[int, Applied]:
+    """Oldest first."""
+    return {int(path.stem): read_json(path, Applied, "an entry of the log") for path in _entries(folder)}
