@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.fleet.inventory import Group
-from rbfoundry.fleet.solve import solve
+from rbfoundry.fleet.solve import ledger_first, solve
 from testbed.known import source
 from tests.web.staged import found
 
@@ -84,3 +84,18 @@ def test_a_protocol_that_is_retracted_meanwhile_is_not_reported():
     (tight, loose), _ = solved([group(12), group(40)], lambda question: RING, retract)
     assert (tight.outcome, tight.winner, loose.winner) == ("none-found", None, FLOODING)
     assert "disputed or withdrawn" in tight.why_not
+
+
+def test_a_dry_run_waits_only_for_what_the_ledger_lacks():
+    held = {1: ("found", True), 2: ("found", False), 3: ("none-found", False), 4: ("impossible", False)}
+    asked = []
+
+    def answer(groups, seconds):
+        asked.append(([one.budget for one in groups], seconds))
+        return [
+            Mock(group=one, outcome=held[one.budget][0], is_confirmed=held[one.budget][1], seconds=seconds)
+            for one in groups
+        ]
+
+    assert [one.seconds for one in ledger_first(list(map(group, held)), answer)] == [0, 0.001, None, 0]
+    assert [budgets for budgets, _ in asked] == [[1, 2, 3, 4], [3], [2]]

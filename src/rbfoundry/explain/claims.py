@@ -6,6 +6,23 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain.facts import facts
 from rbfoundry.explain.words import counted, faults_in_words
 
+ASSUMED_OF_A_FLEET = (
+    "The inventory and its network files are true, and ask for the faults that matter.",
+    "No group suffers more faults than it asks for. Each protocol's section lists what its proof assumes.",
+    "Only the operator has the signing key and the rollout's folder, and each controller's key is secret.",
+    "Ed25519 signatures and SHA-256 digests cannot be forged.",
+    "The two checkers are not both wrong about the same protocol.",
+)
+NOT_PROVED_OF_A_FLEET = (
+    "That the controllers run these files. The dossier shows what was signed for them.",
+    "The controller's program, which adds ordering, storage, restarts and changes of the group. "
+    "It is tested, and a proof covers one broadcast of the protocol alone.",
+    "Any time limit on a real network. A plan's delay is worked out from the figures in its network file.",
+    "Anything about the devices and their links. A live run is a test on the foundry's machines.",
+    "The requests, the live runs and the log. They are the signer's word, and no check repeats them.",
+    "Anything after the dossier was written, such as a later epoch or a proof that is withdrawn.",
+)
+
 
 def review(protocol: Protocol, model: Faults) -> dict[str, list[str]]:
     """All that goes with a pass, by heading."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,6 +65,7 @@ class Decider:
 
     def __init__(self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust]) -> None:
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
+        self.roster_of = cache(epochs.roster_of)
 
     def trusts(self, bundle: Bundle) -> set[Trust]:
         return set(map(self._trust, {proof.key for proof in bundle.proofs}))
@@ -77,7 +79,7 @@ class Decider:
                 raise InputError(f"it has no epoch to {'close' if orders.close else 'go back to'}")
             return self._next(group, None, self._winner(result, ""), orders, [])
         written, bundle = self._read(running[-1], orders.renew)
-        before = epochs.continued(self._folder, written, self._signer)
+        before = epochs.continued(written, self._signer)
         record, trusts = record_of(self._folder, written), self.trusts(bundle)
         reasons = differences(group, before, bundle, trusts, self._provers)
         keeps = record.is_pinned or orders.new_keys or orders.renew_keys or record.keys_due
@@ -105,7 +107,8 @@ class Decider:
             epoch = self._renewing(group, before, choice, orders, reasons, due)
         else:
             epoch = self._next(group, before, choice, orders, reasons)
-        _require_continuity(running, epoch.roster)
+        if isinstance(before, Certified):
+            _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
         return epoch._replace(before=before, keys_due=left, why=joined([epoch.why, *progress]))
@@ -198,6 +201,9 @@ class Decider:
         name, old = file_name(group.name), before.names if before else []
         members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
         new_keys = sorted({*orders.new_keys, *renewed})
+        last = (
+            epochs.with_secrets(self._folder, before, self._signer) if isinstance(before, Certified) else None
+        )
         try:
             roster, keys = make_group(
                 name,
@@ -205,7 +211,7 @@ class Decider:
                 group.faults,
                 epoch=before.epoch + 1 if before else 1,
                 foundry=self._signer.public,
-                after=self._signer.adopt(before) if isinstance(before, Certified) else None,
+                after=last,
                 bundle=choice.bundle,
                 network=installed.members_network(group.network) if group.network else None,
                 new_keys=new_keys,
@@ -224,7 +230,7 @@ class Decider:
         return NextEpoch(roster, keys, choice, joined(reasons))
 
     def _read(self, epoch: Path, any_key: bool) -> tuple[Roster, Bundle]:
-        roster = epochs.roster_of(epoch)
+        roster = self.roster_of(epoch)
         if (roster.name, f"epoch-{roster.epoch}") != (epoch.parent.name, epoch.name):
             raise InputError(
                 f"{epoch} holds epoch {roster.epoch} of the group {roster.name}, and running controllers "
@@ -302,11 +308,11 @@ def _hints(
         yield "its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all"
 
 
-def _require_continuity(running: list[Path], roster: Certified) -> None:
+def _require_continuity(running: list[Path], before: Certified, roster: Certified) -> None:
     """The controllers may come to the new epoch from any of those that they may be running."""
     numbers = [epochs.number_of(epoch) for epoch in running[:-1]]
     try:
-        for certificate in filter(None, map(roster.chain.get, numbers)):
+        for certificate in filter(None, map(before.chain.get, numbers)):
             check_change(certificate, roster.certificate)
     except UnsafeChange:
         raise MustFollow(

@@ -15,7 +15,7 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, load_bundle, save_bundle
-from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.certificate import Chain
 from rbfoundry.controller.files import pretty, write_json
 from rbfoundry.controller.group import GROUP_FILE, Group, Keys
 from rbfoundry.controller.keyring import OPERATOR_KEY, Keyring, Record
@@ -45,16 +45,6 @@ class Signer(NamedTuple):
     @property
     def public(self) -> str:
         return self.stands_for or public_key(self.key).hex()
-
-    def adopt(self, group: Group) -> Group:
-        """A stand-in signs the chain anew, so that a dry run can make the next epoch as a real run does."""
-        if not (self.stands_for and group.keyring):
-            return group
-        chain: list[Certificate] = []
-        for one in group.chain:
-            previous = chain[-1].digest if chain else b""
-            chain.append(replace(one, previous=previous, operator=public_key(self.key)).signed(self.key))
-        return Group.of(chain, group.keyring)
 
 
 def key_path(folder: Path, key_file: Path | None) -> Path:
@@ -162,15 +152,21 @@ def bundle_of(epoch: Path, roster: Roster) -> Bundle:
     return load_bundle(a_home_in(epoch) / BUNDLE, roster)
 
 
-def continued(folder: Path, group: Roster, signer: Signer) -> Roster:
-    """The group with every epoch that the key has signed for it, and with the secrets that the folder has.
-
-    A group that came from another rollout brings the key of that one, as GROUP/operator.key.
-    """
+def continued(group: Roster, signer: Signer) -> Roster:
+    """The group with every epoch that the key has signed for it."""
     if not isinstance(group, Group):
         return group
     chain = group.chain.extended(signer.record.chain_of(group.certificate) or ())
-    key, other = signer.key, folder / group.name / OPERATOR_KEY
+    return group if chain is group.chain else Group.of(chain)
+
+
+def with_secrets(folder: Path, group: Group, signer: Signer) -> Group:
+    """The group with those of its keys that the folder has, so that its next epoch can be made.
+
+    A group that came from another rollout brings the key of that one, as GROUP/operator.key.
+    A stand-in signs the latest certificate anew, so that a dry run can go on from it as a real run does.
+    """
+    chain, key, other = group.chain, signer.key, folder / group.name / OPERATOR_KEY
     if chain.latest.operator.hex() != signer.public:
         if not other.exists():
             raise InputError(
@@ -179,6 +175,8 @@ def continued(folder: Path, group: Roster, signer: Signer) -> Roster:
         key = key if signer.stands_for else read_signing_key(other)
     signed = [epoch for epoch in epochs_of(folder, group.name) if number_of(epoch) >= chain.first.number]
     files = {name: [epoch / name / KEYS for epoch in reversed(signed)] for name in chain.latest.names}
+    if signer.stands_for:
+        chain = Chain([replace(chain.latest, previous=b"", operator=public_key(key)).signed(key)])
     return Group.of(chain, Keyring(key, key_files=files))
 
 

@@ -2,7 +2,7 @@
 
 Applying one does not obey its steps. It decides again, from the inventory, the folder and the ledger as they
 are now and from the saved orders and answers, and goes on only if that gives the same steps. So no edit of
-the file can make an apply do what its steps do not show, or what a direct run would refuse.
+the file can make an apply do what its steps do not show, or sign a protocol that is not proven.
 """
 
 import os
@@ -164,6 +164,9 @@ def _edits(old: Group, new: Group) -> Iterator[str]:
 
 def decide_again(proposal: Proposal, results: Sequence[Result], rollout: Rollout) -> Decision:
     """What is left to write, after any apply that was cut short. Raises `Refused` if anything has moved."""
+    listed = [step.group for step in proposal.steps if step.state != "unlisted"]
+    if listed != [one.group.name for one in results]:
+        raise Refused("the proposal was edited, since it does not have one step for each group")
     writing = [step for step in proposal.steps if step.bundle]
     done = {file_name(step.group) for step in writing if _is_written(proposal, step, rollout)}
     orders = {name: own for name, own in proposal.orders.items() if name not in done}
@@ -171,9 +174,8 @@ def decide_again(proposal: Proposal, results: Sequence[Result], rollout: Rollout
     is_whole = bool(done) and len(done) == len(writing)
     left = [Result(one.group, None) if file_name(one.group.name) in done else one for one in results]
     decision = rollout.decide(left, orders)
-    now, moved = {step.group: step for step in decision.steps}, []
-    for then in (step for step in proposal.steps if step.state != "unlisted"):
-        step = now[then.group]
+    moved = []
+    for then, step in zip(proposal.steps, decision.steps[: len(results)], strict=False):
         if file_name(then.group) in done:
             if step.bundle or step.state == "blocked":
                 moved.append(f"{then.group} was written, but must not be copied out: {step.why}")
@@ -196,7 +198,7 @@ def _is_written(proposal: Proposal, step: Step, rollout: Rollout) -> bool:
 
 
 def _effect(step: Step) -> object:
-    return step if step.bundle else step.state
+    return step if step.bundle else (step.group, step.state)
 
 
 def _in_words(step: Step) -> str:

@@ -63,7 +63,7 @@ class Rollout:
         self.folder, self.signer, self._ahead, self._on_progress = folder, signer, ahead, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
         self._decider = Decider(folder, signer, provers, self._trust)
-        self._roster_of = cache(epochs.roster_of)
+        self._roster_of = self._decider.roster_of
         self._told: list[Path] = []
 
     def decide(self, results: Sequence[Result], orders: Mapping[str, Orders]) -> Decision:

@@ -1,0 +1,243 @@
+"""One signed page that leads from each group's rows in the inventory to the files that it was given.
+
+The page carries its facts as JSON too. `examine` holds them against each other, both when the page is made
+and when it is checked, so the page shows the gaps that an assessor's check will find.
+"""
+
+import re
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import cache
+from hashlib import sha256
+from importlib.metadata import version
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.files import FORMAT, check_format, read_bytes
+from rbfoundry.controller.group import GROUP_FILE
+from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.keys import public_key
+from rbfoundry.core.adversary import Faults
+from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
+from rbfoundry.explain import claims
+from rbfoundry.explain.pages import environment, stylesheet
+from rbfoundry.fleet import epochs
+from rbfoundry.fleet.addresses import file_name
+from rbfoundry.fleet.deployed import as_found, as_plans
+from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, trust_in
+from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
+from rbfoundry.fleet.installed import as_nodes
+from rbfoundry.fleet.inventory import Group, Inventory
+from rbfoundry.fleet.proposal import Refused
+from rbfoundry.fleet.records import Applied, Provenance, Stamp, read_log, record_of
+from rbfoundry.fleet.seal import sealed, unsealed
+from rbfoundry.language.canonical import KeyTooHard, key_of
+from rbfoundry.language.parse import parse
+
+Show = Callable[[str], api.KeyReport | None]
+"""Gives what the ledger holds under a key."""
+
+_FACTS = re.compile(rb'<script type="application/json">([^<]*)</script>')
+
+
+class Entry(Struct, frozen=True, omit_defaults=True):
+    """One group, with its latest epoch. Digests stand for what groups may share."""
+
+    group: Group
+    rows: tuple[str, ...]
+    group_file: str = ""
+    bundle_file: str = ""
+    request: Provenance | None = None  # without its proofs
+    proofs: str = ""
+    doubts: tuple[str, ...] = ()  # what only the ledger or the rollout's folder could tell
+
+
+class Dossier(Struct, frozen=True, kw_only=True):
+    format: int = FORMAT
+    by: Stamp
+    release: str
+    inventory: str
+    inventory_sha256: str
+    notes: list[str]  # on how the inventory was read
+    entries: list[Entry] = []
+    files: dict[str, bytes] = {}  # by SHA-256
+    proofs: dict[str, tuple[api.Proof, ...]] = {}
+    log: dict[int, Applied]
+
+
+class Finding(NamedTuple):
+    """A group's evidence is complete if it has no `gaps`."""
+
+    entry: Entry
+    gaps: list[str]
+    roster: Roster | None = None
+    bundle: Bundle | None = None
+
+
+def gather(
+    inventory: Inventory, source: str, digest: str, folder: Path, signer: Signer, show: Show
+) -> Dossier:
+    dossier = Dossier(
+        by=Stamp.now(),
+        release=version("rbfoundry"),
+        inventory=source,
+        inventory_sha256=digest,
+        notes=inventory.notes,
+        log=read_log(folder),
+    )
+    rows = defaultdict(list)
+    for line in inventory.understood():
+        sheet = f"{line['Sheet']}, " if line["Sheet"] else ""
+        rows[line["Group"]].append(f"{sheet}row {line['Row']} ({line['Read as']}): {line['Cells']}")
+    listed = {file_name(group.name) for group in inventory.groups}
+    unlisted = [
+        Group(name, "", None, (), None, "it has folders, but is no longer in the inventory")
+        for name in epochs.groups_in(folder)
+        if name not in listed
+    ]
+    for group in (*inventory.groups, *unlisted):
+        entry = Entry(group, tuple(rows[group.name]))
+        try:
+            dossier.entries.append(_with_epoch(entry, folder, signer, dossier, show))
+        except InputError as error:
+            dossier.entries.append(replace(entry, doubts=(str(error),)))
+    return dossier
+
+
+def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, show: Show) -> Entry:
+    """Adds its files and its proofs to the dossier."""
+    if not (written := epochs.epochs_of(folder, file_name(entry.group.name))):
+        raise InputError("it has not been rolled out")
+    epoch, network, digests = written[-1], entry.group.network, []
+    roster = epochs.roster_of(epoch)
+    bundle, request = epochs.bundle_of(epoch, roster), record_of(folder, roster).provenance
+    for name in GROUP_FILE, BUNDLE:
+        digests.append(sha256(data := read_bytes(epochs.a_home_in(epoch) / name, "a file")).hexdigest())
+        dossier.files[digests[-1]] = data
+    doubts = [f"{one} is unlike the others" for one in epoch.glob(f"*/{BUNDLE}") if one.read_bytes() != data]
+    if (signed := epochs.continued(roster, signer).epoch) > roster.epoch:
+        doubts.append(f"the key has signed its epoch {signed}, which the rollout's folder lacks")
+    trusts = {trust_in(show(proof.key)) for proof in bundle.proofs}
+    if trusts != {"verified"}:
+        unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
+        doubts.append(DOUBTED if "doubted" in trusts else unknown)
+    if request:
+        proofs, request = request.proofs, replace(request, proofs=())
+    elif bundle.origins:
+        proofs = tuple(plan.proof for plan in as_plans(bundle, network, show)) if network else ()
+    else:  # An earlier release wrote it, and kept no record.
+        proofs = as_found(bundle, show).proofs
+    dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
+    return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
+
+
+def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
+    """Reads each group's files as a controller would."""
+    with tempfile.TemporaryDirectory() as epoch:
+        (home := Path(epoch, "controller")).mkdir()
+        for entry in dossier.entries:
+            found = Finding(entry, list(filter(None, (entry.group.problem, *entry.doubts))))
+            try:
+                if entry.group_file or not found.gaps:
+                    (home / GROUP_FILE).write_bytes(dossier.files.get(entry.group_file, b""))
+                    (home / BUNDLE).write_bytes(dossier.files.get(entry.bundle_file, b""))
+                    roster = epochs.roster_of(home.parent)
+                    roster = Certified.of(roster.chain) if isinstance(roster, Certified) else roster
+                    bundle = epochs.bundle_of(home.parent, roster)
+                    found = found._replace(roster=roster, bundle=bundle)
+                    found.gaps.extend(_gaps_in_files(entry.group, roster, bundle, trusted))
+                    found.gaps.extend(_gaps_in_proofs(bundle, dossier.proofs.get(entry.proofs, ())))
+            except InputError as error:
+                found.gaps.append(str(error).replace(f"{home}/", ""))
+            yield found
+
+
+def _gaps_in_files(group: Group, roster: Roster, bundle: Bundle, trusted: bytes) -> Iterator[str]:
+    if roster.foundry != trusted.hex():
+        yield "another key has signed its files"
+    if roster.name != file_name(group.name):
+        yield f"its files are those of the group {roster.name}"
+    if isinstance(roster, Certified):
+        bundle.check(roster.certificate)
+    else:
+        bundle.protocol_for(roster.models)
+        yield "its files are for rbfoundry 0.5.0 or earlier, so no certificate names its members"
+    if not group.problem and (unlike := list(in_the_inventory(group, roster, bundle))):
+        yield f"the inventory has changed since its epoch {roster.epoch}: {', '.join(unlike)}"
+
+
+def _gaps_in_proofs(bundle: Bundle, proofs: tuple[api.Proof, ...]) -> Iterator[str]:
+    sources = [plan.source for plan in bundle.origins] or [bundle.source] * len(bundle.proofs)
+    for source, signed in zip(sources, bundle.proofs, strict=True):
+        key = _key(source, signed.adversary or Model.parse(bundle.n, signed.fault)) or signed.key
+        own = [one for one in proofs if one.key == key == signed.key]
+        if not any(one.checker_build and one.rechecker_build for one in own):
+            yield f"the text with the key {key[:12]} has no record of both proofs"
+        elif not any(one.live and one.live.outcome == "confirmed" for one in own):
+            yield f"the text with the key {key[:12]} has no record of a confirmed live run"
+
+
+@cache
+def _key(source: str, faults: Faults) -> str | None:
+    with suppress(KeyTooHard):  # It is older than that limit.
+        return key_of(parse(source, faults), faults)
+    return None
+
+
+def prove_again(found: Finding, provers: Provers) -> None:
+    """Raises InputError unless both checkers pass the group's texts, and `Refused` if at other costs."""
+    roster, bundle, network = found.roster, found.bundle, found.entry.group.network
+    if not (roster and bundle) or (bundle.origins and (found.gaps or not network)):
+        return  # Plans are proved on the inventory's network, which a gap may mean that they are not for.
+    if network and bundle.origins:
+        proven = provers.plans(as_nodes(bundle, network), network)
+    else:
+        proven = provers.protocol(bundle.source, tuple(roster.models))
+    ours, theirs = ({(one.key, one.messages, one.steps) for one in each.proofs} for each in (proven, bundle))
+    if ours != theirs:
+        raise Refused(f"{found.entry.group.name}: the proofs give other keys or costs than its bundle states")
+
+
+def write_page(dossier: Dossier, findings: list[Finding], key: Ed25519PrivateKey) -> bytes:
+    history = defaultdict(list)
+    for number, run in dossier.log.items():
+        for step in run.steps:
+            history[file_name(step.group)].append((number, run, step))
+    page = (
+        environment("rbfoundry.fleet")
+        .get_template("dossier.html")
+        .render(
+            dossier=dossier,
+            findings=findings,
+            history=history,
+            key=public_key(key).hex(),
+            facts=msgspec.json.encode(dossier).decode().replace("<", "\\u003c"),
+            stylesheet=stylesheet(),
+            claims=claims,
+            file_name=file_name,
+            Found=api.Found,
+            DOUBTED=DOUBTED,
+        )
+    )
+    return sealed(page.encode(errors="replace") + b"\n", key)
+
+
+def read_page(data: bytes, trusted: bytes) -> Dossier:
+    """Raises `Refused` unless `trusted` has signed it as it is."""
+    facts = _FACTS.search(unsealed(data, trusted))
+    try:
+        dossier = msgspec.json.decode(facts[1] if facts else b"", type=Dossier)
+    except msgspec.DecodeError as error:
+        raise InputError(f"expected a dossier that this release can read: {error}") from None
+    check_format(dossier.format)
+    return dossier

@@ -1,0 +1,135 @@
+"""The signed page for an assessor, and its check."""
+# ruff: noqa: F811
+
+import re
+from hashlib import sha256
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rbfoundry.cli import rollouts
+from rbfoundry.controller.bundle import Bundle, Proof
+from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.fleet.proposal import Refused
+from rbfoundry.fleet.seal import sealed, unsealed
+from testbed.known import source
+from tests.fleet import desk as stand_in
+from tests.fleet.desk import certificate, desk, edit  # noqa: F401
+from tests.web.staged import found
+
+
+def write(desk, code=0):
+    return desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=code)
+
+
+def check(desk, *options, code=0, key="out/foundry.key.pub"):
+    return desk.run("fleet", "check-dossier", "dossier.html", "--key", key, *options, code=code)
+
+
+def test_a_dossier_leads_from_the_rows_to_the_files_and_holds_no_secret(desk):
+    desk.propose()
+    desk.apply("--note", '</script><section id="x"><b>order 17')
+    desk.change("--renew-keys", "all")
+    assert write(desk).startswith("COMPLETE: the evidence is whole for 2 of 2 groups.")
+    page = Path("dossier.html").read_text()
+    shown = page.partition('<section id="facts"')[0]
+    for name, row in ("north", "row 2 "), ("moor", "row 11 "):
+        section = shown.partition(f'id="group-{name}"')[2].partition("</section>")[0]
+        home = min(Path("out", name, "epoch-2").iterdir())
+        request = re.search(r'"request": "(\w+)"', Path("out", name, "record-1.json").read_text())[1]
+        digests = [sha256((home / one).read_bytes()).hexdigest() for one in ("group.json", "protocol.bundle")]
+        assert all(one in section for one in (row, request, *digests, certificate(name).keys[0].hex()))
+        protocol = shown.partition(f'id="{re.search("#(protocol-[0-9a-f]+)", section)[1]}"')[2]
+        protocol = protocol.partition("</section>")[0]
+        assert all(one in protocol for one in ("Independent re-check", "confirmed", "What is assumed"))
+    assert "What is not proved" in shown and "order 17" in shown and "<b>order" not in page
+    secrets = [re.search(r'"secret": "(.*)"', one.read_text())[1] for one in Path("out").rglob("member.keys")]
+    assert not any(secret in page for secret in (*secrets, "PRIVATE KEY"))
+    assert "proved those groups' protocols again" in check(desk, "--prove")
+    assert [one["epoch"] for one in check(desk, "--json")["groups"]] == [2, 2]
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (
+            lambda page: page.replace(b"within 30 messages", b"within 40 messages"),
+            '"group-north" was changed',
+        ),
+        (lambda page: page.replace(b'"budget":30', b'"budget":40'), '"facts" was changed'),
+        (lambda page: page.replace(b"2 of 2", b"3 of 3"), '"heading" was changed'),
+        (lambda page: page.replace(b"\n", b"\r\n"), "line endings"),
+        (lambda page: page.replace(b'[["heading"', b'[["header"'), "its seal was changed"),
+        (lambda page: page + b"<p>All is well.", "after the seal"),
+        (lambda page: page[:-200], "cut short"),
+    ],
+)
+def test_a_changed_dossier_is_refused_with_the_cause(desk, change, cause):
+    desk.roll()
+    write(desk)
+    Path("dossier.html").write_bytes(change(Path("dossier.html").read_bytes()))
+    said = check(desk, code=10)
+    assert said.startswith("REFUSED") and cause in said
+
+
+def test_only_the_assessors_key_counts(desk):
+    desk.roll()
+    write(desk)
+    signing_key(Path("other.key"))
+    assert "and yours is" in check(desk, key="other.key.pub", code=10)
+    assert "is a private key" in check(desk, key="other.key", code=2)
+
+
+KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+PAGE = b'<h1>\n<section id="a">1</section><section id="b">2</section>\n'
+SEALED = sealed(PAGE, KEY)
+
+
+@settings(derandomize=True, max_examples=500, deadline=None)
+@given(st.integers(0, len(SEALED)), st.integers(0, 3), st.binary(max_size=3) | st.just(b'<section id="'))
+def test_no_edit_gets_past_the_seal(at, length, new):
+    assert unsealed(SEALED, public_key(KEY)) == PAGE
+    if (edited := SEALED[:at] + new + SEALED[at + length :]) != SEALED:
+        with pytest.raises(Refused):
+            unsealed(edited, public_key(KEY))
+
+
+@pytest.mark.parametrize(
+    ("move", "gap"),
+    [
+        (lambda _: edit("fleet.csv", ",30,", ",6,"), "its budget is now 6"),
+        (lambda _: edit("fleet.csv", "127.9.2.6", "127.9.2.7"), "changed since its epoch 1: moved f"),
+        (lambda _: edit("fleet.csv", "1 liar", "1 crash"), "its fault model is now crash:1"),
+        (lambda _: edit("fleet.csv", "North", "South"), "it has not been rolled out"),
+        (lambda _: edit("fleet.csv", "Moor", "Weir"), "no longer in the inventory"),
+        (lambda _: edit("fleet.csv", "127.9.1.1", "TBD"), "row 2 has no address"),
+        (lambda desk: setattr(desk, "standing", "withdrawn"), "disputed or withdrawn"),
+        (lambda desk: setattr(desk, "standing", "unconfirmed"), "the ledger has no proof"),
+        (lambda _: Path("out/moor/record-1.json").unlink(), "no record of a confirmed live run"),
+        (lambda _: edit("out/north/record-1.json", '"key": "', '"key": "0'), "no record of both proofs"),
+        (lambda _: edit("out/north/epoch-1/n1/protocol.bundle", "send", "sand"), "it was changed"),
+        (lambda _: edit("out/north/epoch-1/n3/protocol.bundle", "send", "sand"), "is unlike the others"),
+    ],
+)
+def test_the_page_and_its_check_name_the_same_gaps(desk, move, gap):
+    desk.roll()
+    move(desk)
+    assert gap in write(desk, code=20) and gap in check(desk, "--prove", code=20)
+    assert gap in Path("dossier.html").read_text().partition('id="scope"')[0]
+
+
+def test_proving_again_catches_a_wrong_protocol_that_was_signed(desk, monkeypatch):
+    def pass_anything(text, models):
+        one = found(text, 4, "crash:1")
+        return Bundle(text, 4, (Proof("crash:1", one.key, one.messages, one.steps),))
+
+    monkeypatch.setattr(rollouts, "prove_text", pass_anything)
+    monkeypatch.setattr(stand_in, "source", lambda _: source("best-effort"))
+    desk.roll()
+    write(desk)
+    assert "on the signer's word" in check(desk)
+    assert "violates totality" in check(desk, "--prove", code=10)
