@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import cycle
 from random import Random
 
 from msgspec.structs import replace
@@ -95,6 +96,12 @@ class Engineer:
                 self.begin(question, doom=0.1 * bool(self._jobs))
             self.follow()
             self._look_back()
+
+    def steer(self) -> None:
+        """Offer protocols, and prefer the fastest, the simplest and the cheapest in turn."""
+        preferences = cycle(reversed(api.PREFERENCES))
+        while not self._stop.wait(SURVEY_SECONDS):
+            self._answer(samples.steered_question(self._random, next(preferences)))
 
     def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""

@@ -133,6 +133,7 @@ class _Recording:
             engineer("surveyor", CROWD_WAIT_SECONDS).survey,
             partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
             engineer("networker", CROWD_WAIT_SECONDS).connect,
+            engineer("steerer", CROWD_WAIT_SECONDS).steer,
             self._operator.operate,
             partial(self._outsider.try_coordinators, self._stop),
         ]

@@ -47,6 +47,7 @@ _SMALLEST_GROUPS = {
 }
 """The shapes that are asked for with default options. The first six are also grown."""
 _GROWING = 6
+_OFFERED = {"right.rbp": RIGHT, "wrong.rbp": WRONG, "notes.rbp": "This is not a protocol.\n"}
 _LARGEST_GROUP = 16
 _NETWORKS = {
     "byzantine:1": ({"a": 3, "b": 3}, ["ab"]),
@@ -85,8 +86,19 @@ def network_question(random: Random, *, plain: bool) -> api.Question:
         {"origins": tuple(random.sample(names, 2))},
         {"max_delay": 20, "seconds": 0.5},
         {"budget": price},
+        {"prefer": "fastest", "seconds": 0.5},
     ]
     return api.Question(len(names), (fault,), network=text, **({} if plain else random.choice(options)))
+
+
+def steered_question(random: Random, prefer: api.Preference) -> api.Question:
+    """It offers some files. With no time to search, its answer often rests on them alone."""
+    liars = random.randint(1, 2)
+    n = random.randint(3 * liars + 1, 12)
+    files = random.sample(list(_OFFERED.items()), random.randint(1, len(_OFFERED)))
+    offered = tuple(api.OfferedProtocol(source, name) for name, source in files)
+    seconds = random.choice([0, 0, 0.5])
+    return api.Question(n, (f"byzantine:{liars}",), 3 * n * n, seconds=seconds, prefer=prefer, offered=offered)
 
 
 def borderline_question(random: Random) -> api.Question:

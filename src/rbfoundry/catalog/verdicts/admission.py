@@ -81,10 +81,18 @@ def _require_placements(record: VerdictRecord) -> None:
     if (plan := record.plan) is None:
         if isinstance(record.model, Adversary):
             raise InputError("the verdict of a plan does not say on which network it was checked")
-    elif plan.problem.is_threshold or plan.problem.adversary != record.model:
+    elif plan.problem.is_threshold or _adversary_of(plan.problem, record.outcome) != record.model:
         raise InputError("the verdict's placements are not those of its network, fault models and ranks")
     elif plan.charges is None:
         raise InputError("the verdict of a plan does not say what it costs")
+
+
+def _adversary_of(problem: Problem, outcome: str) -> Adversary:
+    """Searches save many failures, each in its own ranks, and the leader cannot list placements for them."""
+    if outcome != "failed":
+        return problem.adversary
+    network = parse_network(problem.network_text).ranked(problem.ranks)
+    return Adversary(network.n, parse_models(network, problem.faults))
 
 
 def _verdict_in(record: VerdictRecord) -> Verdict:

@@ -15,6 +15,7 @@ from rbfoundry.chaos.judge import (
     plans,
     proofs,
     retractions,
+    steering,
 )
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding, Outcome, Report
@@ -39,6 +40,7 @@ PROMISES = {
     "15. No answer is dearer than what the ledger held": costs.none_is_dearer,
     "16. A disputed or withdrawn protocol leaves every answer": retractions.disputed_protocols_leave,
     "17. Plans on networks are proven, priced right and run live": plans.plans_are_right,
+    "18. Offered protocols and preferences are heeded": steering.steering_is_obeyed,
 }
 
 

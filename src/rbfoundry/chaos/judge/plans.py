@@ -99,6 +99,11 @@ def _decided(source: str, ranks: tuple[str, ...], problem: Problem) -> tuple[obj
 
 def _in_answer(request: api.Request, held: _Held, written_after: float) -> Iterator[str]:
     question, answer, own = request.question, request.answer, _charges(request)
+
+    def rank(charges: Charges) -> tuple[int, int]:
+        price, delay = charges.price, charges.delay or 0
+        return (delay, price) if question.prefer == "fastest" else (price, delay)
+
     if answer is None or answer.retracted or (answer.outcome == "found") == bool(request.unserved):
         yield f"its answer is {answer}, with {len(request.unserved)} unserved origins"
         return
@@ -109,11 +114,11 @@ def _in_answer(request: api.Request, held: _Held, written_after: float) -> Itera
     for name in request.lower_bounds:
         origin = question.problem().from_origin(name)
         known = {charges: at for charges, at in held[origin].items() if question.limits.admit(charges)}
-        earlier = [charges[:2] for charges, at in known.items() if at < written_after]
+        earlier = [rank(charges) for charges, at in known.items() if at < written_after]
         if answer.outcome == "impossible":
             if known and name == answer.origin:
                 yield f"it is called impossible, though {name} has a plan within its limits"
-        elif earlier and (origin not in own or min(earlier) < own[origin][:2]):
+        elif earlier and (origin not in own or min(earlier) < rank(own[origin])):
             yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
 
 

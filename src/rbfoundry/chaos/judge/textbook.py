@@ -25,4 +25,12 @@ def outcome(source: str, model: Model) -> str | None:
 
 def fits(question: api.Question) -> bool:
     """Whether an origin's message and two rounds among all are within its limits."""
-    return question.admits((question.n - 1) * (2 * question.n + 1), STEPS)
+    return question.admits(_messages(question.n), STEPS)
+
+
+def is_matched_by(found: api.Found, n: int) -> bool:
+    return found.messages <= _messages(n) and found.steps <= STEPS
+
+
+def _messages(n: int) -> int:
+    return (n - 1) * (2 * n + 1)
