@@ -4,6 +4,8 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
+from rbfoundry.api.learning import Learning
+
 TaskKind = Literal["request", "check", "audit", "atlas", "live-run", "repeated-proof"]
 Activity = Literal[
     "searching",
@@ -74,6 +76,7 @@ class LearnerStatus(Struct, frozen=True):
     behind: int
     silent_seconds: float
     digest: str
+    learning: Learning | None = None
 
 
 class Counts(Struct):

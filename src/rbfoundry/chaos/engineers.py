@@ -121,11 +121,12 @@ class Engineer:
                 doubted = self._jobs[-1]
                 dispute(protocols[0])
 
-    def operate(self) -> None:
+    def operate(self, show: Callable[[api.Status], None]) -> None:
         """Watch the status, and withdraw one of the writers' builds once it has saved something."""
         call = WithdrawCall(WITHDRAWN_BUILD)
         while not self._stop.wait(2 * PAUSE_SECONDS):
-            status = self.status()
+            if status := self.status():
+                show(status)
             if not call.got and status and any(build.id == WITHDRAWN_BUILD for build in status.builds):
                 with self._history.call(WithdrawCall(WITHDRAWN_BUILD)) as call:
                     call.got = self.client.withdraw(WITHDRAWN_BUILD, dry_run=False)

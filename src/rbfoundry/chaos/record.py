@@ -23,6 +23,7 @@ from rbfoundry.catalog.records import VerdictRecord
 from rbfoundry.chaos import samples, writers
 from rbfoundry.chaos.engineers import Engineer
 from rbfoundry.chaos.history import Ended, Recorder, Stored, Stuck
+from rbfoundry.chaos.notes import Notes
 from rbfoundry.chaos.outsiders import Outsider
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
@@ -114,7 +115,8 @@ class _Recording:
             self._engineers.append(Engineer(name, client, history, load.seed, self._stop, wait))
             return self._engineers[-1]
 
-        verdicts, self._catalog = samples.Verdicts(Random(load.seed)), writers.connect(layout)
+        notes = Notes(load.seed)
+        verdicts, self._catalog = samples.Verdicts(Random(load.seed), notes=notes), writers.connect(layout)
         self._writers = [
             writers.Writer(
                 f"writer{n + 1}", writers.connect(layout), self._catalog, history, verdicts, load.seed
@@ -134,7 +136,7 @@ class _Recording:
             partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
             engineer("networker", CROWD_WAIT_SECONDS).connect,
             engineer("steerer", CROWD_WAIT_SECONDS).steer,
-            self._operator.operate,
+            partial(self._operator.operate, notes.follow),
             partial(self._outsider.try_coordinators, self._stop),
         ]
         self._threads = ThreadPoolExecutor(len(self._engineers) + len(self._routines))

@@ -14,6 +14,7 @@ from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
 from rbfoundry.chaos.judge.bounds import cost_of_a_listener
 from rbfoundry.chaos.judge.textbook import RIGHT, WRONG
+from rbfoundry.chaos.notes import Notes
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
@@ -165,8 +166,8 @@ def padded_check(random: Random, size: int) -> api.CheckQuestion:
 class Verdicts:
     """True verdicts on random protocols, so that audits pass them. No key comes twice."""
 
-    def __init__(self, random: Random, sizes: tuple[int, int] = (4, 6)) -> None:
-        self._random, self._sizes = random, sizes
+    def __init__(self, random: Random, sizes: tuple[int, int] = (4, 6), notes: Notes | None = None) -> None:
+        self._random, self._sizes, self._notes = random, sizes, notes
         self._keys: set[str] = set()
 
     def new(self, build: str, outcome: str | None = None) -> VerdictRecord:
@@ -178,7 +179,8 @@ class Verdicts:
             verdict = check(form.protocol, model, key=key)
             if verdict.outcome != "inconclusive" and outcome in (None, verdict.outcome):
                 self._keys.add(key)
-                return record_of(form.text, replace(verdict, build=build), _NOTE)
+                note = self._notes.for_verdict(verdict.outcome) if self._notes else _NOTE
+                return record_of(form.text, replace(verdict, build=build), note)
 
     def contradicting(self, key: str, model: Model, source: str, build: str) -> VerdictRecord:
         """A failure, as a faulty build might report it, for a key that has passed."""

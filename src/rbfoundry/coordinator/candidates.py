@@ -47,6 +47,7 @@ class Candidate:
     """The seconds of computing that its proof has had, in the try that got furthest."""
     tries: dict[int, float] = field(default_factory=dict)
     """The same for each of its latest tries."""
+    note: bytes = b""
 
     def computed_since(self, earlier: Mapping[int, float]) -> float:
         """The most that any one try has gained on those `tries`."""
@@ -78,7 +79,7 @@ class Candidates:
         """Returns whether it is news."""
         lines = len(find.source.splitlines())
         entry = Indexed(text_digest(find.source), find.messages, find.steps, lines, find.grown)
-        new = Candidate(entry, find.source, find.checked, carried, owed=carried)
+        new = Candidate(entry, find.source, find.checked, carried, owed=carried, note=find.note)
         sure = [*front, *(other.entry for other in self if other.checked and not carried)]
         if known := self._all.get(entry.digest):
             known.carried |= carried

@@ -171,7 +171,8 @@ class Family:
         for one in search.candidates.to_prove(search.roomy, search.needs.sole):
             job_id = search.proof_id(one)
             quick = one.checked and one.entry.lines <= SHORT_LINES
-            jobs.append(ProveJob(job_id, one.source, search.problem, one.entry.grown, one.carried, quick))
+            grown = one.entry.grown
+            jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.carried, quick, one.note))
         return [*jobs, *search.needs.live.values()]
 
     def advise(self, search: "Member", now: float) -> Advice:
@@ -257,7 +258,7 @@ class Member(ThresholdSearch):
         self.depths[worker] = self.depths.get(worker, 0.0) + work.effort.cpu_seconds
         if self.family.loaded:
             self.spend(work.effort, work.last_failure)
-        return sum(self.candidates.add(find, self.entries) for find in work.finds) > 0
+        return sum(self.candidates.add(find, self.entries) for find in self._finds_in(work)) > 0
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if isinstance(job, ProveJob):

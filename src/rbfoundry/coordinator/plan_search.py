@@ -60,6 +60,7 @@ class Candidate:
     """The version of the catalog that shows what came of its job."""
     computed: float = 0.0
     """The seconds of computing that its proof has had, in the try that got furthest."""
+    note: bytes = b""
 
 
 @dataclass(slots=True, eq=False)
@@ -173,7 +174,7 @@ class PlanSearch(Search[PlanWaiter]):
 
     def heard(self, worker: str, work: Work, clock: float) -> bool:
         self.spend(work.effort)
-        return sum(self._add(find, clock) for find in work.finds) > 0
+        return sum(self._add(find, clock) for find in self._finds_in(work)) > 0
 
     def _add(self, find: Find, now: float) -> bool:
         spelling = find.source, find.order
@@ -184,7 +185,7 @@ class PlanSearch(Search[PlanWaiter]):
             return False
         if is_beaten(find.charges, (charges for charges, _ in self.front or ())):
             return False
-        self._candidates[spelling] = Candidate(*spelling, find.charges, find.checked, now)
+        self._candidates[spelling] = Candidate(*spelling, find.charges, find.checked, now, note=find.note)
         if len(spare := [one for one in self._candidates.values() if not one.job]) > MOST_CANDIDATES:
             wanted = [one for waiter in self.waiters.values() for one in self._fitting(waiter)[:1]]
             if worst := max(
@@ -390,7 +391,7 @@ class PlanSearch(Search[PlanWaiter]):
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
             name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}')[:32]}"
-            one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, bool(one.charges))
+            one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, bool(one.charges), one.note)
 
     def _prune(self, version: int) -> None:
         proven = [charges for charges, _ in self.front or ()]

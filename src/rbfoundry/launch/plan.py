@@ -11,6 +11,7 @@ from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address, Layout, listen, own_name
+from rbfoundry.net.training import Training
 
 SHARD_PORTS = 100
 """With fixed ports, the first worker's shard port is this far above the cluster's."""
@@ -38,6 +39,7 @@ class Lasting(Struct, frozen=True):
     port: int | None = None
     advertise: str | None = None
     restart: bool = True
+    training: Training = Training()
 
 
 class Plan(Struct, frozen=True):
@@ -53,6 +55,7 @@ class Plan(Struct, frozen=True):
     sites: tuple[Address, ...]
     layout: Layout
     sockets: dict[str, socket.socket]
+    training: Training
 
 
 def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack) -> Plan:
@@ -88,7 +91,7 @@ def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contex
     )
     layout = Layout(data / "credentials", replicas, coordinators)
     return Plan(
-        data, workers, bool(lasting), settings.restart, advertise, scheme, shards, sites, layout, sockets
+        data, workers, bool(lasting), settings.restart, advertise, scheme, shards, sites, layout, sockets, settings.training
     )
 
 

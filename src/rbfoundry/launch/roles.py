@@ -17,10 +17,10 @@ from rbfoundry.access import is_loopback
 from rbfoundry.net.credentials import CURVE, Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import serve_metrics
+from rbfoundry.net.training import Training
 
 WORKER_NICENESS = 10
 """Workers fill every core, and the replicas and the coordinator must never queue behind them."""
-LEARNER_NICENESS = 5
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
 
@@ -77,20 +77,21 @@ def run_worker(
     advertise: str,
     metrics: socket.socket | None,
     shard_mib: int = SHARD_MIB,
+    training: Training | None = None,
 ) -> None:
     from rbfoundry.worker.process import Worker
 
     os.nice(WORKER_NICENESS)
     sys.setswitchinterval(GIL_SECONDS)
-    worker = Worker(name, layout, folder)
+    worker = Worker(name, layout, folder, training.until_published() if training else None)
     serve_metrics(metrics, worker.samples)
     uvloop.run(worker.run(shard, advertise, shard_mib << 20))
 
 
-def run_learner(layout: Layout, folder: Path, metrics: socket.socket | None) -> None:
+def run_learner(layout: Layout, folder: Path, training: Training, metrics: socket.socket | None) -> None:
     from rbfoundry.learner.process import LearnerProcess
 
-    os.nice(LEARNER_NICENESS)
-    learner = LearnerProcess(layout, folder)
+    os.nice(WORKER_NICENESS)
+    learner = LearnerProcess(layout, folder, training)
     serve_metrics(metrics, learner.samples)
     uvloop.run(learner.run())

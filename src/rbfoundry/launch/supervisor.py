@@ -171,11 +171,12 @@ def _roles(plan: Plan, role: Role) -> Iterator[tuple[str, Callable[..., None], *
             name = f"coordinator-{number}"
             yield name, partial(roles.run_coordinator, number, layout), name, f"site-{number}"
     else:
-        yield "learner", partial(roles.run_learner, layout, plan.data / "learner"), "metrics-learner"
+        learn = partial(roles.run_learner, layout, plan.data / "learner", plan.training)
+        yield "learner", learn, "metrics-learner"
         for number in range(1, plan.workers + 1):
             yield f"worker-{number}", partial(_run_worker, plan, number), f"metrics-worker-{number}"
 
 
 def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
     shard = listen(Address(plan.shards.host, plan.shards.port and plan.shards.port + number))
-    roles.run_worker(f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics)
+    roles.run_worker(f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics, training=plan.training)

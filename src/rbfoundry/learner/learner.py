@@ -1,17 +1,27 @@
-"""Turns saved verdicts into the search's library. Equal feeds give equal bytes."""
+"""Turns saved verdicts into the search's policy and library. Equal feeds give equal bytes."""
 
 import hashlib
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, unpack_body
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.learner.trial import Trial
+from rbfoundry.net.messages import Policy
+from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.learning.library import Family, Faults, Library
+from rbfoundry.search.policy.guard import Finder
+from rbfoundry.search.policy.training import Folded, Trainer
+from rbfoundry.search.policy.weights import HEADS
 
-FORMAT = 5
+FORMAT = 6
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
+YOUNG_NOTES = 40_000
+"""Until it has learned from so many, workers save notes faster than they could afford to for long."""
 
 
 class _Pass(Struct, array_like=True):
@@ -24,22 +34,33 @@ class _Pass(Struct, array_like=True):
 
 
 class _State(Struct, array_like=True):
+    basis: str  # a digest of the settings, the first policy and the heads, on which all the rest depends
     chain: bytes = b""  # a digest of every key so far, in order, so that any slip shows in the weights
     latest: _Pass = field(default_factory=_Pass)
     library: Library = field(default_factory=Library)
+    trial: Trial = field(default_factory=Trial)
+    notes: dict[Folded, int] = field(default_factory=dict)
 
 
 class Learner:
-    def __init__(self, weights: bytes | None = None) -> None:
-        """Raises InputError if the weights are damaged or of another format."""
-        self._state = _State()
-        if weights is not None:
-            if weights[:1] != bytes([FORMAT]):
-                raise InputError(f"the weights are not in format {FORMAT}")
-            try:
-                self._state = msgspec.msgpack.decode(weights[1:], type=_State)
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise InputError(f"the weights are damaged: {error}") from None
+    def __init__(self, weights: bytes | None = None, training: Training | None = None) -> None:
+        """Raises InputError if the weights are damaged, or were learned in another way."""
+        self._training = training = training or Training()
+        first = training.first_policy()
+        basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
+        self._state, self._trainer = _State(basis), Trainer(first)
+        self._first_rounds = sum(table.rounds for table in first.tables.values())
+        if weights is None:
+            return
+        if weights[:1] != bytes([FORMAT]):
+            raise InputError(f"the weights are not in format {FORMAT}")
+        try:
+            self._state, trainer = msgspec.msgpack.decode(weights[1:], type=tuple[_State, bytes])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"the weights are damaged: {error}") from None
+        if self._state.basis != basis:
+            raise InputError("the weights were learned with other options, or by another release")
+        self._trainer = Trainer.restore(trainer)
 
     @property
     def library(self) -> Library:
@@ -47,15 +68,55 @@ class Learner:
 
     def weights(self) -> bytes:
         """The whole state: a `Learner` made from it carries on exactly as this one would."""
-        return bytes([FORMAT]) + msgspec.msgpack.encode(self._state)
+        return bytes([FORMAT]) + msgspec.msgpack.encode((self._state, self._trainer.checkpoint()))
+
+    def policy(self) -> Policy:
+        """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
+        tables = replace(self._trainer.policy(), switched_off=self._state.trial.switched_off).to_bytes()
+        trains = self._training.is_on
+        is_young = trains and self._notes(Folded.LEARNED, Folded.CLOSED) < YOUNG_NOTES
+        policy = Policy("", self.library.to_bytes(), tables, trains, is_young)
+        return replace(policy, digest=short_digest(msgspec.msgpack.encode(policy)))
+
+    def progress(self) -> api.Learning:
+        training, trial, heads = self._training, self._state.trial, self._trainer.progress()
+        return api.Learning(
+            start=training.start,
+            version=self._trainer.policy().version,
+            rounds=self._rounds(),
+            notes=self._notes(Folded.LEARNED, Folded.CLOSED),
+            stale=self._notes(Folded.STALE),
+            unused=self._notes(Folded.UNUSED, Folded.MALFORMED),
+            examples=len(self.library.examples) if training.keeps_library else None,
+            heads=tuple(api.PolicyHead(one.name, one.about, *heads[one.name]) for one in HEADS),
+            families=trial.families(),
+            curve=trial.curve(),
+        )
 
     def learn(self, record: VerdictRecord) -> None:
+        state, note = self._state, record.note or b""
+        state.chain = hashlib.sha256(state.chain + record.key.encode()).digest()
+        if not self._training.is_on:
+            return
+        finder = Finder.named_in(note)
+        if note and not finder:  # So had the millions of passes that early releases saved unasked.
+            folded = self._trainer.fold(note)
+            state.notes[folded] = state.notes.get(folded, 0) + 1
+        elif record.outcome == "verified":
+            if finder:
+                state.trial.count(finder, self._rounds())
+            if self._training.keeps_library:
+                self._add_example(record)
+
+    def _notes(self, *kinds: Folded) -> int:
+        return sum(self._state.notes.get(kind, 0) for kind in kinds)
+
+    def _rounds(self) -> int:
+        return sum(table.rounds for table in self._trainer.policy().tables.values()) - self._first_rounds
+
+    def _add_example(self, record: VerdictRecord) -> None:
         """A protocol for several models is saved as one verdict for each, in a row."""
         state = self._state
-        state.chain = hashlib.sha256(state.chain + record.key.encode()).digest()
-        # Earlier versions saved millions of passes that nobody had asked for. Only those have a note.
-        if record.outcome != "verified" or record.note:
-            return
         if not isinstance(record.model, Model):  # A plan's roles fit only its own network.
             return
         try:

@@ -9,8 +9,11 @@ import contextlib
 import hashlib
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from rbfoundry.api import LearnerStatus
 from rbfoundry.catalog.commands import Page, ReadVerdicts
@@ -22,12 +25,18 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.messages import Policy, Publish
 from rbfoundry.net.telemetry import Sample
+from rbfoundry.net.training import Training, short_digest
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.system.durable import write_file
 
-PAGE = 2048
+PAGE = 256
+"""The leader takes about two milliseconds over so many verdicts with notes."""
+REST = 4
+"""After a page it rests so many times as long as the ledger took, so that catching up delays no request."""
+LONGEST_REST_SECONDS, GATHER_SECONDS = 0.5, 0.2
 PUBLISH_SECONDS = 0.5
-CHECKPOINT_SECONDS = 1.0
+CHECKPOINT_SECONDS, CHECKPOINT_BYTES_A_SECOND = 1.0, 250_000
+"""A large checkpoint is written less often, since a replica may share the disk."""
 _DIGEST_BYTES = 32
 
 _log = logging.getLogger(__name__)
@@ -45,11 +54,11 @@ class Checkpoint(Record, frozen=True):
 class Student:
     """The learner's state. Pages may come twice, late or out of order: only what is next counts."""
 
-    def __init__(self, checkpoint: Checkpoint | None = None) -> None:
+    def __init__(self, checkpoint: Checkpoint | None = None, training: Training | None = None) -> None:
         self.lineage, self.position, self.learned = "", 0, 0
-        self._learner = Learner()
+        self._training, self._learner = training, Learner(None, training)
         if checkpoint is not None:
-            self._learner = Learner(checkpoint.weights)
+            self._learner = Learner(checkpoint.weights, training)
             self.lineage, self.position, self.learned = (
                 checkpoint.lineage,
                 checkpoint.position,
@@ -59,7 +68,8 @@ class Student:
     def read(self, page: Page) -> None:
         if page.lineage != self.lineage or page.end < self.position:
             # Something that it may have learned from is now disputed or withdrawn, or this is another ledger.
-            self._learner, self.lineage, self.position, self.learned = Learner(), page.lineage, 0, 0
+            self._learner = Learner(None, self._training)
+            self.lineage, self.position, self.learned = page.lineage, 0, 0
         if page.start <= self.position:
             for position, record in page.verdicts:
                 if position >= self.position:
@@ -68,16 +78,15 @@ class Student:
             self.position = max(self.position, page.next)
 
     def policy(self) -> Policy:
-        """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
-        library = self._learner.library.to_bytes()
-        return Policy(_digest(library), library)
+        return self._learner.policy()
 
     def checkpoint(self) -> Checkpoint:
         return Checkpoint(self.lineage, self.position, self.learned, self._learner.weights())
 
-
-def _digest(data: bytes) -> str:
-    return hashlib.sha256(data).hexdigest()[:16]
+    def snapshot(self) -> tuple[Checkpoint, Publish]:
+        digest = short_digest((checkpoint := self.checkpoint()).weights)
+        status = LearnerStatus(self.position, self.learned, 0, 0.0, digest, self._learner.progress())
+        return checkpoint, Publish(status, self.policy())
 
 
 def save_checkpoint(file: Path, checkpoint: Checkpoint) -> None:
@@ -86,26 +95,29 @@ def save_checkpoint(file: Path, checkpoint: Checkpoint) -> None:
     write_file(file, data + hashlib.sha256(data).digest())
 
 
-def load_student(file: Path) -> Student:
+def load_student(file: Path, training: Training | None = None) -> Student:
     try:
         stored = file.read_bytes()
         data, digest = stored[:-_DIGEST_BYTES], stored[-_DIGEST_BYTES:]
         if hashlib.sha256(data).digest() != digest:
             raise InputError("its checksum is wrong")
-        return Student(decode(data, Checkpoint))
+        return Student(decode(data, Checkpoint), training)
     except FileNotFoundError:
         pass
     except (OSError, ValueError) as error:
         _log.warning("the checkpoint is unusable, so the feed is read again", extra={"why": str(error)})
-    return Student()
+    return Student(None, training)
 
 
 class LearnerProcess:
-    def __init__(self, layout: Layout, folder: Path) -> None:
+    """The student is used on one thread alone, since a fit may take seconds and heartbeats must go on."""
+
+    def __init__(self, layout: Layout, folder: Path, training: Training | None = None) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._layout, self._file = layout, folder / "checkpoint"
-        self._student = load_student(self._file)
-        self._end = 0
+        self._layout, self._folder = layout, folder
+        self._student = load_student(folder / "checkpoint", training)
+        self._thread = ThreadPoolExecutor(1)
+        self._end, self._exported = 0, b""
 
     async def run(self) -> None:
         credentials = Credentials(self._layout.credentials, Role.LEARNER)
@@ -117,35 +129,50 @@ class LearnerProcess:
                 await self._read(catalog, wait=5.0)
 
     async def _read(self, catalog: CatalogClient, wait: float) -> None:
+        student, began = self._student, time.monotonic()
+        page = await catalog.query(ReadVerdicts(student.position, PAGE, "feed", student.lineage), wait=wait)
+        rest, self._end = min(REST * (time.monotonic() - began), LONGEST_REST_SECONDS), page.end
+        if page.next >= page.end:
+            rest = GATHER_SECONDS  # Fuller pages cost the ledger less.
+        reading = asyncio.wrap_future(self._thread.submit(student.read, page))
+        await asyncio.gather(reading, asyncio.sleep(rest if wait else 0))
+
+    async def _snapshots(self) -> AsyncIterator[tuple[Checkpoint, Publish]]:
+        """Each is the latest that is to be had soon. None is made while the student stands still."""
         student = self._student
-        student.read(
-            page := await catalog.query(
-                ReadVerdicts(student.position, PAGE, "feed", student.lineage), wait=wait
-            )
-        )
-        self._end = page.end
-        if wait and self._end - student.position < PAGE // 4:
-            await asyncio.sleep(0.05)  # Fuller pages cost the ledger less.
+        latest = await (making := asyncio.wrap_future(self._thread.submit(student.snapshot)))
+        while True:
+            yield latest
+            if making.done():
+                checkpoint, _ = latest = making.result()
+                if (checkpoint.lineage, checkpoint.position) != (student.lineage, student.position):
+                    making = asyncio.wrap_future(self._thread.submit(student.snapshot))
+            await asyncio.wait([making], timeout=PUBLISH_SECONDS)
+            latest = making.result() if making.done() else latest
 
     async def _publish(self, coordinator: CoordinatorClient) -> None:
         saved: Checkpoint | None = None
-        saved_at = -CHECKPOINT_SECONDS
-        while True:
-            checkpoint, policy = self._student.checkpoint(), self._student.policy()
-            if checkpoint != saved and time.monotonic() - saved_at >= CHECKPOINT_SECONDS:
+        due = 0.0
+        async for checkpoint, news in self._snapshots():
+            if checkpoint is not saved and time.monotonic() >= due:
                 try:
-                    await asyncio.to_thread(save_checkpoint, self._file, checkpoint)
+                    await asyncio.to_thread(self._save, checkpoint, news.policy.tables)
                     saved = checkpoint
                 except OSError as error:
                     _log.warning("the checkpoint cannot be written", extra={"why": str(error)})
-                saved_at = time.monotonic()
-            digest = _digest(checkpoint.weights)
-            status = LearnerStatus(
-                checkpoint.position, checkpoint.learned, self._end - checkpoint.position, 0.0, digest
-            )
+                spread = len(checkpoint.weights) / CHECKPOINT_BYTES_A_SECOND
+                due = time.monotonic() + CHECKPOINT_SECONDS * max(1, spread)
+            status = replace(news.status, behind=max(0, self._end - checkpoint.position))
             with contextlib.suppress(Unreachable):
-                await coordinator.call(Publish(status, policy), None, 2.0)
+                await coordinator.call(Publish(status, news.policy), None, 2.0)
                 await asyncio.sleep(PUBLISH_SECONDS)
+
+    def _save(self, checkpoint: Checkpoint, tables: bytes) -> None:
+        """The file "policy" is never read here. It is for another cluster's `--policy`."""
+        save_checkpoint(self._folder / "checkpoint", checkpoint)
+        if tables != self._exported:
+            write_file(self._folder / "policy", tables)
+            self._exported = tables
 
     def samples(self) -> Iterator[Sample]:
         yield Sample(

@@ -42,6 +42,8 @@ class Find(Struct, array_like=True, frozen=True):
     order: Order = ()
     charges: Charges | None = None
     """A plan has these two."""
+    note: bytes = b""
+    """For the verdict that proves it."""
 
 
 class Advice(Struct, array_like=True, frozen=True, tag=True):
@@ -180,8 +182,16 @@ class Poll(Message, frozen=True, tag="Poll3"):
 
 
 class Policy(Struct, array_like=True, frozen=True):
+    """`weights` are the library, and `tables` the search's policy, or nothing for the shipped one.
+
+    Searches take notes if the cluster `trains`, and more of them while its policy `is_young`.
+    """
+
     digest: str = ""
     weights: bytes = b""
+    tables: bytes = b""
+    trains: bool = True
+    is_young: bool = False
 
 
 class Polled(Struct, array_like=True, frozen=True):

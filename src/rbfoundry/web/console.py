@@ -117,6 +117,7 @@ table = [
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
     _page("checks/{name}", _check, pages.check),
     _page("health", lambda call: call.service.status(), pages.health),
+    _page("learning", lambda call: call.service.status(), pages.learning),
     _page("alarms", lambda call: call.service.alarms(), pages.alarms),
     _page(
         "withdrawals/{name}",

@@ -11,6 +11,7 @@ from rbfoundry import api
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
+from rbfoundry.explain import learning as learning_words
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
@@ -236,6 +237,13 @@ def check(shown: api.Check) -> str:
 
 def health(status: api.Status) -> str:
     return _render("health", status=status, silence=SILENCE_SECONDS, recent_minutes=RECENT_SECONDS // 60)
+
+
+def learning(status: api.Status) -> str:
+    learned = status.learner and status.learner.learning
+    return _render(
+        "learning", learner=status.learner, learning=learned, words=learning_words, silence=SILENCE_SECONDS
+    )
 
 
 def alarms(found: list[api.Alarm]) -> str:

@@ -120,8 +120,8 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     """Returns the version of the catalog that holds the result, and whether that decides the text."""
 
     async def prove(model: Model) -> Evidence:
-        quick = await prover.quick_evidence(job.source, model) if job.quick else None
-        return quick or await prover.evidence(job.source, model, b"", nice=nice, local=job.local)
+        quick = await prover.quick_evidence(job.source, model, job.note) if job.quick else None
+        return quick or await prover.evidence(job.source, model, job.note, nice=nice, local=job.local)
 
     models = job.problem.thresholds
     proofs = [asyncio.ensure_future(prove(model)) for model in models]

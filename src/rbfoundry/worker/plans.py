@@ -150,7 +150,7 @@ async def save(
             return receipt, None
     ranked = _ranked(job.problem, job.order)
     evidence = await prover.evidence(
-        job.source, ranked, b"" if job.discovered else None, nice=nice, local=job.local
+        job.source, ranked, job.note if job.discovered else None, nice=nice, local=job.local
     )
     offer = offer_of(session, job.source, listed, evidence, offered=not job.discovered)
     return await session.write(offer), evidence

@@ -53,8 +53,9 @@ _log = logging.getLogger(__name__)
 class Worker:
     """`folder` gets the logs of its live runs."""
 
-    def __init__(self, name: str, layout: Layout, folder: Path) -> None:
+    def __init__(self, name: str, layout: Layout, folder: Path, policy: Policy | None = None) -> None:
         self.name, self.layout, self.folder = name, layout, folder
+        self._first_policy = policy or Policy()
         self.tally: Counter[str] = Counter(
             dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
         )
@@ -66,11 +67,11 @@ class Worker:
             CatalogClient(self.layout, credentials),
             CoordinatorClient(self.layout, credentials),
         )
-        host, life, policy = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8), Policy()
+        host, life = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8)
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)
-        offload = Offload()
+        offload, policy = Offload(), self._first_policy
         while True:
             began = time.monotonic()
             stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))

@@ -183,14 +183,14 @@ class Prover:
         self.offload = offload
         self._worker, self._host, self._coordinator = worker, host, coordinator
 
-    async def quick_evidence(self, source: str, model: Model) -> Evidence | None:
+    async def quick_evidence(self, source: str, model: Model, note: bytes) -> Evidence | None:
         """For a text that the search has passed within one of its own steps. None if it takes longer."""
 
         def compute() -> Evidence | None:
             verdict = check(parse(source, model), model, seconds=QUICK_SECONDS)
             if verdict.outcome is not Outcome.VERIFIED:
                 return None
-            second = recheck_of(record := record_of(source, verdict, b""), QUICK_SECONDS)
+            second = recheck_of(record := record_of(source, verdict, note), QUICK_SECONDS)
             return None if second.outcome == "inconclusive" else Evidence(record, second)
 
         return await self.offload.on_thread(compute)

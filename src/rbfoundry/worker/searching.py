@@ -19,8 +19,8 @@ from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.proving import record_of
 from rbfoundry.worker.session import Session
+from rbfoundry.worker.training import Trainee
 
 SLICE_SECONDS = 0.025
 """Of CPU time."""
@@ -41,6 +41,7 @@ class Searching(ABC, Generic[A]):
         self._proofs_each = len(order.problem.faults) if order.problem.is_threshold else 1
         self._session, self._offload, self._on_news = session, offload, on_news
         self._searcher: Searcher | PlanSearcher | None = None
+        self._trainee = Trainee(order, self._seed)
         nothing: Any = Advice() if order.problem.is_threshold else PlanAdvice(order.problem_id)
         self._told: tuple[A, Policy] = nothing, Policy()
         self._heeded: tuple[A, Policy] = self._told
@@ -99,11 +100,13 @@ class Searching(ABC, Generic[A]):
             (self._running or self._holds_back) and not finds and time.thread_time() < began + SLICE_SECONDS
         ):
             self._holds_back = self._running
-            harvest = self._advised().run(0) if self._holds_back else self._advised().flush()
+            searcher = self._advised()
+            self._trainee.prepare(searcher, self._heeded[1], self._session.wants_failures)
+            harvest = searcher.run(0) if self._holds_back else searcher.flush()
             proposed += harvest.screened
             finds += [self._find(one, checked=True) for one in harvest.found]
             finds += [self._find(one, checked=False) for one in harvest.oversized]
-            records += [record_of(one.source, one.verdict, b"") for one in harvest.checked]
+            records += self._trainee.records(harvest)
             if self._is_settled():
                 break
         for find in finds:  # The coordinator will not hear of it again, so it must bar no other.
@@ -118,7 +121,8 @@ class Searching(ABC, Generic[A]):
 
     def _find(self, found: Found, *, checked: bool) -> Find:
         order = tuple(map(self._problem.ranks.index, found.ranks))
-        return Find(found.source, found.messages, found.steps, checked, False, order, found.charges)
+        note = self._trainee.finder
+        return Find(found.source, found.messages, found.steps, checked, False, order, found.charges, note)
 
     def _is_settled(self) -> bool:
         """Whether nothing is left to find, until it is told something new."""
@@ -130,7 +134,7 @@ class Searching(ABC, Generic[A]):
                 self._searcher.reject(find.source)
 
     def _gather(self, effort: Effort, finds: list[Find], records: list[VerdictRecord]) -> None:
-        saved = self._session.add(records)
+        saved = self._session.add(records, self._heeded[1].is_young)
         self._session.tally.update(proposed=effort.proposed, checked=effort.checked)
         self._effort += effort
         self._last_failure = next((r.key for r in saved if r.outcome == "failed"), self._last_failure)
@@ -153,9 +157,8 @@ class WorkerSearch(Searching[Advice]):
             self._searcher = Searcher(
                 Goal(self._problem.n, self._problem.thresholds), self._seed, policy.weights or None
             )
-        elif policy.digest != old_policy.digest and policy.weights:
+        elif policy.weights != old_policy.weights and policy.weights:
             self._searcher.set_weights(policy.weights)
-        self._searcher.sample_failures(self._session.wants_failures)
         if advice is not earlier:
             if advice.targets != earlier.targets:
                 self._searcher.aim(advice.targets)

@@ -14,8 +14,10 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Sequence
 from typing import TypeVar
 
+import zstandard
+
 from rbfoundry.catalog.commands import GetChanges, Query, Receipt, SaveVerdicts, Write
-from rbfoundry.catalog.records import Stamp, VerdictRecord
+from rbfoundry.catalog.records import Stamp, VerdictRecord, encode
 from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.worker import pace
@@ -23,15 +25,17 @@ from rbfoundry.worker import pace
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
 BATCH_BYTES = 512 << 10
-CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 50_000, 50
-"""The most failures that all searches together sample, before compression, which is 4.3 GB a day. A worker
-has an equal share, but no more than one of this many."""
-BURST_BYTES, MOST_BURSTS = 512 << 10, 500
-"""What a worker may sample ahead of that rate. More workers than this many share their bursts."""
+CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 8_000, 32
+"""The most that all searches together add to a replica in failures and their notes, which is 0.7 GB a day. A
+worker has an equal share, but no more than one of this many."""
+YOUNG_BYTES_A_SECOND, YOUNG_BYTES = 100_000, 180 << 20
+"""While the policy is young they add that much, until each has had its share of these bytes."""
+BURST_BYTES = 8 << 20
+"""What they may add ahead of either rate."""
 BACKLOG_BYTES = 64 << 20
-"""The most that waits for a ledger that is away or full. One long search takes ten days to make as much."""
+"""The most that waits for a ledger that is away or full."""
 RECORD_BYTES = 200
-"""A verdict's size beside its text, body and note."""
+"""A verdict's size beside its text, body and note. On disk that is its key's entry and its row."""
 
 R = TypeVar("R")
 _log = logging.getLogger(__name__)
@@ -91,12 +95,15 @@ class Session:
             self._unanswered_since = math.inf
             self._doubting.clear()
 
-    def add(self, verdicts: Sequence[VerdictRecord]) -> list[VerdictRecord]:
+    def add(self, verdicts: Sequence[VerdictRecord], is_young: bool = False) -> list[VerdictRecord]:
         """Returns those that will be saved. Call it after each slice of search, even with none."""
         then, self._allowed_at = self._allowed_at, time.monotonic()
-        earned = (self._allowed_at - then) * CLUSTER_BYTES_A_SECOND / max(self.writers, FEWEST_SHARES)
-        burst = BURST_BYTES * MOST_BURSTS / max(self.writers, MOST_BURSTS)
-        self._allowance = min(self._allowance + earned, burst) - sum(map(_size, verdicts))
+        shares = max(self.writers, FEWEST_SHARES)
+        hurries = is_young and self.tally["sampled_bytes"] < YOUNG_BYTES / shares
+        earned = (self._allowed_at - then) * (YOUNG_BYTES_A_SECOND if hurries else CLUSTER_BYTES_A_SECOND)
+        stored = sum(RECORD_BYTES + len(zstandard.compress(encode(one), 1)) for one in verdicts)
+        self._allowance = min(self._allowance + earned / shares, BURST_BYTES / shares) - stored
+        self.tally["sampled_bytes"] += stored
         kept = []
         for verdict in verdicts:
             if self._unsaved_bytes + _size(verdict) <= BACKLOG_BYTES:

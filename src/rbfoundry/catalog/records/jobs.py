@@ -89,6 +89,7 @@ class ProveJob(Job, frozen=True):
     grown: bool
     local: bool
     quick: bool = False
+    note: bytes = b""
 
 
 class ResizeJob(Job, frozen=True):
@@ -131,6 +132,7 @@ class PlanJob(Job, frozen=True):
     order: Order
     local: bool = False
     discovered: bool = True
+    note: bytes = b""
 
 
 ThresholdJob = ProveJob | ResizeJob | PolishJob

@@ -83,7 +83,7 @@ def _require_placements(record: VerdictRecord) -> None:
             raise InputError("the verdict of a plan does not say on which network it was checked")
     elif plan.problem.is_threshold or _adversary_of(plan.problem, record.outcome) != record.model:
         raise InputError("the verdict's placements are not those of its network, fault models and ranks")
-    elif plan.charges is None:
+    elif plan.charges is None and record.outcome != "failed":
         raise InputError("the verdict of a plan does not say what it costs")
 
 

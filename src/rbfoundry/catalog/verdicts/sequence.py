@@ -83,7 +83,7 @@ def read(tables: Tables, query: ReadVerdicts) -> Page:
     kept, following = [], query.start
     for row in rows(tables, query.start):
         for position, verdict in enumerate(row.verdicts(), row.first):
-            size += size_of(verdict.source, verdict.plan) + len(verdict.body)
+            size += size_of(verdict.source, verdict.plan) + len(verdict.body) + len(verdict.note or b"")
             wanted = query.start <= position < stop and _stands(tables, verdict)
             if wanted and (query.keep == "trusted" or _teaches(tables, verdict, position, row)):
                 kept.append((position, verdict))

@@ -1,12 +1,21 @@
 """The learner's promise. The judge works out the feed for itself, and trains a second learner on it."""
 
-import hashlib
 from collections import Counter, deque
+from contextlib import suppress
 
+from msgspec.structs import replace
+
+from rbfoundry import api
 from rbfoundry.chaos.history import Ended, Restored, Stored
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
+from rbfoundry.core.errors import InputError
 from rbfoundry.learner.learner import Learner
+from rbfoundry.net.training import Training, short_digest
+from rbfoundry.search.policy.notes import Note
+from rbfoundry.search.policy.training import Trainer
+
+LEAST_ROUNDS = 5
 
 
 def counts_each_once(facts: Facts, finding: Finding) -> None:
@@ -21,19 +30,53 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     for one in facts.stored:
         if one.record.note is not None:
             feed.setdefault(one.record.key, one)
+    _weights_are_those_of_a_calm_reading(facts, finding, list(feed.values()))
+
+
+def _weights_are_those_of_a_calm_reading(facts: Facts, finding: Finding, feed: list[Stored]) -> None:
+    """The twin shares any bug in what counts as stale. So a third reading gets only what the judge calls fresh."""
     states = _states(facts)
-    twin, unread = Learner(), deque(feed.values())
-    for position, learned, digest in states:
-        while unread and unread[0].position < position:
-            twin.learn(unread.popleft().record)
-        clean, fed = hashlib.sha256(twin.weights()).hexdigest()[:16], len(feed) - len(unread)
+    said = next((state.learning for state in states if state.learning), None)
+    if said and said.start == "file":
+        finding.rests_on(0, "learners whose first policy the judge knows")
+        return
+    training = Training(said.start, library=said.examples is not None) if said else Training()
+    twin, sieve, unread, rounds = Learner(None, training), _Sieve(training), deque(feed), []
+    for state in states:
+        while unread and unread[0].position < state.position:
+            twin.learn(record := unread.popleft().record)
+            sieve.learn(record.note or b"")
+        clean, fed = short_digest(twin.weights()), len(feed) - len(unread)
         finding.demand(
-            learned == fed and digest == clean,
-            f"at position {position:,} the learner had weights {digest} from {learned:,} verdicts, "
-            f"and a clean reading gives {clean} from {fed:,}",
+            (state.learned, state.digest, state.learning) == (fed, clean, progress := twin.progress()),
+            f"at position {state.position:,} the learner had weights {state.digest} from "
+            f"{state.learned:,} verdicts, and a clean reading gives {clean} from {fed:,}",
         )
+        finding.demand(
+            progress.version == (version := sieve.trainer.policy().version),
+            f"at position {state.position:,} the policy is {progress.version}, and fresh notes give {version}",
+        )
+        rounds.append(progress.rounds)
     finding.rests_on(len(feed) - len(unread), "verdicts learned", 100)
     finding.rests_on(len(states), "states of the learner")
+    finding.rests_on(rounds[-1] - rounds[0] if rounds else 0, "rounds closed between them", LEAST_ROUNDS * training.is_on)
+    finding.rests_on(sieve.stale, "stale lessons", int(training.is_on))
+    finding.rests_on(sum(one.switches for one in twin.progress().families), "switches of the guard", 0)
+
+
+class _Sieve:
+    """A trainer that is never shown a lesson from a table more than one round old."""
+
+    def __init__(self, training: Training) -> None:
+        self.trainer, self.stale, self._is_on = Trainer(training.first_policy()), 0, training.is_on
+
+    def learn(self, data: bytes) -> None:
+        with suppress(InputError):
+            note, policy = Note.from_bytes(data), self.trainer.policy()
+            fresh = tuple(one for one in note.lessons if policy.rounds(one.head) - one.rounds <= 1)
+            self.stale += len(note.lessons) - len(fresh)
+            if self._is_on:
+                self.trainer.fold(replace(note, lessons=fresh).to_bytes())
 
 
 def _each_is_new_once(facts: Facts, finding: Finding) -> None:
@@ -58,7 +101,7 @@ def _each_is_new_once(facts: Facts, finding: Finding) -> None:
     finding.rests_on(len(ledgers), "ledgers read and sent back")
 
 
-def _states(facts: Facts) -> list[tuple[int, int, str]]:
+def _states(facts: Facts) -> list[api.LearnerStatus]:
     """All that it published once it had read past the last alarm. Before that, the feed was another.
 
     The last alone would not do: a learner that loses its checkpoint reads again, and its slips are gone.
@@ -70,4 +113,4 @@ def _states(facts: Facts) -> list[tuple[int, int, str]]:
     published = [
         s.learner for s in facts.statuses if s.learner and settled < s.learner.position <= end.verdicts
     ]
-    return sorted({(one.position, one.learned, one.digest) for one in (*published, end.learner) if one})
+    return sorted({one for one in (*published, end.learner) if one}, key=lambda one: one.position)

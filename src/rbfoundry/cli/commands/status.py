@@ -6,22 +6,25 @@ from pathlib import Path
 import click
 from msgspec.structs import asdict
 
-from rbfoundry.api import Alarm, Status
+from rbfoundry.api import Alarm, Learning, Status
 from rbfoundry.cli.connect import connected, data_option
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import print_json, printable, table
+from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.explain.answers import moment, workers_in_words
+from rbfoundry.explain.learning import ADVANTAGE, advantage_in_words, policy_in_words, state_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.launch import local
 
 ALARMS_SHOWN = 10
+POINTS_SHOWN = 8
 
 
 @click.command()
 @click.option("--cluster", metavar="ADDRESS", help="The cluster at HOST:PORT. Without it, the local one.")
 @data_option
+@click.option("--learning", is_flag=True, help="Show only what the search has learned, in full.")
 @json_option
-def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
+def command(cluster: str | None, data: Path | None, learning: bool, as_json: bool) -> None:
     """Show the replicas, coordinators, workers, tasks, learner, counts and alarms.
 
     It starts nothing, and needs no quorum. Exits with 1 if no cluster is running, or if it cannot save.
@@ -36,6 +39,8 @@ def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
         alarms = client.alarms(ALARMS_SHOWN) if status.counts and status.counts.alarms else []
     if as_json:
         print_json(asdict(status) | {"alarms": alarms})
+    elif learning:
+        _show_learning(status)
     else:
         _show(status, alarms)
     if not status.writable:
@@ -87,6 +92,8 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
         )
     if learner := status.learner:
         click.echo(f"Learner    {learner.learned:,} verdicts learned, {learner.behind:,} behind")
+        if learner.learning:
+            _show_policy(learner.learning)
     for build in status.builds:
         made = f"{build.verdicts:,} verdicts" if build.verdicts else f"{build.rechecks:,} re-checks"
         click.echo(f"Build      {printable(build.id)}: {made}{', withdrawn' * build.withdrawn}")
@@ -94,4 +101,44 @@ def _show(status: Status, alarms: list[Alarm]) -> None:
         about = f" on {alarm.key[:16]}" if alarm.key else ""
         click.secho(
             f"ALARM {alarm.number} ({alarm.kind}{about}): {printable(alarm.message)}", fg="red", bold=True
+        )
+
+
+def _show_policy(learning: Learning) -> None:
+    click.echo(f"Policy     {policy_in_words(learning)}")
+    if known := [point.advantage for point in learning.curve if point.advantage.times is not None]:
+        earlier = "".join(f"{one.times:.1f}, " for one in known[-POINTS_SHOWN:-1])
+        click.echo(f"Advantage  {earlier}now {advantage_in_words(known[-1])}; `status --learning` explains it")
+    for family in (family for family in learning.families if not family.on):
+        click.echo(f"Guard      the policy is off for {printable(family.name)}, where it lost")
+
+
+def _show_learning(status: Status) -> None:
+    if not (learner := status.learner) or not (learning := learner.learning):
+        raise click.ClickException("the learner is not heard from: searches go on with the policy that they have")
+    click.secho(f"The policy is {policy_in_words(learning)}.", bold=True)
+    for warning in status.warnings:
+        click.secho(printable(warning), fg="yellow")
+    if learning.start == "none":
+        return
+    notes = f"{learning.notes:,} learned, {learning.stale:,} stale, {learning.unused:,} unused"
+    click.echo(f"\nNotes    {notes}; {counted(learner.behind, 'verdict')} yet to read")
+    click.echo(f"Library  {'off' if learning.examples is None else counted(learning.examples, 'protocol')}\n")
+    heads = [(one.name, one.about, one.rounds, f"{int(100 * one.full)}% full") for one in learning.heads]
+    table(("table", "it learns", "rounds in all", "next round"), heads)
+    click.echo()
+    paragraph(ADVANTAGE + (" No search has won yet." if not learning.curve else "\n"))
+    if learning.curve:
+        titles = "wins", "advantage (95% interval)"
+        table(
+            ("by round", *titles),
+            [(one.rounds, one.advantage.wins, advantage_in_words(one.advantage)) for one in learning.curve],
+        )
+        click.echo()
+        table(
+            ("family", "policy", *titles),
+            [
+                (one.name, state_in_words(one), one.advantage.wins, advantage_in_words(one.advantage))
+                for one in learning.families
+            ],
         )

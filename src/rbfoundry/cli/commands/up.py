@@ -10,6 +10,7 @@ from rbfoundry.api import Status, Unavailable
 from rbfoundry.cli.connect import data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
+from rbfoundry.cli.training import library_option, policy_option, read_training
 from rbfoundry.client import Client
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting
@@ -32,6 +33,8 @@ from rbfoundry.system.processes import usable_cores
 @click.option(
     "--restart/--no-restart", default=True, help="Start a role again when it dies.  [default: restart]"
 )
+@policy_option
+@library_option
 @json_option
 def command(
     data: Path | None,
@@ -40,6 +43,8 @@ def command(
     port: int | None,
     advertise: str | None,
     restart: bool,
+    policy: str,
+    library: bool,
     as_json: bool,
 ) -> None:
     """Start five replicas, two coordinators, a learner and workers, and return when they serve.
@@ -48,7 +53,7 @@ def command(
     for this user at once. `rbfoundry down` stops the cluster.
     """
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
-    access = local.start(folder, workers, Lasting(listen, port, advertise, restart))
+    access = local.start(folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library)))
 
     try:
         remember(access.addresses, access.token, access.ca_file)

@@ -9,6 +9,7 @@ import click
 from rbfoundry.api import require_name
 from rbfoundry.cli.options import folder_option
 from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_option, read_layout
+from rbfoundry.cli.training import policy_option, read_training
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import keep_running
 from rbfoundry.live.forker import template
@@ -41,6 +42,7 @@ from rbfoundry.system.processes import Child, allow_many_files, usable_cores
     show_default=True,
     help="The most that one worker holds of a sharded check.",
 )
+@policy_option
 @metrics_option
 def command(
     folder: Path,
@@ -52,14 +54,16 @@ def command(
     listen: str,
     advertise: str | None,
     shard_memory: int,
+    policy: str,
     metrics: str | None,
 ) -> None:
     """Run workers, which search, check, audit and do live runs. One that dies is started again.
 
-    With --metrics, each worker serves its own, at that port and the next ones.
+    With --metrics, each worker serves its own, at that port and the next ones. --policy holds until they hear
+    from the learner, so give them the same as it has.
     """
     layout = read_layout("worker", replicas, coordinators, credentials)
-    count = count or usable_cores()
+    count, training = count or usable_cores(), read_training(policy)
     allow_many_files(count)
     prefix = require_name("the workers' name", name or socket.gethostname()[:64])
     folder, advertise = made_folder(folder), advertise or own_name(Address.parse(listen).host)
@@ -67,7 +71,7 @@ def command(
 
     def run(worker: str, shard: socket.socket, scrapes: socket.socket | None) -> None:
         start_logging(worker)
-        roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory)
+        roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory, training)
 
     children = [template()]
     for index in range(count):

@@ -1,0 +1,64 @@
+"""What the learner has read, and what the search's policy has gained by it."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+PolicyStart = Literal["shipped", "tuned", "file", "none"]
+
+
+class Advantage(Struct, frozen=True):
+    """How many `times` as often a trained search wins as an untrained one, with a 95% interval.
+
+    A search wins when a find of its own is proved while other workers search the same problem. The figures
+    are None until both kinds have won.
+    """
+
+    wins: int = 0
+    times: float | None = None
+    low: float | None = None
+    high: float | None = None
+
+
+class CurvePoint(Struct, frozen=True):
+    """The wins since the point before. By the last of them, this cluster had trained for so many `rounds`."""
+
+    rounds: int
+    advantage: Advantage
+
+
+class PolicyFamily(Struct, frozen=True):
+    """A kind of request. While the policy is not `on` for it, seven in eight of its searches run untrained."""
+
+    name: str
+    on: bool
+    switches: int
+    advantage: Advantage
+
+
+class PolicyHead(Struct, frozen=True):
+    """One table of the policy. `rounds` includes those that it came with, and the next one is so `full`."""
+
+    name: str
+    about: str
+    rounds: int
+    full: float
+
+
+class Learning(Struct, frozen=True):
+    """`version` is a digest of the policy's tables, and `rounds` counts those that this cluster has closed.
+
+    The searches' `notes` were learned from. Others were `stale`, or `unused` because their request had had
+    its share of a round or because they could not be read. `examples` is None if no library is kept.
+    """
+
+    start: PolicyStart
+    version: str
+    rounds: int
+    notes: int
+    stale: int
+    unused: int
+    examples: int | None
+    heads: tuple[PolicyHead, ...]
+    families: tuple[PolicyFamily, ...]
+    curve: tuple[CurvePoint, ...]

@@ -1,0 +1,71 @@
+"""One search's part in training: the policy that it runs on, and the notes that go with its verdicts."""
+
+from functools import lru_cache
+from random import Random
+
+from rbfoundry.catalog.records import Placed, VerdictRecord
+from rbfoundry.net import messages
+from rbfoundry.search.goal import Harvest
+from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.policy.families import network_family, threshold_family
+from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder
+from rbfoundry.search.policy.notes import Note
+from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
+from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker.proving import record_of
+
+NOTE_SECONDS = 0.5
+"""The work that one note is drawn from."""
+
+
+class Trainee:
+    """`finder` is the note for the search's finds."""
+
+    def __init__(self, order: messages.SearchOrder, seed: int) -> None:
+        random = Random(f"{order.problem_id} {seed}")
+        self._id, self._is_control = random.getrandbits(63), not random.randrange(ONE_CONTROL_IN)
+        self._problem = order.problem
+        self._published: messages.Policy | None = None
+        self._teaches = self._is_noting = self._has_just_begun = self._may_save = False
+        self._note = self.finder = b""
+
+    def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy, may_save: bool) -> None:
+        """Call it before each step. A note that was begun is finished even if the worker `may_save` no more."""
+        if published is not self._published:
+            self._published = published
+            searcher.set_policy(self._choose(published))
+        was_noting, self._is_noting = self._is_noting, self._teaches and (self._is_noting or may_save)
+        self._has_just_begun = self._is_noting and not was_noting
+        searcher.take_notes(NOTE_SECONDS if self._is_noting else None)
+        if isinstance(searcher, Searcher):
+            searcher.sample_failures(may_save or self._is_noting)
+        self._may_save = may_save
+
+    def records(self, harvest: Harvest) -> list[VerdictRecord]:
+        """Of that step's failures. A note waits for the next one, unless a newer note comes first."""
+        for note in () if self._has_just_begun else harvest.notes:  # Or it would hold only one step.
+            self._note = note if Note.from_bytes(note).lessons else self._note
+        records = []
+        for one in harvest.checked:
+            if self._note or self._may_save:
+                plan = Placed(self._problem.ranked(one.ranks), None) if one.ranks else None
+                records.append(record_of(one.source, one.verdict, self._note, plan))
+                self._is_noting &= self._may_save or not self._note
+                self._note = b""
+        return records
+
+    def _choose(self, published: messages.Policy) -> Policy:
+        if not published.trains:
+            self._teaches, self._note, self.finder = False, b"", b""
+            return UNTRAINED
+        problem, policy = self._problem, _decoded(published.tables)
+        is_threshold = problem.is_threshold
+        family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
+        self._teaches = self._is_control == (family in policy.switched_off)
+        self.finder = Finder(self._id, family, self._is_control, self._teaches).to_bytes()
+        return Policy(policy.tables) if self._teaches else UNTRAINED
+
+
+@lru_cache(maxsize=2)
+def _decoded(tables: bytes) -> Policy:
+    return Policy.from_bytes(tables) if tables else shipped()
