@@ -190,6 +190,6 @@ def test_a_failed_sync_loses_nothing_and_the_checkpoint_is_written_anew(tmp_path
     with pytest.raises(EOFError):
         asyncio.run(learner._publish(SimpleNamespace(call=publish)))
     assert on_disk == [old if failing == 1 else new, new, new]
-    assert len(syncs) == failing + 2
-    assert list(tmp_path.iterdir()) == [file]
+    assert len(syncs) == failing + 4
+    assert sorted(tmp_path.iterdir()) == [file, tmp_path / "policy"]
     assert caught_up(bench, Student(on_disk[0])) == new

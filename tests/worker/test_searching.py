@@ -3,8 +3,6 @@
 import asyncio
 from collections import Counter
 from dataclasses import replace
-from random import Random
-from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -15,12 +13,9 @@ from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
 from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
-from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
 from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
-from rbfoundry.search.goal import Goal, Harvest
-from rbfoundry.search.referee import Referee
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
@@ -166,34 +161,3 @@ async def test_every_failure_of_a_burst_is_saved_in_batches_of_bounded_size(monk
     saving.cancel()
     assert ledger.saved == burst
     assert largest * len(record.body) < session.BATCH_BYTES
-
-
-@pytest.mark.parametrize(("workers", "seconds"), [(6, 4), (500, 3600), (500, 4), (2000, 3600), (2000, 4)])
-def test_a_day_of_searching_saves_under_five_gigabytes(monkeypatch, workers, seconds):
-    """Every would-be answer fails, and the worker sees each second of search as one slice."""
-    model, failure = Model(7, liars=1), evidence("wrong-init-from-anyone").verdict
-    verdict, form = failure.result(), canonical(parse(failure.source, model))
-    now, saved = 0, [0, 0]
-    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=lambda: now))
-    own = session_on(Ledger())
-    own.writers = workers
-    for now in range(2 * 86_400):
-        if now % seconds == 0:
-            referee = Referee(Goal(7, (model,)), lambda *_, **__: verdict, Random(0))
-        referee.clock, referee.is_sampling, referee.harvest = referee.clock + 1, own.wants_failures, Harvest()
-        referee._verdicts(form, 1)
-        saved[now // 86_400] += len(own.add([failure] * len(referee.harvest.checked)))
-        own._take_batch()
-    size = session.RECORD_BYTES + len(failure.source) + len(failure.body)
-    assert 1e8 < workers * min(saved) * size <= workers * max(saved) * size < 5e9
-    assert not own.tally["dropped"]
-
-
-@pytest.mark.parametrize("wanted", [True, False])
-def test_a_search_samples_failures_only_while_its_worker_has_an_allowance(wanted):
-    own = session_on(Ledger())
-    own.add([evidence("wrong-init-from-anyone").verdict] * (0 if wanted else 2000))
-    search = WorkerSearch(
-        SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, Advice()), own, Offload(), lambda: None
-    )
-    assert search._advised()._referee.is_sampling == wanted

@@ -99,7 +99,9 @@ def steered_question(random: Random, prefer: api.Preference) -> api.Question:
     files = random.sample(list(_OFFERED.items()), random.randint(1, len(_OFFERED)))
     offered = tuple(api.OfferedProtocol(source, name) for name, source in files)
     seconds = random.choice([0, 0, 0.5])
-    return api.Question(n, (f"byzantine:{liars}",), 3 * n * n, seconds=seconds, prefer=prefer, offered=offered)
+    return api.Question(
+        n, (f"byzantine:{liars}",), 3 * n * n, seconds=seconds, prefer=prefer, offered=offered
+    )
 
 
 def borderline_question(random: Random) -> api.Question:

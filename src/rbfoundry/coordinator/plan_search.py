@@ -391,7 +391,9 @@ class PlanSearch(Search[PlanWaiter]):
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
             name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}')[:32]}"
-            one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, bool(one.charges), one.note)
+            one.job = PlanJob(
+                name, self.id, self.problem, one.source, one.order, local, bool(one.charges), one.note
+            )
 
     def _prune(self, version: int) -> None:
         proven = [charges for charges, _ in self.front or ()]

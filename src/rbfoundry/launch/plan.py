@@ -91,7 +91,17 @@ def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contex
     )
     layout = Layout(data / "credentials", replicas, coordinators)
     return Plan(
-        data, workers, bool(lasting), settings.restart, advertise, scheme, shards, sites, layout, sockets, settings.training
+        data,
+        workers,
+        bool(lasting),
+        settings.restart,
+        advertise,
+        scheme,
+        shards,
+        sites,
+        layout,
+        sockets,
+        settings.training,
     )
 
 

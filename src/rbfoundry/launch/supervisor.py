@@ -179,4 +179,6 @@ def _roles(plan: Plan, role: Role) -> Iterator[tuple[str, Callable[..., None], *
 
 def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
     shard = listen(Address(plan.shards.host, plan.shards.port and plan.shards.port + number))
-    roles.run_worker(f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics, training=plan.training)
+    roles.run_worker(
+        f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics, training=plan.training
+    )

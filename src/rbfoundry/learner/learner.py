@@ -48,7 +48,7 @@ class Learner:
         self._training = training = training or Training()
         first = training.first_policy()
         basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
-        self._state, self._trainer = _State(basis), Trainer(first)
+        self._state, self._trainer = _State(basis), Trainer(first, HEADS)
         self._first_rounds = sum(table.rounds for table in first.tables.values())
         if weights is None:
             return
@@ -60,7 +60,7 @@ class Learner:
             raise InputError(f"the weights are damaged: {error}") from None
         if self._state.basis != basis:
             raise InputError("the weights were learned with other options, or by another release")
-        self._trainer = Trainer.restore(trainer)
+        self._trainer = Trainer.restore(trainer, HEADS)
 
     @property
     def library(self) -> Library:

@@ -1,4 +1,4 @@
-"""Keeps the score between trained and untrained searches: for each family's guard, and as a learning curve."""
+"""Keeps the score between trained and untrained searches, for the guards and the learning curve."""
 
 import math
 

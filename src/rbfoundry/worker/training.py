@@ -30,7 +30,7 @@ class Trainee:
         self._note = self.finder = b""
 
     def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy, may_save: bool) -> None:
-        """Call it before each step. A note that was begun is finished even if the worker `may_save` no more."""
+        """Call it before each step. A note that was begun is finished, even without `may_save`."""
         if published is not self._published:
             self._published = published
             searcher.set_policy(self._choose(published))

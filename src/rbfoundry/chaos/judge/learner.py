@@ -34,13 +34,14 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
 
 
 def _weights_are_those_of_a_calm_reading(facts: Facts, finding: Finding, feed: list[Stored]) -> None:
-    """The twin shares any bug in what counts as stale. So a third reading gets only what the judge calls fresh."""
+    """The twin shares any bug in what counts as stale, so the judge also sifts the notes itself."""
     states = _states(facts)
     said = next((state.learning for state in states if state.learning), None)
     if said and said.start == "file":
         finding.rests_on(0, "learners whose first policy the judge knows")
         return
     training = Training(said.start, library=said.examples is not None) if said else Training()
+    trains = training.is_on and bool(said and said.heads)
     twin, sieve, unread, rounds = Learner(None, training), _Sieve(training), deque(feed), []
     for state in states:
         while unread and unread[0].position < state.position:
@@ -54,13 +55,16 @@ def _weights_are_those_of_a_calm_reading(facts: Facts, finding: Finding, feed: l
         )
         finding.demand(
             progress.version == (version := sieve.trainer.policy().version),
-            f"at position {state.position:,} the policy is {progress.version}, and fresh notes give {version}",
+            f"at position {state.position:,} the policy is {progress.version}, but fresh notes give "
+            f"{version}",
         )
         rounds.append(progress.rounds)
     finding.rests_on(len(feed) - len(unread), "verdicts learned", 100)
     finding.rests_on(len(states), "states of the learner")
-    finding.rests_on(rounds[-1] - rounds[0] if rounds else 0, "rounds closed between them", LEAST_ROUNDS * training.is_on)
-    finding.rests_on(sieve.stale, "stale lessons", int(training.is_on))
+    finding.rests_on(
+        rounds[-1] - rounds[0] if rounds else 0, "rounds closed between them", LEAST_ROUNDS * trains
+    )
+    finding.rests_on(sieve.stale, "stale lessons", int(trains))
     finding.rests_on(sum(one.switches for one in twin.progress().families), "switches of the guard", 0)
 
 

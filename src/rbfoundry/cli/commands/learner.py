@@ -19,7 +19,15 @@ from rbfoundry.net.telemetry import start_logging
 @policy_option
 @library_option
 @metrics_option
-def command(folder: Path, replicas: str, coordinators: str, credentials: Path, policy: str, library: bool, metrics: str | None) -> None:
+def command(
+    folder: Path,
+    replicas: str,
+    coordinators: str,
+    credentials: Path,
+    policy: str,
+    library: bool,
+    metrics: str | None,
+) -> None:
     """Run the learner, which trains the search's policy on saved verdicts."""
     layout = read_layout("learner", replicas, coordinators, credentials)
     training = read_training(policy, library)

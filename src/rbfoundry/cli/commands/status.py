@@ -108,14 +108,18 @@ def _show_policy(learning: Learning) -> None:
     click.echo(f"Policy     {policy_in_words(learning)}")
     if known := [point.advantage for point in learning.curve if point.advantage.times is not None]:
         earlier = "".join(f"{one.times:.1f}, " for one in known[-POINTS_SHOWN:-1])
-        click.echo(f"Advantage  {earlier}now {advantage_in_words(known[-1])}; `status --learning` explains it")
+        click.echo(
+            f"Advantage  {earlier}now {advantage_in_words(known[-1])}; `status --learning` explains it"
+        )
     for family in (family for family in learning.families if not family.on):
         click.echo(f"Guard      the policy is off for {printable(family.name)}, where it lost")
 
 
 def _show_learning(status: Status) -> None:
     if not (learner := status.learner) or not (learning := learner.learning):
-        raise click.ClickException("the learner is not heard from: searches go on with the policy that they have")
+        raise click.ClickException(
+            "the learner is not heard from: searches go on with the policy that they have"
+        )
     click.secho(f"The policy is {policy_in_words(learning)}.", bold=True)
     for warning in status.warnings:
         click.secho(printable(warning), fg="yellow")

@@ -53,7 +53,9 @@ def command(
     for this user at once. `rbfoundry down` stops the cluster.
     """
     folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
-    access = local.start(folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library)))
+    access = local.start(
+        folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library))
+    )
 
     try:
         remember(access.addresses, access.token, access.ca_file)

@@ -1,0 +1,99 @@
+"""Which policy a worker's search runs on, and how its notes reach the ledger within its allowance."""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import create_autospec
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry.catalog.verdicts.parcels import wrap
+from rbfoundry.core.problem import Problem
+from rbfoundry.net import messages as m
+from rbfoundry.net.training import Training
+from rbfoundry.search.goal import Checked, Harvest
+from rbfoundry.search.policy.guard import Finder
+from rbfoundry.search.policy.notes import NOTE_BYTES, Lesson, Note
+from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
+from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker import session
+from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.searching import WorkerSearch
+from rbfoundry.worker.training import Trainee
+from tests.catalog.bench import evidence
+from tests.worker.test_searching import Ledger, session_on
+
+ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, m.Advice())
+TABLES = {"test": Table(1, (1,))}
+
+
+def chosen(published, searches=800):
+    """Each search's policy, whether it takes notes, and the note on its finds."""
+    for seed in range(searches):
+        told, trainee = [], Trainee(ORDER, seed)
+        trainee.prepare(SimpleNamespace(set_policy=told.append, take_notes=told.append), published, True)
+        yield told[0], bool(told[1]), Finder.named_in(trainee.finder)
+
+
+@pytest.mark.parametrize(
+    ("off", "trained"), [((), 700), (("another",), 700), (("threshold, one liar",), 100)]
+)
+def test_one_search_in_eight_does_the_opposite_of_the_rest_and_its_finds_say_so(off, trained):
+    searches = list(chosen(m.Policy(tables=Policy(TABLES, off).to_bytes())))
+    for policy, takes_notes, finder in searches:
+        assert (policy, takes_notes) == ((Policy(TABLES), True) if finder.is_trained else (UNTRAINED, False))
+    assert abs(sum(finder.is_trained for *_, finder in searches) - trained) < 30
+    assert abs(sum(finder.is_control for *_, finder in searches) - 100) < 30
+
+
+def test_until_the_learner_is_heard_a_worker_goes_by_its_own_option():
+    assert list(chosen(Training("none").until_published(), 20)) == [(UNTRAINED, False, None)] * 20
+    for training, first in ((Training(), shipped()), (Training("tuned"), UNTRAINED)):
+        searches = chosen(training.until_published(), 20)
+        assert {policy.version for policy, takes_notes, _ in searches if takes_notes} == {first.version}
+
+
+def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_meanwhile():
+    trainee, searcher, published = Trainee(ORDER, 1), create_autospec(Searcher, instance=True), m.Policy()
+    failure = evidence("wrong-init-from-anyone").verdict
+    checked = [Checked(failure.key, failure.model, failure.source, failure.result())]
+    stub, whole = (Note("", name, True, 0, 0, 0, 0, (Lesson("", 0, (), ()),)).to_bytes() for name in "ab")
+
+    def step(may_save, **harvest):
+        trainee.prepare(searcher, published, may_save)
+        return [record.note for record in trainee.records(Harvest(**harvest))]
+
+    assert step(True, notes=[stub], checked=checked) == [b""]
+    assert step(False, checked=checked) == step(False, notes=[whole]) == []
+    assert step(False, checked=checked * 2) == [whole]
+    assert step(False, checked=checked) == []
+    searcher.take_notes.assert_called_with(None)
+
+
+@pytest.mark.parametrize("is_young", [False, True])
+@pytest.mark.parametrize("workers", [6, 500, 2000])
+def test_a_day_of_training_saves_under_a_gigabyte(monkeypatch, workers, is_young):
+    """Each note is as large as can be and does not compress, and the policy stays young for ever."""
+    failure = replace(evidence("wrong-init-from-anyone").verdict, note=Random(0).randbytes(NOTE_BYTES))
+    now, saved = 0, Counter()
+    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=lambda: now))
+    own = session_on(Ledger())
+    own.writers = workers
+    for now in range(2 * 86_400):
+        saved[now // 86_400] += len(own.add([failure] * own.wants_failures, is_young))
+        own._take_batch()
+    size = session.RECORD_BYTES + len(wrap([failure], [None], compress=True)[0].content)
+    assert 1e8 < workers * saved[1] * size <= workers * saved[0] * size < 1e9
+    assert (saved[0] > 1.2 * saved[1]) == is_young
+    assert not own.tally["dropped"]
+
+
+@pytest.mark.parametrize("wanted", [True, False])
+def test_a_search_samples_failures_only_while_its_worker_has_an_allowance(wanted):
+    own = session_on(Ledger())
+    own.add([evidence("wrong-init-from-anyone").verdict] * (0 if wanted else 2000))
+    search = WorkerSearch(ORDER, own, Offload(), lambda: None)
+    search.resume(m.Advice(), m.Policy())
+    search._slice()
+    assert search._searcher._referee.is_sampling == wanted
