@@ -1,12 +1,8 @@
 """Wall seconds from asking for each record's budget and steps to a proven, saved answer.
 
 python -m benchmarks.records [NAME...] [--seeds 10]     each on an empty folder, with start-up and shutdown
-python -m benchmarks.records --hardest --cluster HOST:PORT
 
 A NAME is any part of a file's name in testbed/data/records. Every answer is proved again.
-
-A running cluster remembers, and carries what it finds to other sizes. So start it on an empty ledger, and ask
-it for one record of each set of fault models, once: --hardest does that. Its workers draw their own seeds.
 """
 
 import json
@@ -23,8 +19,6 @@ import click
 from benchmarks.search import Request, confirm
 from rbfoundry.search.goal import Found
 from testbed.records import RECORDS
-
-HARDEST = ("byzantine2-n7-40", "byzantine1-crash1-n9-36", "or-crash3-n9-76", "crash3-uniform-n7-36")
 
 
 class Answer(NamedTuple):
@@ -62,24 +56,17 @@ def ask(request: Request, options: list[object], python: str = sys.executable) -
 
 @click.command(help=__doc__)
 @click.argument("names", nargs=-1)
-@click.option("--hardest", is_flag=True, help="One hard record for each set of fault models.")
-@click.option("--seeds", default=1, help="Runs of each, without --cluster.")
+@click.option("--seeds", default=1, help="Runs of each.")
 @click.option("--limit", default=60.0, help="Seconds after which a record counts as missed.")
 @click.option("--workers", type=int, help="The local cluster's size.  [default: by cores]")
-@click.option("--cluster", metavar="ADDRESS", help="Ask this running cluster.")
-def main(
-    names: tuple[str, ...], hardest: bool, seeds: int, limit: float, workers: int | None, cluster: str | None
-) -> None:
-    names += HARDEST if hardest else ()
+def main(names: tuple[str, ...], seeds: int, limit: float, workers: int | None) -> None:
     for record in RECORDS:
         if names and not any(name in record.name for name in names):
             continue
         request, runs = Request.of(record.models, record.steps, record.messages), []
-        for seed in range(1 if cluster else seeds):
+        for seed in range(seeds):
             local = ["--seed", seed, *(["--workers", workers] if workers else [])]
-            wait, found = ask(
-                request, ["--first", "--time", limit, *(["--cluster", cluster] if cluster else local)]
-            )
+            wait, found = ask(request, ["--first", "--time", limit, *local])
             runs.append((wait, len(found.source.splitlines())) if found else (math.inf, 0))
         waits, lines = zip(*sorted(runs), strict=True)
         each = " ".join(f"{wait:.1f}" for wait in waits)
