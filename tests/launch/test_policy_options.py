@@ -14,7 +14,9 @@ from tests.launch.test_local_cluster import site, until  # noqa: F401
 def learning_of(client):
     """Once the learner has read all that was saved before this call."""
     saved = until(lambda: client.status().counts).verdicts
-    return until(lambda: (learner := client.status().learner) and learner.position >= saved and learner.learning)
+    return until(
+        lambda: (learner := client.status().learner) and learner.position >= saved and learner.learning
+    )
 
 
 def ask(client, number):

@@ -37,14 +37,18 @@ LEARNING = api.Learning(
 @pytest.fixture
 def stage(service):
     def with_learning(learning):
-        service.health = replace(service.health, learner=learning and api.LearnerStatus(9, 9, 0, 0, "", learning))
+        service.health = replace(
+            service.health, learner=learning and api.LearnerStatus(9, 9, 0, 0, "", learning)
+        )
 
     with_learning(LEARNING)
     return with_learning
 
 
 def status(address, *options):
-    return CliRunner().invoke(command, ["--cluster", address, *options], env={"RBFOUNDRY_TOKEN": TOKEN}).output
+    return (
+        CliRunner().invoke(command, ["--cluster", address, *options], env={"RBFOUNDRY_TOKEN": TOKEN}).output
+    )
 
 
 def test_the_console_draws_the_curve_and_follows_the_learner(page, address, stage):
@@ -53,7 +57,9 @@ def test_the_console_draws_the_curve_and_follows_the_learner(page, address, stag
     expect(marks := page.locator("#curve circle")).to_have_count(3)
     heights = marks.evaluate_all("marks => marks.map(mark => mark.cy.baseVal.value)")
     assert heights[0] > float(page.locator("#curve rect").get_attribute("y")) > heights[1] > heights[2] > 0
-    expect(page.locator("#families tbody tr").first).to_contain_text("<b>network</b> off 250 0.50 (0.37 to 0.68)")
+    expect(page.locator("#families tbody tr").first).to_contain_text(
+        "<b>network</b> off 250 0.50 (0.37 to 0.68)"
+    )
     for learning, words in (
         (replace(LEARNING, curve=(), families=()), "There is no curve until"),
         (replace(LEARNING, start="none"), "nothing is learned"),
@@ -66,9 +72,13 @@ def test_the_console_draws_the_curve_and_follows_the_learner(page, address, stag
 def test_status_and_the_client_give_the_same_curve(address, stage):
     with Client(address, TOKEN) as client:
         assert client.status().learner.learning == LEARNING
-    assert json.loads(status(address, "--json"))["learner"]["learning"]["curve"][1]["advantage"]["times"] == 1.4
+    assert (
+        json.loads(status(address, "--json"))["learner"]["learning"]["curve"][1]["advantage"]["times"] == 1.4
+    )
     assert "0.9, 1.4, now 28.40 (4.00 to 203.00)" in (brief := status(address))
     assert "the policy is off for <b>network</b>" in brief
-    assert all(words in status(address, "--learning") for words in ("1.40 (0.86 to 2.30)", "25% full", "too few"))
+    assert all(
+        words in status(address, "--learning") for words in ("1.40 (0.86 to 2.30)", "25% full", "too few")
+    )
     stage(None)
     assert "not heard from" in status(address, "--learning")
