@@ -42,6 +42,8 @@ class Find(Struct, array_like=True, frozen=True):
     order: Order = ()
     charges: Charges | None = None
     """A plan has these two."""
+    note: bytes = b""
+    """For the verdict that proves it."""
 
 
 class Advice(Struct, array_like=True, frozen=True, tag=True):
@@ -180,8 +182,16 @@ class Poll(Message, frozen=True, tag="Poll3"):
 
 
 class Policy(Struct, array_like=True, frozen=True):
+    """`weights` are the library, and `tables` the search's policy, or nothing for the shipped one.
+
+    Searches take notes if the cluster `trains`, and more of them while its policy `is_young`.
+    """
+
     digest: str = ""
     weights: bytes = b""
+    tables: bytes = b""
+    trains: bool = True
+    is_young: bool = False
 
 
 class Polled(Struct, array_like=True, frozen=True):
@@ -234,8 +244,7 @@ class Overview(Struct, array_like=True, frozen=True):
     `delays` says why a job, or the requests of a problem, are held up. A request on a network has
     several problems, and is in `searching` and `delays` as request/ID.
     It is `barred` if there are workers, and every one runs a withdrawn build. The `fit` ones can work.
-    `subjects` has the subject of each id of background work, and `proving` that id for each problem whose
-    finds are being proved.
+    `proving` has the id of the background work of each problem whose finds are being proved.
     """
 
     searching: dict[str, int] = {}
@@ -252,7 +261,6 @@ class Overview(Struct, array_like=True, frozen=True):
     background: int = 0
     tasks: tuple[Task, ...] = ()
     on_shards: tuple[dict[str, Any], ...] = ()
-    subjects: dict[str, str] = {}
     proving: dict[ProblemId, str] = {}
 
 

@@ -11,6 +11,7 @@ from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
 
 BACKGROUND_AUDIT = "background"
+TASK_PREFIX = "task-"
 
 
 class Job(Record, frozen=True, tag=True):
@@ -88,6 +89,7 @@ class ProveJob(Job, frozen=True):
     grown: bool
     local: bool
     quick: bool = False
+    note: bytes = b""
 
 
 class ResizeJob(Job, frozen=True):
@@ -130,6 +132,7 @@ class PlanJob(Job, frozen=True):
     order: Order
     local: bool = False
     discovered: bool = True
+    note: bytes = b""
 
 
 ThresholdJob = ProveJob | ResizeJob | PolishJob
@@ -146,7 +149,7 @@ def is_background(job: AnyJob | None) -> bool:
 @lru_cache(maxsize=4096)
 def task_id(subject: str) -> str:
     """Names background work. Its subject is a problem's or job's id, `other_sizes` or `BACKGROUND_AUDIT`."""
-    return f"task-{text_digest(subject)[:12]}"
+    return f"{TASK_PREFIX}{text_digest(subject)[:12]}"
 
 
 def other_sizes(family: FamilyId) -> str:
