@@ -142,3 +142,10 @@ def test_a_zero_in_a_name_is_a_number_like_any_other(tmp_path):
 def test_one_question_for_an_identifier_that_many_rows_share(tmp_path):
     text = as_csv(register("IP address", lambda _: "10.0.0.1", range(7)))
     assert keys(read(tmp_path, text)) == [("repeat", "IP address", "Controller")]
+
+
+@pytest.mark.parametrize(("between", "questions"), [("/", 0), (" ", 1)])
+def test_words_in_every_row_are_harmless_as_a_path_but_not_as_a_phrase(tmp_path, between, questions):
+    rows = [f"North,N{number},1 crash,30,acme/kestrel/R{number}" for number in range(4)]
+    text = "\n".join(["Group,Controller,Failure kind,Budget,Location", *rows]).replace("/", between)
+    assert len(read(tmp_path, text).questions) == questions

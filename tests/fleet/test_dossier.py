@@ -16,10 +16,11 @@ from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.fleet.proposal import Refused
 from rbfoundry.fleet.seal import sealed, unsealed
-from testbed.known import source
 from tests.fleet import desk as stand_in
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.web.staged import found
+
+NO_RELAYS = "protocol direct\non broadcast: send M to all\non M from origin: deliver\n"
 
 
 def write(desk, code=0):
@@ -128,7 +129,7 @@ def test_proving_again_catches_a_wrong_protocol_that_was_signed(desk, monkeypatc
         return Bundle(text, 4, (Proof("crash:1", one.key, one.messages, one.steps),))
 
     monkeypatch.setattr(rollouts, "prove_text", pass_anything)
-    monkeypatch.setattr(stand_in, "source", lambda _: source("best-effort"))
+    monkeypatch.setattr(stand_in, "source", lambda _: NO_RELAYS)
     desk.roll()
     write(desk)
     assert "on the signer's word" in check(desk)
