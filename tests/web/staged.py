@@ -136,8 +136,15 @@ class StagedService:
     async def status(self):
         return self.health
 
-    async def alarms(self, limit=100):
-        return self.raised[:limit]
+    async def alarms(self, limit=100, before=None):
+        return [alarm for alarm in self.raised if before is None or alarm.number < before][:limit]
+
+    async def alarm(self, number, after=None):
+        alarm = next(alarm for alarm in self.raised if alarm.number == number)
+        return alarm if after is None else replace(alarm, requests=(f"after-{after}",), next=None)
+
+    def alarm_count(self):
+        return len(self.raised)
 
 
 @contextmanager

@@ -81,7 +81,10 @@ class SavedVerdict(Struct, frozen=True):
 
 
 class Alarm(Struct, frozen=True):
-    """Something a person must look at. `requests` were answered with something that is now in doubt."""
+    """Something a person must look at. `requests` were answered with something that is now in doubt.
+
+    They come in pages. If there may be more, `next` is the `after` that asks for them.
+    """
 
     number: int
     kind: AlarmKind
@@ -90,6 +93,7 @@ class Alarm(Struct, frozen=True):
     key: str | None = None
     requests: tuple[str, ...] = ()
     evidence: dict[str, Any] = {}
+    next: str | None = None
 
 
 class KeyReport(Struct, frozen=True):

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from itertools import islice
 from typing import assert_never, cast
 
 from msgspec.structs import replace
@@ -33,7 +32,7 @@ from rbfoundry.catalog.records import Evidence, RequestRecord, decode, encode, t
 from rbfoundry.catalog.requests import Requests
 from rbfoundry.catalog.tables import META_KEY, VERSION_KEY, Tables
 from rbfoundry.catalog.verdicts import admission, batches, sequence, standing
-from rbfoundry.catalog.verdicts.disputes import MAX_LISTED, handed_after
+from rbfoundry.catalog.verdicts.disputes import handed_after, latest_alarms
 from rbfoundry.catalog.verdicts.parcels import Vetted, wrap
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -304,7 +303,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
                 else report
             )
         case c.ListAlarms():
-            return list(islice(tables.alarms.values(reverse=True), max(0, min(query.limit, MAX_LISTED))))
+            return latest_alarms(tables, query.limit, query.before)
         case c.ListHanded():
             return handed_after(tables, query.key, query.after)
         case c.PreviewWithdrawal():

@@ -96,7 +96,8 @@ class Client(Session):
 
     def show(self, key: str) -> api.KeyReport:
         """Everything saved under a key, or under a unique prefix of 8 or more of its digits."""
-        return self._call("GET", f"keys/{_part(key)}", api.KeyReport)
+        report = self._call("GET", f"keys/{_part(key)}", api.KeyReport)
+        return msgspec.structs.replace(report, disputes=tuple(map(self._whole, report.disputes)))
 
     def submit_check(
         self, question: api.CheckQuestion, check_id: str | None = None, wait: float = 0
@@ -133,8 +134,21 @@ class Client(Session):
                     return msgspec.structs.replace(other, warnings=(*cut, *other.warnings))
         return status
 
-    def alarms(self, limit: int = 100) -> list[api.Alarm]:
-        return self._call("GET", f"alarms?limit={limit}", list[api.Alarm])
+    def alarms(self, limit: int = 100, *, before: int | None = None, whole: bool = True) -> list[api.Alarm]:
+        """Newest first. Unless they are `whole`, each has only the first page of its requests."""
+        listed = self._call("GET", f"alarms?{_query(limit=limit, before=before)}", list[api.Alarm])
+        return list(map(self._whole, listed)) if whole else listed
+
+    def alarm(self, number: int, after: str | None = None) -> api.Alarm:
+        """An alarm with one page of its requests. For the next page, pass its `next` as `after`."""
+        return self._call("GET", f"alarms/{_part(str(number))}?{_query(after=after)}", api.Alarm)
+
+    def ready(self) -> dict[str, bool]:
+        """Whether each coordinator passes its readiness probe. One attempt is made at each."""
+        replies = {
+            at: self._attempt(at, Call("GET", "/readyz"), timeouts.FIRST_GRACE) for at in self.endpoints
+        }
+        return {str(at): isinstance(reply, Reply) and reply.status == 200 for at, reply in replies.items()}
 
     def start_audit(self, audit_id: str | None = None) -> api.Audit:
         return self._call("PUT", f"audits/{_part_or_new(audit_id)}", api.Audit)
@@ -147,6 +161,12 @@ class Client(Session):
 
     def metrics(self) -> bytes:
         return self._send(Call("GET", "/metrics"), lambda reply: reply.body)
+
+    def _whole(self, alarm: api.Alarm) -> api.Alarm:
+        requests = list(alarm.requests)
+        while alarm.next is not None:
+            requests += (alarm := self.alarm(alarm.number, alarm.next)).requests
+        return msgspec.structs.replace(alarm, requests=tuple(requests))
 
     def _waiting(self, path: str, kind: type[Work], wait: float, question: object = None) -> Work:
         """A long wait is made of short ones, since a frozen coordinator is noticed only at the end of one."""

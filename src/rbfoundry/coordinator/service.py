@@ -31,13 +31,14 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.net.clients import CatalogClient
-from rbfoundry.net.telemetry import Sample
+from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
 from rbfoundry.system import timeouts
 
 R = TypeVar("R")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 PEEK_SECONDS = 0.5
+ALARMS_A_SCAN = 10
 
 _log = logging.getLogger(__name__)
 
@@ -163,7 +164,7 @@ class Service:
 
     async def show(self, key: str) -> api.KeyReport:
         report = await self._call(c.ShowKey(key))
-        return replace(report, disputes=tuple([await self._whole(alarm) for alarm in report.disputes]))
+        return replace(report, disputes=tuple(map(_with_next, report.disputes)))
 
     async def submit_check(
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
@@ -237,21 +238,42 @@ class Service:
             if (start := page.next) is None:
                 return replace(page.withdrawal, dry_run=dry_run, requests=tuple(requests), keys=tuple(keys))
 
-    async def alarms(self, limit: int = 100) -> list[api.Alarm]:
-        return [await self._whole(alarm) for alarm in await self._call(c.ListAlarms(limit))]
+    async def alarms(self, limit: int = 100, before: int | None = None) -> list[api.Alarm]:
+        """Each has the first page of its requests."""
+        listed: list[api.Alarm] = []
+        while len(listed) < limit and before != 1:
+            page = await self._call(c.ListAlarms(min(limit - len(listed), ALARMS_A_SCAN), before))
+            listed += map(_with_next, page)
+            before = page[-1].number if page else 1
+        return listed
 
-    async def _whole(self, alarm: api.Alarm) -> api.Alarm:
-        """A dispute's record holds only the first page of its requests."""
-        requests = page = list(alarm.requests)
-        while alarm.key and len(page) == MAX_LISTED:
-            requests += (page := await self._call(c.ListHanded(alarm.key, page[-1])))
-        return replace(alarm, requests=tuple(requests))
+    async def alarm(self, number: int, after: str | None = None) -> api.Alarm:
+        found = await self.alarms(1, number + 1)
+        if not found or (alarm := found[0]).number != number:
+            raise api.NotFound(f"there is no alarm {number}")
+        if after is None:
+            return alarm
+        later = await self._call(c.ListHanded(alarm.key, after)) if alarm.key else []
+        return _with_next(replace(alarm, requests=tuple(later)))
+
+    def alarm_count(self) -> int:
+        """It costs the ledger nothing, and is as recent as `catch_up` has made it."""
+        return self._coordinator.counts.alarms
+
+    async def is_ready(self) -> bool:
+        """Whether it serves engineers' calls, which takes a quorum within its reach."""
+        return await self._has_read(time.monotonic(), PEEK_SECONDS)
 
     async def status(self) -> api.Status:
         return await status.gather(self._coordinator)
 
     def samples(self) -> Iterator[Sample]:
-        return status.samples(self._coordinator)
+        yield Sample(
+            READY,
+            READY_MEANS,
+            time.monotonic() - self._coordinator.read_at < REVOCATION_SECONDS + PEEK_SECONDS,
+        )
+        yield from status.samples(self._coordinator)
 
     async def _until_closed(self, query: c.Query[Work], wait: float) -> Work:
         left = min(wait, timeouts.LONGEST_WAIT)
@@ -301,6 +323,12 @@ class Service:
             return replace(request, state="confirming")
         begun = workers or request.effort.cpu_seconds
         return replace(request, state="searching" if begun else "queued", workers=workers)
+
+
+def _with_next(alarm: api.Alarm) -> api.Alarm:
+    return (
+        replace(alarm, next=alarm.requests[-1]) if alarm.key and len(alarm.requests) == MAX_LISTED else alarm
+    )
 
 
 def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestion) -> CheckJob:

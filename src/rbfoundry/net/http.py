@@ -84,6 +84,11 @@ def _refuse_head(transport: asyncio.Transport) -> None:
     asyncio.get_running_loop().call_later(_LINGER_SECONDS, transport.close)
 
 
+def probe(passed: bool) -> web.Response:
+    """The reply to /healthz or /readyz. Anyone may ask, so it gives no reason."""
+    return web.Response(text="ok\n") if passed else web.Response(status=503, text="not ready\n")
+
+
 def sign_in(request: web.Request, name: str) -> None:
     if request.transport is not None:
         Entrant.of(request.transport).sign_in(name)

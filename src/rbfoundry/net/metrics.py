@@ -1,4 +1,4 @@
-"""A role's metrics in Prometheus's format, and the port that serves them."""
+"""A role's metrics in Prometheus's format, and the port that serves them and the probes."""
 
 import asyncio
 import socket
@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry, Metric, ProcessCollector, gener
 from prometheus_client.registry import Collector
 
 from rbfoundry.net import http
-from rbfoundry.net.telemetry import Sampler
+from rbfoundry.net.telemetry import READY, Sampler
 
 MAX_SCRAPERS = 128
 
@@ -40,7 +40,14 @@ def serve(listener: socket.socket, sampler: Sampler) -> None:
     """Answer scrapes from a thread, so that a busy role still does."""
 
     async def scrape(request: web.Request) -> web.StreamResponse:
-        return http.hang_up_after(request, response(sampler))
+        match request.path:
+            case "/healthz":
+                reply = http.probe(True)
+            case "/readyz":
+                reply = http.probe(all(sample.value for sample in sampler() if sample.name == READY))
+            case _:
+                reply = response(sampler)
+        return http.hang_up_after(request, reply)
 
     async def run() -> None:
         app = web.Application()

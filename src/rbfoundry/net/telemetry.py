@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 LOG_BYTES = 16 << 20
+READY, READY_MEANS = "ready", "1 while this process can do its role's work"
+"""The sample by which a metrics port answers the readiness probe."""
 
 _TAIL_BYTES = 64 << 10
 _STANDARD = {*logging.makeLogRecord({}).__dict__, "message", "asctime", "taskName"}

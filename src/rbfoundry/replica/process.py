@@ -35,7 +35,7 @@ from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, listen_as
-from rbfoundry.net.telemetry import Sample, serve_metrics
+from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
@@ -202,6 +202,7 @@ class _Replica:
     def samples(self) -> list[Sample]:
         status = self._status()
         return [
+            Sample(READY, READY_MEANS, status.recovered and status.follows is not None),
             Sample("replica_leads", "1 at the leader.", status.state == "leader"),
             Sample("replica_recovered", "1 once the replica counts toward a quorum.", status.recovered),
             Sample("replica_view", "Rises with each election.", status.view),
@@ -209,6 +210,9 @@ class _Replica:
             Sample("replica_committed", "The last entry known to be saved.", status.commit),
             Sample("replica_applied", "The last entry applied.", status.applied),
             Sample("replica_disk_free_bytes", "Free space on the replica's disk.", status.free_bytes),
+            Sample(
+                "replica_disk_reserve_bytes", "With less free, it takes no verdicts.", status.bulk_reserve
+            ),
             Sample(
                 "replica_disk_problem",
                 "1 after a disk error, or with a disk set aside.",

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from collections import Counter
 from collections.abc import Collection
 from functools import lru_cache
@@ -38,6 +39,10 @@ class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     faults: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     outcome: api.Ending | None = None
+
+    @property
+    def before_alarm(self) -> int | None:
+        return None if self.before is None else alarm_number(self.before)
 
     def listing(self, limit: int) -> ListRequests:
         return ListRequests(self.engineer, self.open, limit, self.before, self.text, self.n, self.outcome)
@@ -77,6 +82,12 @@ class Call(NamedTuple):
     async def require_no_body(self) -> None:
         if self.request.body_exists and (await _read(self.request)).strip() not in (b"", b"{}", b"null"):
             raise InputError("this call takes no body")
+
+
+def alarm_number(text: str) -> int:
+    if not re.fullmatch("[1-9][0-9]{0,17}", text):
+        raise InputError(f"the alarm is {text[:80]!r}: expected its number, such as 1")
+    return int(text)
 
 
 @lru_cache(maxsize=16)

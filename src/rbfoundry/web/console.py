@@ -1,12 +1,14 @@
 """The console's routes: a static shell, and the pages that it fetches with a token.
 
-Pages are rendered in a thread, so that they never stall the coordinator's event loop.
+Pages are rendered in a thread, so that they never stall the coordinator's event loop. Each engineer has one
+rendered at a time, so that many open consoles hold up only their owner.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
 from msgspec.structs import replace
@@ -14,14 +16,15 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.web import pages
-from rbfoundry.web.calls import Call, Query
+from rbfoundry.web.calls import Call, Query, alarm_number, reply
 
-PAGE_SIZE = 50
+PAGE_SIZE, ALARMS_A_PAGE = 50, 10
 BRIEF_WAIT = 0.05
 """A call that waits is refused if waiting would not help. A page then shows the reason."""
 
 T = TypeVar("T")
 
+_rendering = WeakValueDictionary[str, asyncio.Lock]()
 _PACKAGE = Path(__file__).parents[1]
 _STATIC = {
     "index.html": ("web", "static", "text/html"),
@@ -46,6 +49,10 @@ def file_named(file: str, status: int = 200) -> Response:
 
 async def _no_such_page(_request: Request) -> Response:
     raise api.NotFound("The console has no such page. Choose one from the bar above.")
+
+
+async def _alarm_count(request: Request) -> Response:
+    return reply(Call(request).service.alarm_count())
 
 
 async def _atlas(call: Call) -> pages.AtlasPage:
@@ -98,7 +105,9 @@ async def _check(call: Call) -> api.Check:
 
 def _page(path: str, read: Callable[[Call], Awaitable[T]], render: Callable[[T], str]) -> RouteDef:
     async def handle(request: Request) -> Response:
-        html = await asyncio.to_thread(render, await read(Call(request)))
+        shown = await read(call := Call(request))
+        async with _rendering.setdefault(call.engineer.name, asyncio.Lock()):
+            html = await asyncio.to_thread(render, shown)
         return Response(text=html, content_type="text/html")
 
     return get(f"/console/{path}", handle)
@@ -117,7 +126,13 @@ table = [
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
     _page("checks/{name}", _check, pages.check),
     _page("health", lambda call: call.service.status(), pages.health),
-    _page("alarms", lambda call: call.service.alarms(), pages.alarms),
+    get("/console/alarm-count", _alarm_count),
+    _page("alarms", lambda call: call.service.alarms(ALARMS_A_PAGE, call.query.before_alarm), pages.alarms),
+    _page(
+        "alarms/{name}",
+        lambda call: call.service.alarm(alarm_number(call.name), call.query.after),
+        pages.alarm,
+    ),
     _page(
         "withdrawals/{name}",
         lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),

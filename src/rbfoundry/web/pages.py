@@ -239,7 +239,11 @@ def health(status: api.Status) -> str:
 
 
 def alarms(found: list[api.Alarm]) -> str:
-    return _render("alarms", alarms=found)
+    return _render("alarms", alarms=found, is_list=True)
+
+
+def alarm(shown: api.Alarm) -> str:
+    return _render("alarms", alarms=[shown], is_list=False)
 
 
 def withdrawal(shown: api.Withdrawal) -> str:

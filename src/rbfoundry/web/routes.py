@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 
 from rbfoundry import api
-from rbfoundry.web.calls import Call, body, reply
+from rbfoundry.net.http import probe
+from rbfoundry.web.calls import Call, alarm_number, body, reply
 
 _Answer = Callable[[Call], Awaitable[object]]
 
@@ -53,7 +54,8 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("POST", "checks/{name}/cancel"): lambda call: call.service.cancel_check(call.engineer, call.name),
     ("GET", "status"): lambda call: call.service.status(),
     ("POST", "tasks/{name}/cancel"): lambda call: call.service.cancel_task(call.engineer, call.name),
-    ("GET", "alarms"): lambda call: call.service.alarms(call.query.limit),
+    ("GET", "alarms"): lambda call: call.service.alarms(call.query.limit, call.query.before_alarm),
+    ("GET", "alarms/{name}"): lambda call: call.service.alarm(alarm_number(call.name), call.query.after),
     ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.engineer, call.name),
     ("GET", "audits/{name}"): lambda call: call.service.audit(call.name, call.query.wait),
     ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
@@ -66,7 +68,8 @@ _PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
     ("GET", "requests"): ("engineer", "open", "limit", "before", "text", "n", "outcome"),
     ("GET", "checks"): ("engineer", "limit", "before"),
     ("GET", "atlas"): ("after",),
-    ("GET", "alarms"): ("limit",),
+    ("GET", "alarms"): ("limit", "before"),
+    ("GET", "alarms/{name}"): ("after",),
 }
 
 
@@ -88,4 +91,17 @@ async def metrics(request: web.Request) -> web.Response:
     return response(Call(request).service.samples)
 
 
-table = [*(_route(*route, answer) for route, answer in _ANSWERS.items()), web.get("/metrics", metrics)]
+async def healthz(_request: web.Request) -> web.Response:
+    return probe(True)
+
+
+async def readyz(request: web.Request) -> web.Response:
+    return probe(await Call(request).service.is_ready())
+
+
+table = [
+    *(_route(*route, answer) for route, answer in _ANSWERS.items()),
+    web.get("/metrics", metrics),
+    web.get("/healthz", healthz),
+    web.get("/readyz", readyz),
+]

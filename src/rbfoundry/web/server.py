@@ -18,11 +18,12 @@ from rbfoundry.access import is_loopback
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.net import http
+from rbfoundry.net.scans import READER
 from rbfoundry.web import console, routes
 from rbfoundry.web.calls import ENGINEER, MAX_BODY_BYTES, SERVICE, TOKEN, reply, require_unrevoked
 
-_PUBLIC = console.static, routes.metrics
-"""The console's empty shell, and totals that name no request."""
+_PUBLIC = console.static, routes.metrics, routes.healthz, routes.readyz
+"""The console's empty shell, totals that name no request, and the probes."""
 _HOST = re.compile(r"(\[[\w:.%-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 _WITHOUT_QUORUM = "/api/v1/status", "/api/v1/me", "/console/health"
 _CANCEL = re.compile("POST /api/v1/(?P<kind>requests|checks)/(?P<name>[^/]+)/cancel")
@@ -100,6 +101,7 @@ async def _for_an_engineer(request: web.Request, handler: Handler) -> web.Stream
     request[TOKEN] = token = token.strip()
     engineer = service.authenticate(token)
     http.sign_in(request, engineer.name)
+    READER.set(engineer.name)
     if request.path in _WITHOUT_QUORUM:
         request[ENGINEER] = engineer
         response = await handler(request)

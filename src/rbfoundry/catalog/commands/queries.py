@@ -102,7 +102,10 @@ class ShowKey(Query[api.KeyReport], frozen=True):
 
 
 class ListAlarms(Query[list[api.Alarm]], frozen=True):
+    """Newest first, from below the number `before`."""
+
     limit: int
+    before: int | None = None
 
 
 class ListHanded(Query[list[str]], frozen=True):

@@ -18,6 +18,11 @@ def handed_after(tables: Tables, key: str, after: str = "") -> list[str]:
     return list(islice(tables.handed.values(f"{key}/", start=f"{key}/{after}\0"), MAX_LISTED))
 
 
+def latest_alarms(tables: Tables, limit: int, before: int | None) -> list[api.Alarm]:
+    newest = tables.counts.alarms if before is None else min(before - 1, tables.counts.alarms)
+    return [tables.alarms[place(number)] for number in range(newest, max(newest - limit, 0), -1)[:MAX_LISTED]]
+
+
 def raise_alarm(
     tables: Tables,
     kind: api.AlarmKind,

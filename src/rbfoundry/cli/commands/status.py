@@ -33,7 +33,7 @@ def command(cluster: str | None, data: Path | None, as_json: bool) -> None:
     with connected(cluster, data) as client:
         client.patience = 5
         status = client.status()
-        alarms = client.alarms(ALARMS_SHOWN) if status.counts and status.counts.alarms else []
+        alarms = client.alarms(ALARMS_SHOWN, whole=as_json) if status.counts and status.counts.alarms else []
     if as_json:
         print_json(asdict(status) | {"alarms": alarms})
     else:

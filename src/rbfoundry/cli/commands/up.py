@@ -91,7 +91,7 @@ def command(
 def _wait_until_ready(client: Client, workers: int) -> Status:
     deadline = time.monotonic() + timeouts.READY
     try:
-        client.alarms(limit=1)  # Waits for the ledger, and says at once if too many of its disks are lost.
+        client.alarms(1, whole=False)  # Waits for the ledger, and says at once if too many disks are lost.
         while True:
             status = client.status()
             if (status.writable and len(status.workers) >= workers) or time.monotonic() > deadline:

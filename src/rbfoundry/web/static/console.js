@@ -98,8 +98,8 @@ async function signIn(pasted) {
 async function countAlarms() {
   if (!isSignedIn || document.hidden) return;
   try {
-    const [latest] = JSON.parse(await call("GET", "/api/v1/alarms?limit=1"));
-    say(find("#alarm-count"), latest && "!");
+    const count = JSON.parse(await call("GET", "/console/alarm-count"));
+    say(find("#alarm-count"), count > 0 && "!");
   } catch {
     // The page itself reports an unreachable cluster.
   }
