@@ -96,11 +96,8 @@ class Rig:
         ensure_credentials(self.credentials)
         self.application = application or WriteOnce()
         # A socket that is bound but not listening keeps a stopped replica's port, and refuses connections.
-        self._reserved = [socket.socket() for _ in ALL]
-        for reservation in self._reserved:
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
-        self.addresses = [Address.of(reservation) for reservation in self._reserved]
+        self._reserved: list[socket.socket] = []
+        self.addresses = [self.new_address() for _ in ALL]
         self.processes: dict[int, BaseProcess] = {}
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__])
@@ -116,6 +113,12 @@ class Rig:
     @property
     def options(self) -> list[str]:
         return ["--replicas", ",".join(map(str, self.addresses)), "--credentials", str(self.credentials)]
+
+    def new_address(self) -> Address:
+        self._reserved.append(reservation := socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return Address.of(reservation)
 
     def client(self, role: Role = Role.WORKER) -> LedgerClient:
         return LedgerClient(self.addresses, Credentials(self.credentials, role))

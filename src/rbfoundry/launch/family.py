@@ -5,7 +5,7 @@ import logging
 import os
 import signal
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
@@ -14,6 +14,7 @@ from rbfoundry.system.processes import FAILED, STOP_SIGNALS, Child, adopt_orphan
 
 AT_ONCE, RAMP_DELAY_SECONDS, RAMP_SECONDS = 8, 0.1, 0.008
 """Children past the first few start one by one. Together, their TLS handshakes delay the first request."""
+LOOK_SECONDS = 0.2
 
 _log = logging.getLogger(__name__)
 
@@ -31,6 +32,7 @@ class Family:
         needed = sum(child.needed for child in children)
         self._tries, self._fatal = (1, 1) if strict else (2, needed // 2 + 1)
         self._running: dict[int, tuple[Child, float]] = {}
+        self._names = {child.name for child in children}
         self._pauses: dict[str, float] = {}
         self._failures = {child.name: 0 for child in children if child.needed}
         self._born = time.monotonic()
@@ -48,36 +50,51 @@ class Family:
             with contextlib.suppress(OSError):  # A full disk must not keep a role from running.
                 (self._pids / f"{child.name}.pid").write_text(f"{pid}\n")
 
-    def watch(self) -> None:
-        """Returns when this process is told to stop."""
+    def watch(self, wanted: Callable[[], Sequence[Child]] | None = None) -> None:
+        """Returns when this process is told to stop.
+
+        `wanted` names the children from now on. One that it drops is left to end by itself.
+        """
         due = self._later
         while True:
             wait = min((at for at, _ in due), default=time.monotonic() + 3600) - time.monotonic()
+            wait = min(wait, LOOK_SECONDS) if wanted else wait
             caught = signal.sigtimedwait({*STOP_SIGNALS, signal.SIGCHLD}, max(wait, 0.0))
             if caught is not None and caught.si_signo in STOP_SIGNALS:
                 return
             now = time.monotonic()
-            due += [(now + self._pause(child, now - born), child) for child, born in self._reap()]
+            ended = self._reap(may_retire=wanted is not None)
+            due += [(now + self._pause(child, now - born), child) for child, born in ended]
+            if wanted is not None:
+                known = self._names | {child.name for child, _ in self._running.values()}
+                known |= {child.name for _, child in due}
+                children = wanted()
+                new = (child for child in children if child.name not in known)
+                due += [(now + RAMP_SECONDS * turn, child) for turn, child in enumerate(new)]
+                self._names = {child.name for child in children}
+                due = [(at, child) for at, child in due if child.name in self._names]
             for at, child in due:
                 if at <= now:
                     self._start(child)
             due = [(at, child) for at, child in due if at > now]
 
-    def _reap(self) -> list[tuple[Child, float]]:
+    def _reap(self, may_retire: bool) -> list[tuple[Child, float]]:
         ended = []
         with contextlib.suppress(ChildProcessError):
             while (waited := os.waitpid(-1, os.WNOHANG))[0]:
                 if entry := self._running.pop(waited[0], None):
                     status = os.waitstatus_to_exitcode(waited[1])
-                    _log.warning("a process ended", extra={"child": entry[0].name, "status": status})
-                    ended.append(entry)
+                    level = logging.WARNING if status else logging.INFO
+                    _log.log(level, "a process ended", extra={"child": entry[0].name, "status": status})
+                    if self._restart or (may_retire and not status):  # It may be wanted again by now.
+                        ended.append(entry)
                     if status == FAILED:
                         self._note_failure(entry[0])
-        return ended if self._restart else []
+        return ended
 
     def _note_failure(self, child: Child) -> None:
         """Only at the start: later on, whatever worked once may well work again."""
-        if child.needed and time.monotonic() - self._born < timeouts.STARTING:
+        if child.name in self._failures and time.monotonic() - self._born < timeouts.STARTING:
             self._failures[child.name] += 1
             if sum(count >= self._tries for count in self._failures.values()) >= self._fatal:
                 raise InputError(f"{child.name} fails at every start")

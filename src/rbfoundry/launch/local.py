@@ -26,9 +26,11 @@ from rbfoundry.api import Engineer
 from rbfoundry.core.errors import ClusterStopped, InputError
 from rbfoundry.launch.plan import Lasting, Running, using
 from rbfoundry.launch.supervisor import Locks, launch
+from rbfoundry.launch.workers import WorkerCount
 from rbfoundry.ledger.storage.folder import labels_of, origin_of, require_data_folder
 from rbfoundry.net.telemetry import first_error
 from rbfoundry.net.tokens import Tokens
+from rbfoundry.system.processes import allow_many_files
 
 WATCH_SECONDS = 0.05
 
@@ -114,12 +116,19 @@ def watching(data: Path, running: Running) -> Iterator[None]:
 
 
 def start(data: Path | None, workers: int | None, settings: Lasting) -> Access:
-    """Start a cluster that runs until `stop`, unless one runs in `data` already."""
+    """Start a cluster that runs until `stop`, unless one runs in `data`. That one gets `workers`, if given."""
     data = _prepared(data)
     running, shared = _join_or_start(data, workers, settings)
     if not running.lasting:
         raise InputError(f"another command is running a cluster in {data}: try again when it has finished")
-    return _access(data, running, shared)
+    access = _access(data, running, shared)
+    if shared and workers is not None:
+        if not (count := WorkerCount(data)).file.exists():
+            raise InputError(f"the cluster in {data} runs an earlier release, whose workers are fixed")
+        allow_many_files(workers)
+        if count.read() != workers:
+            count.write(workers)
+    return access
 
 
 def find(data: Path | None) -> Running | None:

@@ -1,6 +1,7 @@
 """What a local cluster is made of: its settings, its ports, and the description that other commands read."""
 
 import contextlib
+import os
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -103,10 +104,15 @@ def describe(plan: Plan, pid: int) -> Running:
         str(plan.layout.credentials / AUTHORITY_FILE) if plan.scheme == "https" else None,
         format=2,
     )
-    with using(plan.data):
-        (draft := plan.data / "run" / "cluster.draft").write_bytes(json.encode(running))
-        draft.replace(plan.data / "run" / "cluster.json")
+    publish(plan.data, "cluster.json", json.encode(running))
     return running
+
+
+def publish(data: Path, name: str, content: bytes) -> None:
+    """Replace a file in `run/` at once. None of them matters after a power cut, so it is not synced."""
+    with using(data):
+        (draft := data / "run" / f"{name}.{os.getpid()}.draft").write_bytes(content)
+        draft.replace(data / "run" / name)
 
 
 @contextlib.contextmanager

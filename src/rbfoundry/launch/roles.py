@@ -9,6 +9,7 @@ import os
 import socket
 import ssl
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
@@ -77,12 +78,14 @@ def run_worker(
     advertise: str,
     metrics: socket.socket | None,
     shard_mib: int = SHARD_MIB,
+    is_wanted: Callable[[], bool] = lambda: True,
 ) -> None:
+    """Returns once the worker is not wanted, and has finished what it held."""
     from rbfoundry.worker.process import Worker
 
     os.nice(WORKER_NICENESS)
     sys.setswitchinterval(GIL_SECONDS)
-    worker = Worker(name, layout, folder)
+    worker = Worker(name, layout, folder, is_wanted)
     serve_metrics(metrics, worker.samples)
     uvloop.run(worker.run(shard, advertise, shard_mib << 20))
 

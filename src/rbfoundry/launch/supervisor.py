@@ -12,16 +12,18 @@ import signal
 import socket
 import threading
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import uvloop
 
+from rbfoundry.core.errors import InputError
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import Family
-from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan
+from rbfoundry.launch.plan import Lasting, Plan, Running, describe, make_plan, publish
+from rbfoundry.launch.workers import WorkerCount, worker_name
 from rbfoundry.ledger.storage.folder import prepare_ledger, replica_folders
 from rbfoundry.net.credentials import AUTHORITY_FILE, Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address, listen
@@ -50,6 +52,7 @@ def launch(data: Path, workers: int | None, lasting: Lasting | None, locks: Lock
             Credentials(data / "credentials", role).check()
     with contextlib.ExitStack() as cleanup:
         plan = make_plan(data, workers, lasting, cleanup)
+        WorkerCount(data).write(workers)
         described, describing = os.pipe()
         cleanup.callback(os.close, described)
         cleanup.callback(os.close, describing)
@@ -72,12 +75,16 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
     with open(os.devnull) as nothing, open(plan.data / "logs" / "stderr.log", "a") as log:
         for descriptor, file in enumerate((nothing, log, log)):
             os.dup2(file.fileno(), descriptor)
-    _logged(plan, "supervisor", partial(_open_metrics, plan))
+    metrics = _MetricsPorts(plan)
+    _logged(plan, "supervisor", partial(metrics.open, workers=0))
     gate, gate_keeper = os.pipe()
     fresh = not any(plan.data.glob("replica-*"))
     shared = [gate, locks.cluster, *(sock.fileno() for sock in plan.sockets.values())]
     kinds = Role.WORKER, Role.COORDINATOR, Role.REPLICA
-    parents = [Child(f"{role}s", partial(_parent, plan, role, gate, locks.cluster), shared) for role in kinds]
+    parents = [
+        Child(f"{role}s", partial(_parent, plan, role, gate, locks.cluster, metrics), shared)
+        for role in kinds
+    ]
     family = Family(parents, plan.restart, strict=True)
     try:
         _let_go(plan)
@@ -101,18 +108,28 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
     os.close(locks.supervisor)
 
 
-def _open_metrics(plan: Plan) -> None:
+class _MetricsPorts:
     """A port for each role of a lasting cluster, listed in the form that Prometheus discovers."""
-    counts = {"replica": len(plan.layout.replicas), "worker": plan.workers}
-    names = ["learner", *(f"{role}-{index + 1}" for role, count in counts.items() for index in range(count))]
-    targets = []
-    for name in names if plan.lasting else ():
-        sock = plan.sockets[f"metrics-{name}"] = listen(Address("127.0.0.1", 0))
-        targets.append({"targets": [str(Address.of(sock))], "labels": {"process": name}})
-    for number, site in enumerate(plan.sites, 1):  # Coordinators serve theirs to engineers.
-        labels = {"process": f"coordinator-{number}", "__scheme__": plan.scheme}
-        targets.append({"targets": [str(site)], "labels": labels})
-    (plan.data / "run" / "metrics.json").write_bytes(msgspec.json.encode(targets))
+
+    def __init__(self, plan: Plan) -> None:
+        self._plan = plan
+        self._addresses: dict[str, Address] = {}
+
+    def open(self, workers: int) -> None:
+        """Adds those that are missing to the plan's sockets."""
+        plan, targets = self._plan, []
+        counts = {"replica": len(plan.layout.replicas), "worker": workers}
+        names = ["learner", *(f"{role}-{at + 1}" for role, count in counts.items() for at in range(count))]
+        for name in names if plan.lasting else ():
+            if name not in self._addresses:
+                sock = plan.sockets[f"metrics-{name}"] = listen(Address("127.0.0.1", 0))
+                self._addresses[name] = Address.of(sock)
+            targets.append({"targets": [str(self._addresses[name])], "labels": {"process": name}})
+        for number, site in enumerate(plan.sites, 1):  # Coordinators serve theirs to engineers.
+            labels = {"process": f"coordinator-{number}", "__scheme__": plan.scheme}
+            targets.append({"targets": [str(site)], "labels": labels})
+        with contextlib.suppress(InputError):  # A full disk must not keep a role from running.
+            publish(plan.data, "metrics.json", msgspec.json.encode(targets))
 
 
 def _stop_when_unused(plan: Plan) -> None:
@@ -130,27 +147,36 @@ async def _settle(plan: Plan) -> None:
 
 def _let_go(plan: Plan) -> None:
     """The port of a role that will not be started again must refuse callers, not queue them."""
-    for sock in () if plan.restart else plan.sockets.values():
-        sock.close()
+    for name, sock in () if plan.restart else plan.sockets.items():
+        if not name.startswith("metrics-worker"):  # A worker may yet be started for the first time.
+            sock.close()
 
 
-def _parent(plan: Plan, role: Role, gate: int, lock: int) -> None:
+def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts) -> None:
     """The roles start once the pipe `gate` closes, and they all hold `lock`."""
     roles.preload(role, lasting=plan.lasting)
-    children = []
-    if plan.lasting and role is Role.WORKER:
+    helpers, count = [], WorkerCount(plan.data, plan.workers)
+    if may_resize := plan.lasting and role is Role.WORKER:
         from rbfoundry.live.forker import template  # `preload` has loaded it, and only for these.
 
-        children.append(template())
-    for name, run, *ports in _roles(plan, role):
-        sockets = [plan.sockets.get(port) for port in ports]
-        keep = [lock, *(sock.fileno() for sock in sockets if sock)]
-        main = partial(_logged, plan, name, partial(run, *sockets))
-        children.append(Child(name, main, keep, needed=name != "learner"))
+        helpers.append(template())
+
+    @lru_cache(maxsize=1)
+    def children(workers: int) -> list[Child]:
+        if may_resize:
+            metrics.open(workers)
+        made = []
+        for name, run, *ports in _roles(plan, role, workers):
+            sockets = [plan.sockets.get(port) for port in ports]
+            keep = [lock, *(sock.fileno() for sock in sockets if sock)]
+            main = partial(_logged, plan, name, partial(run, *sockets))
+            made.append(Child(name, main, keep, needed=name != "learner"))
+        return [*helpers, *made]
+
     os.read(gate, 1)
-    family = Family(children, plan.restart, plan.data / "run")
+    family = Family(children(count.read()), plan.restart, plan.data / "run")
     _let_go(plan)
-    family.watch()
+    family.watch((lambda: children(count.read())) if may_resize else None)
 
 
 def _logged(plan: Plan, name: str, run: Callable[[], None]) -> None:
@@ -159,7 +185,9 @@ def _logged(plan: Plan, name: str, run: Callable[[], None]) -> None:
     run()
 
 
-def _roles(plan: Plan, role: Role) -> Iterator[tuple[str, Callable[..., None], *tuple[str, ...]]]:
+def _roles(
+    plan: Plan, role: Role, workers: int
+) -> Iterator[tuple[str, Callable[..., None], *tuple[str, ...]]]:
     """Each one's name, its main function, and the names of the sockets that are passed to that."""
     layout = plan.layout
     if role is Role.REPLICA:
@@ -172,10 +200,19 @@ def _roles(plan: Plan, role: Role) -> Iterator[tuple[str, Callable[..., None], *
             yield name, partial(roles.run_coordinator, number, layout), name, f"site-{number}"
     else:
         yield "learner", partial(roles.run_learner, layout, plan.data / "learner"), "metrics-learner"
-        for number in range(1, plan.workers + 1):
+        for number in range(1, workers + 1):
             yield f"worker-{number}", partial(_run_worker, plan, number), f"metrics-worker-{number}"
 
 
 def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
     shard = listen(Address(plan.shards.host, plan.shards.port and plan.shards.port + number))
-    roles.run_worker(f"local-{number}", plan.layout, plan.data, shard, plan.advertise, metrics)
+    count = WorkerCount(plan.data, number)
+    roles.run_worker(
+        worker_name(number),
+        plan.layout,
+        plan.data,
+        shard,
+        plan.advertise,
+        metrics,
+        is_wanted=lambda: number <= count.read(),
+    )

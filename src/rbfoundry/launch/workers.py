@@ -5,10 +5,15 @@ finishes what it holds and exits. Both only compare the file with what is, so no
 """
 
 import contextlib
-import os
 from pathlib import Path
 
-from rbfoundry.launch.plan import using
+from rbfoundry.launch.plan import publish
+
+MAX_WORKERS = 1000
+
+
+def worker_name(number: int) -> str:
+    return f"local-{number}"
 
 
 class WorkerCount:
@@ -19,10 +24,8 @@ class WorkerCount:
     def read(self) -> int:
         """A file that cannot be read changes nothing."""
         with contextlib.suppress(OSError, ValueError):
-            self._count = int(self.file.read_text())
+            self._count = min(int(self.file.read_text()), MAX_WORKERS)
         return self._count
 
     def write(self, count: int) -> None:
-        with using(self._data):
-            (draft := self.file.with_suffix(f".{os.getpid()}")).write_text(f"{count}\n")
-            draft.replace(self.file)
+        publish(self._data, self.file.name, b"%d\n" % count)

@@ -43,6 +43,8 @@ ATTEMPT_SECONDS = 20.0
 """How long a client waits for one replica to save a command or answer a query."""
 READ_SECONDS = 0.01
 """How long the leader goes on answering queries before heartbeats and commands get a turn."""
+MOVES_WAIT_SECONDS, MOVES_RETRY_SECONDS = 20.0, 1.0
+"""How long a replica holds a call for news of moves, and the shortest pause after one that fails."""
 
 # Snapshots
 TRANSFER_SECONDS = 30.0

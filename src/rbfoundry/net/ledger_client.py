@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import os
 import shlex
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -24,11 +24,11 @@ from rbfoundry.ledger.timing import (
     DETOUR_SECONDS,
     INSPECT_SECONDS,
     LOCATE_SECONDS,
-    SILENT_SECONDS,
     WATCH_SECONDS,
 )
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.credentials import Credentials
+from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import MAX_CALLS_A_CONNECTION, Channel, Refused, Unreachable
 
@@ -57,12 +57,9 @@ class LedgerClient:
     def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
         if len(addresses) != REPLICAS:
             raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} replicas' addresses")
-        self.channels = [Channel(address, credentials, Role.REPLICA, SILENT_SECONDS) for address in addresses]
-        self._options = (
-            f"--replicas {shlex.quote(','.join(map(str, addresses)))} "
-            f"--credentials {shlex.quote(str(credentials.folder))}"
-        )
-        self._credentials = credentials
+        self.directory, self.credentials = Directory(addresses), credentials
+        self.channels = self.directory.channels(credentials)
+        self._following_moves: asyncio.Task[None] | None = None
         self._restarts = [Restarts() for _ in addresses]
         """The replicas count each other's too, but forget them when they restart themselves."""
         self._name = os.urandom(16)
@@ -125,10 +122,17 @@ class LedgerClient:
 
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
-        statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
+        asked = [channel.address for channel in self.channels]
+        statuses, _ = await asyncio.gather(
+            asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS))),
+            asyncio.gather(*(self.directory.share(channel, timeout) for channel in self.channels)),
+        )
+        if asked != [channel.address for channel in self.channels]:
+            return await self.health(timeout)
         await self._inspect_hidden(statuses, timeout)
-        health = assess(statuses, self._options)
-        health.warnings.extend(filter(None, [self._credentials.expiry_warning()]))
+        options = "--replicas", ",".join(map(str, asked)), "--credentials", str(self.credentials.folder)
+        health = assess(statuses, shlex.join(options))
+        health.warnings.extend(filter(None, [self.credentials.expiry_warning()]))
         return health
 
     async def ready(self, timeout: float | None = None) -> None:
@@ -174,8 +178,8 @@ class LedgerClient:
                 self._attempts.pop().reschedule(0)
 
     def close(self) -> None:
-        if self._watchdog is not None:
-            self._watchdog.cancel()
+        for task in filter(None, (self._watchdog, self._following_moves)):
+            task.cancel()
         self._end_detour()
         for channel in self.channels:
             channel.close()
@@ -193,6 +197,8 @@ class LedgerClient:
         self._calls += 1
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
+        if self._following_moves is None or self._following_moves.done():
+            self._following_moves = asyncio.create_task(self.directory.follow(self._informants()))
         try:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
@@ -242,6 +248,12 @@ class LedgerClient:
                 self.aim(leader)
         await _pause(attempt)
         return leader is not None
+
+    def _informants(self) -> Iterator[Channel]:
+        """Whom to ask for news of moves. The one that has the calls takes no further connection."""
+        for channel in itertools.cycle(self.channels):
+            yield self.channels[self._target]
+            yield channel
 
     def _next_after(self, index: int) -> int:
         following = (index + 1) % REPLICAS

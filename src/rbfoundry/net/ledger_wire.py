@@ -8,6 +8,7 @@ from rbfoundry.ledger.disk import REPLICAS, Identity, Position
 from rbfoundry.ledger.messages import Message
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net.credentials import Role
+from rbfoundry.net.layout import Address
 
 MAX_WAIT_SECONDS = 3600.0
 Count = Annotated[int, msgspec.Meta(ge=0)]
@@ -97,6 +98,25 @@ class Invite(_Wire, frozen=True):
     identity: Identity
 
 
+class Move(msgspec.Struct, frozen=True, order=True):
+    """An operator's word that a replica has left its `former` addresses."""
+
+    index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
+    version: int
+    address: Address
+    former: tuple[Address, ...]
+
+
+class ShareMoves(_Wire, frozen=True):
+    """Answered with the replica's moves, once it has one that is not `known` or has waited that long.
+
+    The replica takes over those that another replica or an operator knows.
+    """
+
+    known: Annotated[list[Move], msgspec.Meta(max_length=REPLICAS)]
+    wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = 0.0
+
+
 class Borrow(_Wire, frozen=True):
     """From a replica or an operator. Answered with a Loan of a snapshot that includes op `through`."""
 
@@ -133,6 +153,7 @@ Request = (
     | Passed
     | Attest
     | Invite
+    | ShareMoves
     | Borrow
     | Fetch
 )

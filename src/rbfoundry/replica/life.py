@@ -10,7 +10,7 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
@@ -41,8 +41,9 @@ from rbfoundry.ledger.timing import (
 )
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
-from rbfoundry.net.layout import Address
+from rbfoundry.net.directory import Directory
 from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.replica.scrubber import Scrubber
 from rbfoundry.replica.snapshots import Borrower, Lender
 from rbfoundry.system.syncer import Syncer
 
@@ -65,7 +66,7 @@ class Life:
         self,
         index: int,
         volume: Volume,
-        addresses: Sequence[Address],
+        directory: Directory,
         credentials: Credentials,
         application: Application,
         stopped: Machine | None = None,
@@ -75,7 +76,7 @@ class Life:
         self._volume = volume
         self._credentials = credentials
         self._application = application
-        self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
+        self._channels = directory.channels(credentials)
         state = State(volume.table, application)
         commit = max(state.applied.op, volume.floor)
         self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
@@ -98,6 +99,7 @@ class Life:
         self._syncer = Syncer()
         self._spawn(self._tick())
         self._spawn(self._scrub())
+        self._spawn(Scrubber().run(lambda: volume.table.folder))
         self._ask_for_turn()
 
     # Calls from the network

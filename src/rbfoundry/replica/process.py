@@ -34,12 +34,14 @@ from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life, NeedsOwnRoom
+from rbfoundry.replica.moves import load_moves, save_moves
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -64,10 +66,12 @@ class _Replica:
         self._number = number
         self._folder = folder
         self.intake = Intake(application)
-        self.relay = Relay(addresses, credentials)
+        self._directory = Directory(addresses, self._save_moves)
+        self._directory.learn(load_moves(folder))
+        self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
-        self._surroundings = addresses, credentials, application
+        self._surroundings = self._directory, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
@@ -152,6 +156,13 @@ class _Replica:
                 elif life is self._life and self._replaced is None:
                     self._replaced = f"another process has taken its place as replica {self._number}"
                     _log.error("replica %d: %s. Stop one of the two", self._number, self._replaced)
+
+    async def follow_moves(self) -> None:
+        others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
+        await asyncio.gather(*(self._directory.follow(itertools.repeat(channel)) for channel in others))
+
+    def _save_moves(self) -> None:
+        save_moves(self._folder, self._directory.moves)
 
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
@@ -255,6 +266,10 @@ class _Replica:
             case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
+            case wire.ShareMoves():
+                if peer.role in (Role.REPLICA, Role.OPERATOR):
+                    self._directory.learn(request.known)
+                return self._directory.tell(request)
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
@@ -305,7 +320,8 @@ def run_replica(
 
     async def main() -> None:
         await server.start(listener or listen_as(addresses[number - 1]))
-        living, watching = asyncio.create_task(replica.live()), asyncio.create_task(replica.watch_place())
+        living = asyncio.create_task(replica.live())
+        watches = [asyncio.create_task(watch) for watch in (replica.watch_place(), replica.follow_moves())]
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
         with (
@@ -315,7 +331,8 @@ def run_replica(
             contextlib.suppress(asyncio.CancelledError),
         ):
             await living
-        watching.cancel()
+        for watch in watches:
+            watch.cancel()
         replica.starts.close()
 
     allow_many_files()

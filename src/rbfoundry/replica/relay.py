@@ -1,22 +1,21 @@
 """Passing a call on to another replica, for a client that cannot reach it."""
 
 import asyncio
-from collections.abc import Sequence
 from typing import Any
 
 from rbfoundry.ledger.health import ReplicaStatus
-from rbfoundry.ledger.timing import ATTEMPT_SECONDS, INSPECT_SECONDS, SILENT_SECONDS
+from rbfoundry.ledger.timing import ATTEMPT_SECONDS, INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
-from rbfoundry.net.credentials import Credentials, Role
-from rbfoundry.net.layout import Address
-from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.net.credentials import Credentials
+from rbfoundry.net.directory import Directory
+from rbfoundry.net.transport import Refused, Unreachable
 from rbfoundry.replica.life import Life
 
 
 class Relay:
-    def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
+    def __init__(self, directory: Directory, credentials: Credentials) -> None:
         # Connections of its own keep acknowledgements from queueing behind the calls.
-        self._channels = [Channel(peer, credentials, Role.REPLICA, SILENT_SECONDS) for peer in addresses]
+        self.channels = directory.channels(credentials)
 
     async def pass_on(self, life: Life, passed: wire.Passed) -> wire.Answer | ReplicaStatus:
         """A call whose leader is replaced meanwhile is given up, and its client tries again."""
@@ -26,7 +25,7 @@ class Relay:
             return redirect
         seconds = ATTEMPT_SECONDS + (passed.call.wait if isinstance(passed.call, wire.Query) else 0)
         calling: asyncio.Task[wire.Answer | ReplicaStatus] = asyncio.create_task(
-            self._channels[redirect.leader].call(passed, reply, seconds)
+            self.channels[redirect.leader].call(passed, reply, seconds)
         )
         try:
             either: list[asyncio.Future[Any]] = [calling, life.leader_changed]
@@ -40,10 +39,10 @@ class Relay:
     async def inspect(self, index: int, peer: int | None = None) -> ReplicaStatus:
         """The status of a replica, or that of whatever it finds at a `peer`'s address."""
         try:
-            return await self._channels[index].call(wire.Inspect(peer), ReplicaStatus, INSPECT_SECONDS)
+            return await self.channels[index].call(wire.Inspect(peer), ReplicaStatus, INSPECT_SECONDS)
         except Unreachable as error:
             raise Refused(str(error)) from error
 
     def close(self) -> None:
-        for channel in self._channels:
+        for channel in self.channels:
             channel.close()

@@ -15,7 +15,7 @@ import secrets
 import socket
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,7 +29,7 @@ from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled
-from rbfoundry.net.telemetry import Sample
+from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, setback_of
@@ -51,10 +51,14 @@ _log = logging.getLogger(__name__)
 
 
 class Worker:
-    """`folder` gets the logs of its live runs."""
+    """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns."""
 
-    def __init__(self, name: str, layout: Layout, folder: Path) -> None:
+    def __init__(
+        self, name: str, layout: Layout, folder: Path, is_wanted: Callable[[], bool] = lambda: True
+    ) -> None:
         self.name, self.layout, self.folder = name, layout, folder
+        self._is_wanted = is_wanted
+        self._shift: _Shift | None = None
         self.tally: Counter[str] = Counter(
             dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
         )
@@ -71,7 +75,7 @@ class Worker:
         coordinator.connect()
         await host.serve(shard_listener, advertise)
         offload = Offload()
-        while True:
+        while self._is_wanted():
             began = time.monotonic()
             stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))
             self.name = stamp.worker
@@ -79,15 +83,19 @@ class Worker:
             _log.info("took a lease", extra={"worker": stamp.worker, "epoch": stamp.epoch})
             cluster = await catalog.query(GetChanges(None, leading=False))
             lead, session = Lead(cluster.ledger, cluster.leader.epoch), Session(stamp, catalog, self.tally)
-            shift = _Shift(session, lead, coordinator, host, offload, self.folder, policy)
+            shift = self._shift = _Shift(session, lead, coordinator, host, offload, self.folder, policy)
+            shift.is_wanted = self._is_wanted
             try:
                 await shift.run()
+            except* _Retired:
+                _log.info("no longer wanted")
             except* LeaseOver:
                 _log.warning("the lease is over; taking a new one", extra={"epoch": stamp.epoch})
             policy = shift.policy
             await asyncio.sleep(began + SHORTEST_LEASE_SECONDS - time.monotonic())
 
     def samples(self) -> Iterator[Sample]:
+        yield Sample(READY, READY_MEANS, self._shift is not None and self._shift.is_ready)
         for name, value in list(self.tally.items()):
             yield Sample(f"worker_{name}_total", f"This worker's count: {name}", value)
 
@@ -98,6 +106,10 @@ def _keep_heap() -> None:
         mallopt(_M_MMAP_THRESHOLD, 4 << 20)
         mallopt(_M_TRIM_THRESHOLD, 32 << 20)
         mallopt(_M_ARENA_MAX, 1)
+
+
+class _Retired(Exception):
+    """The worker is not wanted, and the coordinator has heard the end of all that it held."""
 
 
 class _Job(NamedTuple):
@@ -131,6 +143,7 @@ class _Shift:
         policy: Policy,
     ) -> None:
         self.policy = policy
+        self.is_wanted: Callable[[], bool] = lambda: True
         self._session, self._coordinator, self._host, self._folder = session, coordinator, host, folder
         self._prover = Prover(session.stamp.worker, host, coordinator, offload)
         self._tasks = asyncio.TaskGroup()
@@ -142,6 +155,15 @@ class _Shift:
         self._jobs: dict[str, _Job] = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether a coordinator answers it, and may give it work."""
+        is_heard = self._epoch > 0 and time.monotonic() - self._answered_at <= timing.SILENT
+        return is_heard and not (self._is_draining() or self._trouble())
+
+    def _is_draining(self) -> bool:
+        return os.access(self._folder / DRAIN_FILE, os.F_OK) or not self.is_wanted()
 
     async def run(self) -> None:
         async with self._tasks:
@@ -189,6 +211,10 @@ class _Shift:
             self._direct_jobs()
             if polled.orders:
                 self._host.drop(polled.orders.drop_shard)
+            if poll.draining and not (
+                self._jobs or self._orders.search or self._host.shard[0] or self.is_wanted()
+            ):
+                raise _Retired
 
     def _heartbeat(self) -> Poll:
         return Poll(
@@ -208,7 +234,7 @@ class _Shift:
             stalled=self._trouble(),
             lead=self._lead,
             deaf=time.monotonic() - self._answered_at > timing.SILENT,
-            draining=os.access(self._folder / DRAIN_FILE, os.F_OK),
+            draining=self._is_draining(),
         )
 
     def _trouble(self) -> str:

@@ -1,4 +1,4 @@
-"""`rbfoundry ledger`: format, inspect, attest, back up and restore the ledger."""
+"""`rbfoundry ledger`: format, inspect, attest, back up and restore the ledger, and move a replica."""
 
 import sys
 from collections.abc import Awaitable, Callable
@@ -12,10 +12,12 @@ from rbfoundry.cli.options import folder_option, json_option
 from rbfoundry.cli.replicas import find_ledger, ledger_options
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.health import named
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.replica import admin
+from rbfoundry.replica import admin, moves
 
 Result = TypeVar("Result")
 
@@ -26,7 +28,7 @@ _data_option = folder_option(
 
 @click.group()
 def command() -> None:
-    """Format, inspect, attest, back up or restore the ledger."""
+    """Format, inspect, attest, back up or restore the ledger, or move a replica."""
 
 
 @command.command("format")
@@ -70,6 +72,27 @@ def attest(current: str, **where: Any) -> None:
         f"The ledger runs again on replicas {','.join(map(str, attested))}. "
         "The others are filled from these when they run."
     )
+
+
+@command.command()
+@click.argument("number", type=click.IntRange(1, 5))
+@click.argument("address", metavar="HOST:PORT")
+@ledger_options
+def move(number: int, address: str, **where: Any) -> None:
+    """Tell the running cluster that replica NUMBER is now at HOST:PORT.
+
+    Stop its old process and start the new one first. No other role needs a restart, and no quorum is needed.
+    """
+
+    async def work(client: LedgerClient) -> None:
+        absent = await moves.move(client, number, new := Address.parse(address))
+        click.echo(f"Replica {number} is now at {new}. It counts toward the quorum once it has caught up.")
+        if absent:
+            click.echo(f"The others will tell {named(absent)}, which did not answer.")
+        listed = ",".join(str(channel.address) for channel in client.channels)
+        click.echo(f"For later starts, set this on every machine:\n  RBFOUNDRY_REPLICAS={listed}")
+
+    _as_operator(where, work)
 
 
 @command.command()

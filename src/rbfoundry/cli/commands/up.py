@@ -13,13 +13,15 @@ from rbfoundry.cli.terminal import print_json
 from rbfoundry.client import Client
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting
+from rbfoundry.launch.workers import MAX_WORKERS, WorkerCount, worker_name
 from rbfoundry.system import timeouts
-from rbfoundry.system.processes import usable_cores
 
 
 @click.command()
 @data_option
-@click.option("--workers", metavar="W", type=click.IntRange(0, 1000), help="Workers.  [default: one a core]")
+@click.option(
+    "--workers", metavar="W", type=click.IntRange(0, MAX_WORKERS), help="Workers.  [default: one a core]"
+)
 @click.option(
     "--listen", metavar="HOST", default="127.0.0.1", show_default=True, help="The address to listen on."
 )
@@ -46,8 +48,11 @@ def command(
 
     It makes the credentials if the folder has none, and remembers a token, so that --cluster ADDRESS works
     for this user at once. `rbfoundry down` stops the cluster.
+
+    If the cluster is up already, --workers changes the number of its workers. Those that are too many finish
+    their jobs first.
     """
-    folder, workers = local.data_folder(data), usable_cores() if workers is None else workers
+    folder = local.data_folder(data)
     access = local.start(folder, workers, Lasting(listen, port, advertise, restart))
 
     try:
@@ -59,7 +64,8 @@ def command(
             Client(access.addresses, access.token, access.ca_file) as client,
             local.watching(folder, access.running),
         ):
-            status = _wait_until_ready(client, 0 if access.shared else workers)
+            has_changed = workers is not None or not access.shared
+            status = _wait_until_ready(client, WorkerCount(folder) if has_changed else None)
     except BaseException:
         if not access.shared and (local.stop(folder, access.running) or not local.find(folder)):
             forget(access.addresses)
@@ -81,20 +87,32 @@ def command(
         )
     else:
         click.echo(f"The cluster {'was already' if access.shared else 'is'} up at {address}")
-        click.echo(f"  workers: {len(status.workers)}\n  data:    {folder}")
+        draining = sum(worker.doing.endswith("draining") for worker in status.workers)
+        click.echo(f"  workers: {len(status.workers)}" + f" ({draining} draining)" * bool(draining))
+        click.echo(f"  data:    {folder}")
         click.echo(f"  console: rbfoundry console --cluster {address}")
         click.echo(f"  try:     rbfoundry search --cluster {address} --n 7 --fault byzantine:2 --budget 90")
     if not status.writable:
         raise click.ClickException("\n".join(status.warnings))
 
 
-def _wait_until_ready(client: Client, workers: int) -> Status:
+def _has_workers(status: Status, count: int) -> bool:
+    """Whether that many local ones are there, and any others are only finishing their jobs."""
+    wanted = {worker_name(number) for number in range(1, count + 1)}
+    surplus = {worker_name(number) for number in range(count + 1, MAX_WORKERS + 1)}
+    staying = {worker.name for worker in status.workers if not worker.doing.endswith("draining")}
+    return wanted <= {worker.name for worker in status.workers} and not surplus & staying
+
+
+def _wait_until_ready(client: Client, count: WorkerCount | None) -> Status:
     deadline = time.monotonic() + timeouts.READY
     try:
         client.alarms(1, whole=False)  # Waits for the ledger, and says at once if too many disks are lost.
         while True:
             status = client.status()
-            if (status.writable and len(status.workers) >= workers) or time.monotonic() > deadline:
+            if (
+                status.writable and (not count or _has_workers(status, count.read()))
+            ) or time.monotonic() > deadline:
                 return status
             time.sleep(0.02)
     except Unavailable as error:

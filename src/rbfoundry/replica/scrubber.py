@@ -1,0 +1,77 @@
+"""Reads a state's files again and again, so that damage is met while the other replicas still have the data.
+
+RocksDB never changes a byte that it has written to a table file or a manifest. So each must have the checksum
+that it had at the last pass. Damage from before a file's first pass is left to `Volume.begin_scrub`.
+"""
+
+import asyncio
+import errno
+import os
+import zlib
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.storage.folder import files_named
+from rbfoundry.replica.threads import off_the_loop
+
+BYTES_A_SECOND = 2 << 20
+PIECE_BYTES = 1 << 20
+REST_SECONDS = 1.0
+
+
+class _Sum(NamedTuple):
+    """The checksum of a file's first `size` bytes."""
+
+    size: int = 0
+    crc: int = 0
+
+
+class Scrubber:
+    def __init__(self) -> None:
+        self._sums: dict[Path, _Sum] = {}
+
+    async def run(self, state_folder: Callable[[], Path]) -> None:
+        while True:
+            await self.one_pass(state_folder())
+            await asyncio.sleep(REST_SECONDS)
+
+    async def one_pass(self, folder: Path) -> None:
+        """Raises DiskUnusable, or OSError if the disk cannot read."""
+        sums = {}
+        try:
+            for file in files_named(folder, r"MANIFEST-\d+", r"\d+\.sst"):
+                try:
+                    sums[file] = await self._check(file, self._sums.get(file, _Sum()))
+                except FileNotFoundError:
+                    continue  # A compaction has replaced it.
+        except OSError as error:
+            if error.errno == errno.EIO:
+                raise
+            return  # A lack of memory or descriptors says nothing about the disk.
+        self._sums = sums
+
+    async def _check(self, file: Path, known: _Sum) -> _Sum:
+        if await _read_on(file, _Sum(), known.size) != known:
+            raise DiskUnusable(f"its state is damaged: {file.name} has changed since it was written")
+        return await _read_on(file, known, file.stat().st_size)
+
+
+async def _read_on(file: Path, so_far: _Sum, end: int) -> _Sum:
+    while (size := min(end - so_far.size, PIECE_BYTES)) > 0:
+        before, so_far = so_far, await off_the_loop(partial(_add_piece, file, so_far, size))
+        if so_far == before:
+            break
+        await asyncio.sleep(size / BYTES_A_SECOND)
+    return so_far
+
+
+def _add_piece(file: Path, so_far: _Sum, size: int) -> _Sum:
+    with file.open("rb", buffering=0) as opened:
+        # The kernel's cache would go on showing what was written, until the reboot that needs the disk.
+        os.posix_fadvise(opened.fileno(), so_far.size, PIECE_BYTES, os.POSIX_FADV_DONTNEED)
+        os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_RANDOM)  # Reading ahead would read all twice.
+        piece = os.pread(opened.fileno(), size, so_far.size)
+    return _Sum(so_far.size + len(piece), zlib.crc32(piece, so_far.crc))
