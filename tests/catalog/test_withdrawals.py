@@ -1,13 +1,18 @@
 """A withdrawal or dispute lists all that it concerns, however much that is and however often it is asked."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import CheckJob
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
+from rbfoundry.client import Client
 from rbfoundry.coordinator.service import Service
+from rbfoundry.core.errors import InputError
 from tests.catalog.bench import evidence, rebuilt
+from tests.web.staged import TOKEN, StagedService, serving
 
 OPERATOR = api.Engineer("root", operator=True)
 
@@ -24,6 +29,14 @@ def service(bench):
         return bench.do(message) if isinstance(message, c.Command) else bench.ask(message)
 
     return service_on(call)
+
+
+@contextmanager
+def client_of(service):
+    front = StagedService()
+    front.alarms, front.alarm, front.show = service.alarms, service.alarm, service.show
+    with serving(front) as address, Client(address, TOKEN) as client:
+        yield client
 
 
 def verify(bench, check_id, build):
@@ -71,11 +84,28 @@ async def test_a_long_list_is_not_cut():
 
 
 @pytest.mark.parametrize("count", [MAX_LISTED, 2 * MAX_LISTED + 1])
-async def test_an_alarm_lists_every_request_that_was_given_the_disputed_key(bench, service, count):
+def test_an_alarm_lists_every_request_that_was_given_the_disputed_key(bench, service, count):
     bracha, names = evidence("bracha"), [f"r{number}" for number in range(count)]
     bench.offer(bracha)
     for name in names:
         bench.submit(name, seconds=0)
     bench.live(bracha.verdict.key, "violated")
-    for (alarm,) in await service.alarms(), (await service.show(bracha.verdict.key)).disputes:
-        assert alarm.requests == tuple(sorted(names))
+    with client_of(service) as client:
+        for (alarm,) in client.alarms(), client.show(bracha.verdict.key).disputes:
+            assert (alarm.requests, alarm.next) == (tuple(sorted(names)), None)
+        (first_page,) = client.alarms(whole=False)
+        assert first_page.requests == tuple(sorted(names)[:MAX_LISTED]) and first_page == client.alarm(1)
+
+
+def test_alarms_are_listed_in_pages(bench, service):
+    for number in range(25):
+        bench.do(c.Withdraw(f"build-{number}", "root", True))
+    with client_of(service) as client:
+        assert [alarm.number for alarm in client.alarms()] == list(range(25, 0, -1))
+        assert [alarm.number for alarm in client.alarms(12, before=20)] == list(range(19, 7, -1))
+        assert client.alarms(before=1) == [] and client.alarms(1, before=99)[0].number == 25
+        with pytest.raises(api.NotFound, match="no alarm 26"):
+            client.alarm(26)
+        for bad in 0, "x", 10**30:
+            with pytest.raises(InputError, match="expected its number"):
+                client.alarm(bad)

@@ -279,16 +279,3 @@ async def test_one_full_disk_holds_nothing_back_even_at_the_leader(rig, client):
     assert any(f"replica {leader} has only 0 MiB" in warning for warning in health.warnings)
     await fill(client, "saved", 5)
     assert await write(client, {b"bulk": b""}, bulk=True) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="a new leader must save an entry to answer")
-@trial
-async def test_queries_are_answered_while_another_program_takes_every_free_byte(rig, client):
-    await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
-    saved = await fill(client, "saved", 5)
-    assert await client.settle(PATIENCE)
-    (rig.data / "full").touch()
-    # An election on the full disks may have left no leader. One that comes later can save no entry.
-    health = await until(client, lambda health: all(r.state != "unreachable" for r in health.replicas))
-    rig.kill(*(replica.number for replica in health.replicas if replica.state == "leader"))
-    assert await read(client, saved, timeout=5) == saved

@@ -10,7 +10,7 @@ import pytest
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.ledger_client import LedgerUnavailable
-from rbfoundry.net.scans import Scans
+from rbfoundry.net.scans import READER, Scans
 from testbed.ledger.rig import ALL, obey_cuts, write
 from tests.ledger.test_processes import PATIENCE, leader_of, rig, start_settled, trial
 
@@ -60,6 +60,21 @@ async def test_a_scan_does_not_share_an_answer_that_is_older_than_its_call(rig, 
     while not later:
         assert await scan(scans, b"key") is None
     assert await later[0] == b"value"
+
+
+@trial
+async def test_a_scan_waits_for_one_of_each_other_engineer(rig, client):
+    await start_settled(rig, client, *ALL)
+    scans, served = Scans(client), []
+
+    async def read_as(engineer: str, key: int) -> None:
+        READER.set(engineer)
+        await scan(scans, b"%d" % key)
+        served.append(engineer)
+
+    flood = [read_as("flood", key) for key in range(50)]
+    await asyncio.gather(*flood, read_as("ada", 99), read_as("sharer", 49), read_as("ada", 98))
+    assert served[:7] == ["flood", "ada", "flood", "sharer", "flood", "ada", "flood"]
 
 
 @trial

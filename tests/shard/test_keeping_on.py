@@ -129,14 +129,11 @@ def test_a_check_that_is_never_lent_a_host_stops_and_says_so():
     assert verdict.reason is Reason.LOST and "no worker has held a shard" in verdict.detail
 
 
-@pytest.mark.xfail(strict=True, reason="shards keep no checkpoint, so a check that loses all starts again")
-def test_a_check_keeps_its_progress_when_all_its_workers_restart():
-    world = World(GRAPH, 3, slice_states=1)
-    while world.stored < alone(GRAPH).states // 2:
+def test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one():
+    world, calm = World(GRAPH, 3, slice_states=1), alone(GRAPH)
+    while world.stored < calm.states // 2:
         world.step()
-    before = world.stored
     for address in world.addresses:
         world.restart(address)
-    while not world.stored:
-        world.step()
-    assert world.stored > before // 2
+    verdict = world.run()
+    assert (verdict.outcome, verdict.states) == (calm.outcome, calm.states)

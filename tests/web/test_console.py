@@ -164,6 +164,25 @@ def test_health_and_alarms(console, service):
     expect(console.locator("#alarm-count")).to_be_visible()
 
 
+def test_alarms_and_their_requests_come_in_pages_and_the_mark_reads_none(console, service):
+    names = tuple(f"r{number}" for number in range(30))
+    service.raised += [
+        api.Alarm(n, "audit", "why", 0.0, "ab" * 32, names, next="r29") for n in range(11, 0, -1)
+    ]
+    asked = []
+    console.on("request", lambda call: asked.append(call.url))
+    console.reload()
+    expect(console.locator("#alarm-count")).to_be_visible()
+    assert not [url for url in asked if "/alarms" in url]
+    console.get_by_role("link", name="Alarms").click()
+    console.get_by_role("link", name="Older alarms").click()
+    expect(console.locator("#alarm-1 .actions a")).to_have_count(20)
+    console.get_by_role("link", name="More answers in doubt").click()
+    expect(console.locator("#alarm-1 .actions a")).to_have_count(30)
+    console.get_by_role("link", name="More answers in doubt").click()
+    expect(console.locator("#alarm-1 .actions a")).to_have_text(["after-r29"])
+
+
 def test_a_page_says_when_it_has_lost_the_cluster(page):
     with serving(StagedService()) as address:
         page.goto(f"http://{address}/#token={TOKEN}")

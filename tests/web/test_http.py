@@ -8,6 +8,8 @@ import time
 import pytest
 
 from rbfoundry import api
+from rbfoundry.client import Client
+from rbfoundry.net.scans import READER
 from rbfoundry.system import timeouts
 from rbfoundry.system.gate import MAX_ANONYMOUS_BYTES
 from rbfoundry.web.calls import MAX_BODY_BYTES
@@ -189,3 +191,12 @@ def test_a_field_that_is_given_twice_is_refused(line, service):
     send(line, head("PUT", "/api/v1/requests/a", f"Content-Length: {len(body)}") + body)
     assert receive(line) == (400, {"error": "the field 'faults' is given twice: expected it once"})
     assert not service.saved
+
+
+def test_a_call_reads_in_its_engineers_turn(service, address):
+    async def atlas(after):
+        return api.Atlas((), READER.get())
+
+    service.atlas = atlas
+    with Client(address, TOKEN) as client:
+        assert client._call("GET", "atlas", api.Atlas).next == "engineer"

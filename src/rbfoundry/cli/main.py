@@ -52,7 +52,7 @@ _SECTIONS = {
         "token": "Make or revoke an engineer's token.",
         "audit": "Replay every saved trace, and re-check every saved pass.",
         "withdraw": "Take what a build decided out of answers, for good.",
-        "ledger": "Format, inspect, attest, back up or restore the ledger.",
+        "ledger": "Format, inspect, attest, back up or restore the ledger, or move a replica.",
         "chaos": "Test a new cluster's promises under load and faults.",
     },
     "Run one role of a cluster": {

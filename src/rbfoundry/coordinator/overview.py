@@ -108,7 +108,7 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
     if not present:
         yield "no worker is connected, so requests queue: start one with `rbfoundry worker`"
     if draining := [worker.name for worker in present if worker.is_draining]:
-        yield f"{_some(draining)} get no new work while their folder holds a file named drain"
+        yield f"{_some(draining)} drain, because of a file named drain in their folder or `up --workers`"
     if scheduler.strays:
         yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
     if scheduler.outdated:

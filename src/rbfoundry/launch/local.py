@@ -116,7 +116,7 @@ def watching(data: Path, running: Running) -> Iterator[None]:
 
 
 def start(data: Path | None, workers: int | None, settings: Lasting) -> Access:
-    """Start a cluster that runs until `stop`, unless one runs in `data`. That one gets `workers`, if given."""
+    """Start a cluster that runs until `stop`. One that runs already only gets `workers`, if given."""
     data = _prepared(data)
     running, shared = _join_or_start(data, workers, settings)
     if not running.lasting:
@@ -124,7 +124,7 @@ def start(data: Path | None, workers: int | None, settings: Lasting) -> Access:
     access = _access(data, running, shared)
     if shared and workers is not None:
         if not (count := WorkerCount(data)).file.exists():
-            raise InputError(f"the cluster in {data} runs an earlier release, whose workers are fixed")
+            raise InputError(f"the cluster in {data} is of an earlier release, and cannot be resized")
         allow_many_files(workers)
         if count.read() != workers:
             count.write(workers)

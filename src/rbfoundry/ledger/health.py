@@ -88,6 +88,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """It has been current on this folder since that was formatted, restored or upgraded."""
     started: float | None = None
     """When its process began, by its own clock."""
+    peers: tuple[str, ...] = ()
+    """The address at which it looks for each of the five."""
 
     @property
     def last(self) -> Position:

@@ -47,11 +47,11 @@ class Directory:
         self._channels.update((channel, index) for index, channel in enumerate(made))
         return made
 
-    def draft(self, index: int, address: Address) -> Move:
+    def draft(self, index: int, address: Address, former: Iterable[Address] = ()) -> Move:
         """A move that outranks those known here, and by the clock any that are not."""
         last = self._moves.get(index) or Move(index, 0, self._listed[index], ())
-        former = {self._listed[index], last.address, *last.former}
-        return Move(index, max(last.version + 1, time.time_ns()), address, tuple(sorted(former)))
+        left = {*former, self._listed[index], last.address, *last.former}
+        return Move(index, max(last.version + 1, time.time_ns()), address, tuple(sorted(left)))
 
     def learn(self, moves: Iterable[Move]) -> bool:
         """Returns whether any was news."""

@@ -123,10 +123,7 @@ class LedgerClient:
     async def health(self, timeout: float = INSPECT_SECONDS) -> Health:
         """Ask every replica how it is. This needs no quorum."""
         asked = [channel.address for channel in self.channels]
-        statuses, _ = await asyncio.gather(
-            asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS))),
-            asyncio.gather(*(self.directory.share(channel, timeout) for channel in self.channels)),
-        )
+        statuses = await asyncio.gather(*(self._inspect(index, timeout) for index in range(REPLICAS)))
         if asked != [channel.address for channel in self.channels]:
             return await self.health(timeout)
         await self._inspect_hidden(statuses, timeout)
@@ -364,6 +361,8 @@ class LedgerClient:
             status: ReplicaStatus = await channel.call(wire.Inspect(), ReplicaStatus, timeout)
             if status.number != index + 1:
                 raise Refused(f"{channel.address} is replica {status.number}; list the addresses in order")
+            if status.peers != tuple(str(one.address) for one in self.channels):
+                await self.directory.share(channel, timeout)
         except (Unreachable, Refused) as error:
             status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
         if status.life:

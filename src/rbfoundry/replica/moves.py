@@ -45,34 +45,41 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
     """
     index = number - 1
     new = await _inspect_new(client, number, address)
+    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
     replicas = (await client.health()).replicas
-    old, others = replicas[index], [replica for replica in replicas if replica.number != number]
-    if old.state != "unreachable" and old.address != str(address) and old.started != new.started:
-        raise InputError(f"replica {number} still runs at {old.address}: stop it there first")
+    others = [replica for replica in replicas if replica.number != number]
     if (ledger := main_identity(others)) and new.identity and new.identity.origin != ledger.origin:
         raise InputError(
             f"the replica at {address} holds another ledger: expected this one, or an empty folder"
         )
     if not (present := [replica for replica in others if replica.state != "unreachable"]):
-        raise LedgerUnavailable("no other replica answers, so nothing was moved")
-    client.directory.learn([client.directory.draft(index, address)])
+        raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
 
-    async def tell(replica: ReplicaStatus) -> str | None:
-        """Returns what keeps it from reaching the new process."""
+    async def found_by(replica: ReplicaStatus) -> ReplicaStatus:
         channel = client.channels[replica.number - 1]
-        await client.directory.share(channel, 2 * INSPECT_SECONDS)
         try:
-            found: ReplicaStatus = await channel.call(wire.Inspect(index), ReplicaStatus, 2 * INSPECT_SECONDS)
+            return await channel.call(wire.Inspect(index), ReplicaStatus, 2 * INSPECT_SECONDS)
         except (Unreachable, Refused) as error:
-            return f"{named([replica])}: {error}"
-        return None if found.started == new.started else f"{named([replica])} finds another process"
+            return ReplicaStatus(number, "unreachable", problem=str(error))
 
-    problems = list(filter(None, await asyncio.gather(*map(tell, present))))
-    await client.directory.share(client.channels[index], 2 * INSPECT_SECONDS)
+    found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
+    if any(one.state != "unreachable" and one.started != new.started for one in found):
+        raise InputError(f"replica {number} still runs at its old address: stop it there first")
+
+    # The operator's own list may have the new address already.
+    former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
+    client.directory.learn([client.directory.draft(index, address, former)])
+    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
+
+    problems = [
+        f"{named([replica])}: {one.problem if one.state == 'unreachable' else 'it finds another process'}"
+        for replica, one in zip(present, await asyncio.gather(*map(found_by, present)), strict=True)
+        if one.started != new.started
+    ]
     if problems:
         raise LedgerUnavailable(
             f"the move was sent, but not every replica is known to reach replica {number} at {address} "
-            f"({'; '.join(problems)}). Check their links and their --replicas, and run this again"
+            f"({'; '.join(problems)}). Check their links, and run this again"
         )
     return [replica for replica in others if replica not in present]
 

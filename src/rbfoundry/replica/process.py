@@ -186,8 +186,12 @@ class _Replica:
         self._problem, self._problem_at = problem, time.monotonic()
 
     def _status(self) -> ReplicaStatus:
+        peers, started = tuple(str(channel.address) for channel in self.relay.channels), self.starts.started
         if self._superseded:
-            return ReplicaStatus(self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION)
+            status = ReplicaStatus(
+                self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION
+            )
+            return replace(status, peers=peers, started=started)
         problems = [self._replaced] if self._replaced else []
         if self._life is None and self._problem:
             problems.append(f"{self._problem}. It rejoins once the disk works")
@@ -204,7 +208,8 @@ class _Replica:
             status,
             problem="; ".join(filter(None, (status.problem, *problems))) or None,
             restarts=self.starts.recent,
-            started=self.starts.started,
+            started=started,
+            peers=peers,
             saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),

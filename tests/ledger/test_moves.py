@@ -1,0 +1,203 @@
+"""Replicas that move to other addresses, on real processes."""
+
+import asyncio
+import itertools
+import random
+import signal
+from contextlib import asynccontextmanager, closing
+
+from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.directory import Directory
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
+from testbed.ledger.rig import ALL, read, write
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    command,
+    fill,
+    leader_of,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
+
+__all__ = ["rig"]
+
+
+def start_elsewhere(rig, number: int, address: Address | None = None) -> Address:
+    """Only this process is told the address."""
+    listed = list(rig.addresses)
+    address = rig.addresses[number - 1] = address or rig.new_address()
+    rig.start(number)
+    rig.addresses = listed
+    return address
+
+
+async def move(rig, number: int, address: Address, *options: str):
+    with closing(LedgerClient([address] * 5, Credentials(rig.credentials, Role.OPERATOR))) as direct:
+        await until(direct, lambda health: any(replica.running for replica in health.replicas))
+    return await command("move", number, address, *rig.options, *options)
+
+
+async def replace_machine(rig, number: int, *options: str) -> Address:
+    rig.kill(number), rig.wipe(number)
+    result = await move(rig, number, address := start_elsewhere(rig, number), *options)
+    assert result.exit_code == 0, result.output
+    return address
+
+
+@asynccontextmanager
+async def under_load(rig):
+    """Its client never asks for the replicas' health, which would tell it of moves too."""
+    saved, is_over = {}, False
+
+    async def keep_writing(writer: int) -> None:
+        for number in itertools.count():
+            pair = {b"%d-%d" % (writer, number): b"value"}
+            assert await write(client, pair) == 1 and await read(client, pair) == pair
+            saved.update(pair)
+            if is_over:
+                return
+
+    with closing(rig.client()) as client:
+        async with asyncio.TaskGroup() as writers:
+            for writer in range(4):
+                writers.create_task(keep_writing(writer))
+            yield saved
+            is_over = True
+        assert await read(client, saved) == saved
+
+
+@trial
+async def test_all_five_are_replaced_under_load_and_keep_their_addresses_through_a_restart(rig, client):
+    await start_settled(rig, client, *ALL)
+    moved = {}
+    with closing(rig.client()) as idle:
+        early = await fill(idle, "early")
+        async with under_load(rig) as saved:
+            for number in ALL:
+                operators_list = ",".join(str(moved.get(one, rig.addresses[one - 1])) for one in ALL)
+                moved[number] = await replace_machine(rig, number, "--replicas", operators_list)
+                assert await client.settle(PATIENCE)
+                await until(client, lambda _: idle.directory.moves == client.directory.moves)
+        assert await read(idle, early) == early
+    rig.kill(*ALL)
+    for number in ALL:
+        start_elsewhere(rig, number, moved[number])
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_replica_that_was_down_and_a_client_with_the_old_list_hear_of_a_move(rig, client):
+    await start_settled(rig, client, *ALL)
+    async with under_load(rig):
+        rig.kill(1)
+        address = await replace_machine(rig, 2)
+        await start_settled(rig, client, 1)
+        await until(client, lambda health: str(address) in health.replicas[0].peers)
+        rig.kill(4, 5)
+        with closing(rig.client()) as late:
+            await fill(late, "late")
+            assert (await late.health()).replicas[1].address == str(address)
+
+
+@trial
+async def test_two_machines_are_replaced_without_a_quorum(rig, client):
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved")
+    rig.kill(1, 2, 3), rig.wipe(1, 2), rig.start(3)
+    new = [start_elsewhere(rig, number) for number in (1, 2)]
+    await assert_silent(client)
+    new_list = ",".join(map(str, [*new, *rig.addresses[2:]]))
+    await move(rig, 1, new[0], "--replicas", new_list)
+    assert (await move(rig, 2, new[1], "--replicas", new_list)).exit_code == 0
+    assert await client.settle(PATIENCE)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_leader_that_wakes_after_it_was_replaced_counts_for_nothing(rig, client):
+    await start_settled(rig, client, *ALL)
+    number = await leader_of(client)
+    async with under_load(rig):
+        rig.send_signal(number, signal.SIGSTOP)
+        rig.processes[0], rig.folders[number - 1] = rig.processes.pop(number), rig.data / "replacement"
+        assert (await move(rig, number, start_elsewhere(rig, number))).exit_code == 0
+        assert await client.settle(PATIENCE)
+        saved = await fill(client, "saved")
+        rig.send_signal(0, signal.SIGCONT)
+        with closing(rig.client()) as misled:
+            misled.aim(number - 1)
+            assert await read(misled, saved) == saved
+    rig.kill(number, *[other for other in ALL if other != number][:2])
+    await assert_silent(client)
+
+
+@trial
+async def test_an_old_disk_at_a_new_address_cannot_outvote_saved_writes(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(3), rig.copy_disk(3)
+    await start_settled(rig, client, 3)
+    rig.kill(4, 5)
+    saved = await fill(client, "saved")
+    rig.kill(1, 2, 3), rig.put_back_old_disk(3), rig.start(4, 5)
+    await until(client, lambda health: health.replicas[3].running and health.replicas[4].running)
+    assert (await move(rig, 3, start_elsewhere(rig, 3))).exit_code == 0
+    await assert_silent(client)
+    rig.start(1, 2)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_move_that_is_a_slip_is_refused_and_changes_nothing(rig, client):
+    async def assert_refused(number, address, words, how=move):
+        result = await how(rig, number, address)
+        assert result.exit_code == 2 and words in result.output, result.output
+
+    def at_once(rig, number, address):
+        return command("move", number, address, *rig.options)
+
+    await start_settled(rig, client, *ALL)
+    await assert_refused(1, "nowhere", "expected HOST:PORT", at_once)
+    await assert_refused(1, rig.new_address(), "start replica 1 at its new address first", at_once)
+    await assert_refused(1, rig.addresses[1], "is replica 2")
+    rig.processes[0], rig.folders[0] = rig.processes.pop(1), rig.data / "twin"
+    await assert_refused(1, start_elsewhere(rig, 1), "stop it there first")
+    rig.kill(0, 1)
+    rig.folders[0] = format_ledger(rig.data / "other")[0]
+    await assert_refused(1, start_elsewhere(rig, 1), "another ledger")
+
+    client.directory.learn([client.directory.draft(0, rig.new_address())])  # It has a worker's certificate.
+    assert await client.directory.share(client.channels[1], PATIENCE)
+    assert not list(rig.data.rglob(MOVES_FILE))
+
+
+def test_moves_give_the_same_addresses_in_any_order_and_yield_to_another_list():
+    listed, chance = [Address("old", port) for port in ALL], random.Random(1)
+    operator, moves = Directory(listed), []
+    for _ in range(30):
+        index = chance.randrange(5)
+        moves.append(
+            operator.draft(index, chance.choice([listed[index], Address("new", chance.randrange(9))]))
+        )
+        operator.learn(moves[-1:])
+        assert operator.address(index) == moves[-1].address
+    for _ in range(50):
+        hearer = Directory([chance.choice(move.former) for move in operator.moves])
+        for one in chance.sample(moves * 2, 60):
+            hearer.learn([one])
+        assert [hearer.address(index) for index in range(5)] == [move.address for move in operator.moves]
+    copy = Directory([Address("elsewhere", port) for port in ALL])
+    copy.learn(moves)
+    assert {copy.address(index).host for index in range(5)} == {"elsewhere"}
+
+
+def test_a_damaged_file_of_moves_is_ignored(tmp_path):
+    save_moves(tmp_path, moves := [Directory([Address("old", 1)]).draft(0, Address("new", 1))])
+    assert load_moves(tmp_path) == moves
+    (tmp_path / MOVES_FILE).write_bytes((tmp_path / MOVES_FILE).read_bytes().replace(b"new", b"now"))
+    assert load_moves(tmp_path) == []
