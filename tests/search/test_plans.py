@@ -20,8 +20,11 @@ from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.plans.voting import Voting
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.weights import UNTRAINED
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import NETWORKS, known_plans, problem_of
 
@@ -141,7 +144,8 @@ def test_what_a_walk_proves_on_a_network_is_verified_at_those_charges(seed):
         pass
     referee, offered = PlanReferee(problem, patient_check), []
     referee.offer = offered.append
-    search = PlanSearch(Layout(problem), Limits(), referee, PlanTactics(annealed_share=0), rng)
+    steering = Steering(Guide("", 0, UNTRAINED), problem, Limits(), PlanTactics(annealed_share=0), rng)
+    search = PlanSearch(Layout(problem), Limits(), referee, steering, rng)
     for _ in range(150):
         search.step()
     assert offered

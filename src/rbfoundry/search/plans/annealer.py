@@ -5,7 +5,7 @@ is sent on whatever gives its sender that knowledge. native/annealer.h lists the
 """
 
 import math
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cached_property, reduce
 from itertools import accumulate
 from operator import or_
@@ -13,7 +13,9 @@ from random import Random
 from statistics import geometric_mean
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec.structs import astuple
+from numpy.typing import NDArray
 
 from rbfoundry.core.families import family_of, subsets
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
@@ -36,19 +38,44 @@ class Annealed(NamedTuple):
     energy: float = _NO_PRICE  # its price, and more if it has flaws
     charges: Charges | None = None  # if it was proved within the limits
 
+    @property
+    def is_new(self) -> bool:
+        return self.energy == _NO_PRICE
+
+
+Tries = Iterator[tuple[bytes, bool]]
+"""The features of a few edits or audits, and whether each succeeded."""
+
+
+class Advice(NamedTuple):
+    cooling: Cooling
+    tables: Sequence[NDArray[np.float32]] = ()  # the policy's weights for edits, audits and motifs
+    watch: Callable[[Tries, Tries], None] | None = None  # is shown some edits and audits of each slice
+
 
 class Annealer:
     """Its pool of scenarios lasts from one run to the next. One run must end before another begins."""
 
     def __init__(self, layout: Layout, most_sends: int, cooling: Cooling, random: Random) -> None:
-        self._layout, self._cooling, self._random = layout, cooling, random
+        self._layout, self._random = layout, random
         self._network, self._arrays = _network(layout, most_sends)
-        self._tactics, self._progress = _tactics(cooling), ffi.new("Progress *")
+        self._tactics, self._progress = ffi.new("Tactics *"), ffi.new("Progress *")
+        self.slices = 0  # of the last run
+        self.motifs = np.zeros(lib.MOTIF_TRAITS * lib.TRAIT_VALUES, np.float32)  # its means, while it cooled
         native = lib.annealer_new(self._network, self._tactics, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
             raise MemoryError("there is no room for an annealer")
         self._native = ffi.gc(native, lib.annealer_free)
-        self._steer(self._unit, cooling.first_heat, 1)
+        self.take(Advice(cooling))
+
+    def take(self, advice: Advice) -> None:
+        """For the runs from now on."""
+        self._advice, self._cooling, self._tactics[0] = advice, advice.cooling, _tactics(advice)[0]
+        self._steer(self._unit, advice.cooling.first_heat, 1)
+
+    @property
+    def flaws_left(self) -> int:
+        return int(self._progress.flaws)
 
     def flaws(self, annealed: Annealed) -> float:
         """How many of the known scenarios beat it."""
@@ -64,13 +91,15 @@ class Annealer:
         cooling, progress = self._cooling, self._progress
         unit = self._unit * self._random.lognormvariate(0, cooling.spread)
         self._steer(unit, cooling.first_heat, 1)
-        progress.best_price = _NO_PRICE
+        progress.best_price, self.slices, self.motifs[:] = _NO_PRICE, 0, 0
         yield
         if not self._load(start):
             return start
         for left in range(slices, 0, -1):
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
+            lib.annealer_count_motifs(self._native, ffi.from_buffer("float[]", self.motifs))
+        self.motifs /= slices
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
         cooled, ending = (
             Annealed(start.vote, self._copy(progress.now), energy),
@@ -168,6 +197,9 @@ class Annealer:
     def _slice(self, unit: float, heat: float, pressure: float) -> Iterator[None]:
         self._steer(unit, heat, pressure)
         lib.annealer_run(self._native, _SLICE)
+        self.slices += 1
+        if self._advice.watch:
+            self._advice.watch(_taken(self._progress.tried), _taken(self._progress.audited))
         yield
 
     def _steer(self, unit: float, heat: float, pressure: float) -> None:
@@ -181,12 +213,28 @@ class Annealer:
         native.tidying = heat == cooling.quench_heat
 
 
-def _tactics(cooling: Cooling) -> Any:
+def _taken(samples: Any) -> Tries:
+    kept, samples.seen = samples.kept[0 : min(samples.seen, lib.SAMPLES)], 0
+    return ((np.array(list(one.feature[0 : one.size]), "<u2").tobytes(), one.success) for one in kept)
+
+
+def _tactics(advice: Advice) -> Any:
+    cooling = advice.cooling
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
-    names = "again starving decay promotion focus restraint hope audit_states proof_states"
-    return ffi.new("Tactics *", {"edits": edits} | {name: getattr(cooling, name) for name in names.split()})
+    names = "again starving decay promotion focus restraint hope proof_states"
+    fields = {
+        "edits": edits,
+        "audit_states": round(cooling.audit_states),
+        "reweigh_period": round(cooling.reweigh_period),
+        "edit_bar": [math.log(cooling.near_edit_odds), math.log(cooling.far_edit_odds)],
+        "audit_bar": math.log(cooling.audit_odds),
+        "sampling": advice.watch is not None,
+    }
+    for name, table in zip(("edit_weights", "audit_weights", "motif_weights"), advice.tables, strict=False):
+        fields[name] = ffi.from_buffer("float[]", table) if table.any() else ffi.NULL
+    return ffi.new("Tactics *", fields | {name: getattr(cooling, name) for name in names.split()})
 
 
 def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:

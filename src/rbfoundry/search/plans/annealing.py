@@ -11,7 +11,8 @@ from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.annealer import Annealed, Annealer
-from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.steering import Steering
+from rbfoundry.search.plans.tactics import Cooling
 from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
@@ -28,14 +29,18 @@ class _Lineage:
 
 class Annealing:
     def __init__(
-        self, layout: Layout, most_sends: int, voting: Voting, tactics: PlanTactics, random: Random
+        self, layout: Layout, most_sends: int, voting: Voting, steering: Steering, random: Random
     ) -> None:
         self._layout, self._most_sends, self._voting = layout, most_sends, voting
-        self._tactics, self._random = tactics, random
+        self._steering, self._tactics, self._random = steering, steering.tactics, random
         self._lineages: list[_Lineage] = []
         self._leader: tuple[int, Net] | None = None  # the cheapest seed that is right, until it is taken up
         self._guesses: deque[Net] = deque(maxlen=_KEPT)
         self._failures = 0.0
+
+    @property
+    def has_run(self) -> bool:
+        return bool(self._lineages)
 
     @property
     def is_failing(self) -> bool:
@@ -61,8 +66,10 @@ class Annealing:
         annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
         while True:
             yield from self._take_up_leader(annealer)
-            lineage, warmth = yield from self._choose()
-            ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
+            annealer.take(advice := self._steering.advice())
+            lineage, warmth = yield from self._choose(advice.cooling)
+            ended = yield from annealer.run(lineage.best, length := max(round(slices), 1), warmth, bar)
+            self._steering.ran(annealer, lineage.best, ended, length, bar())
             failure = _SMALL_FAILURE + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 4
             self._failures += -math.inf if ended.charges else failure
             slices = min(slices * tactics.lengthening, tactics.most_slices)
@@ -77,10 +84,10 @@ class Annealing:
         others = [one for one in self._lineages if one is not lineage]
         self._lineages = sorted([lineage, *others], key=lambda one: one.best.energy)[:_KEPT]
 
-    def _choose(self) -> Generator[None, None, tuple[_Lineage, float]]:
+    def _choose(self, cooling: Cooling) -> Generator[None, None, tuple[_Lineage, float]]:
         """Where the next run starts, and how warm."""
         tactics, random, voting = self._tactics, self._random, self._voting
-        warmth = min(tactics.warmth * random.lognormvariate(0, tactics.warmth_spread), 1)
+        warmth = min(cooling.warmth * random.lognormvariate(0, cooling.warmth_spread), 1)
         if len(self._lineages) < tactics.votes or random.random() < tactics.fresh_share:
             if self._guesses and self._lineages and random.random() < tactics.guessed_share:
                 wiring = read(self._guesses.pop(), self._layout)

@@ -15,7 +15,7 @@ from rbfoundry.search.plans.annealing import Annealing
 from rbfoundry.search.plans.building import Builder, Built
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
-from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
@@ -26,10 +26,10 @@ _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that sha
 
 class PlanSearch:
     def __init__(
-        self, layout: Layout, limits: Limits, referee: PlanReferee, tactics: PlanTactics, random: Random
+        self, layout: Layout, limits: Limits, referee: PlanReferee, steering: Steering, random: Random
     ) -> None:
         self._layout, self._limits, self._referee = layout, limits, referee
-        self._tactics, self._random = tactics, random
+        self.steering, self._tactics, self._random = steering, steering.tactics, random
         voting = Voting(layout, random)
         self._builder = Builder(layout, voting, random)
         self._lines: list[PlanLine] = []
@@ -39,7 +39,7 @@ class PlanSearch:
         self._follower: PlanLine | None = None  # the line that took up the last one
         self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
         self._slices: Counter[str] = Counter()
-        self._annealing = Annealing(layout, limits.max_sends or 0, voting, tactics, random)
+        self._annealing = Annealing(layout, limits.max_sends or 0, voting, steering, random)
         self._annealer_steps = self._annealing.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
@@ -54,7 +54,12 @@ class PlanSearch:
 
     def step(self) -> None:
         """One slice of the annealer, of one walk, or of building a start."""
-        share = self._annealed_share()
+        share, is_opening = (
+            self._annealed_share(),
+            self._tactics.anneals_first and not self._annealing.has_run,
+        )
+        if is_opening and share and next(self._annealer_steps, True) is None:
+            return
         if share * self._owed > 0 and next(self._annealer_steps, True) is None:
             self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:

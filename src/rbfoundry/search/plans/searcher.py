@@ -3,6 +3,7 @@
 Time is counted in work and not read from a clock, so a seed gives the same search on any machine.
 """
 
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -22,6 +23,7 @@ from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
+from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.policy.families import network_family
 from rbfoundry.search.policy.guide import Guide
@@ -71,7 +73,7 @@ class PlanSearcher:
         self._guide.set_policy(policy)
 
     def take_notes(self, period: float | None) -> None:
-        """Harvests are to have a note for each `period` seconds of work. The search goes the same way."""
+        """Harvests are to have a note for each `period` seconds of work. A trained search then explores."""
         self._guide.period = period
 
     def add_seed(self, source: str, ranks: Sequence[str]) -> None:
@@ -97,18 +99,13 @@ class PlanSearcher:
         harvest = self._referee.harvest = Harvest()
         deadline = time.perf_counter() + seconds
         while not self.settled:
-            if is_seed := bool(self._arrivals):
+            self._referee.clock += _SLICE_SECONDS
+            if self._arrivals:
                 with suppress(InputError):  # A seed is only a hint.
                     self._take_seed(*self._arrivals.popleft())
             else:
-                self._next_search().step()
-                harvest.screened += SLICE
-            self._referee.clock += _SLICE_SECONDS
-            self._referee.hand_over()
-            for found in harvest.found + harvest.oversized:
-                if found.charges and not is_seed:
-                    self._guide.gained(found.charges.price)
-            harvest.notes += self._guide.notes(self._referee.clock)
+                self._step(harvest)
+            harvest.notes += self._guide.notes(self._referee.clock, is_last=self.settled)
             if harvest.found or harvest.oversized or time.perf_counter() >= deadline:
                 break
         return harvest
@@ -119,6 +116,20 @@ class PlanSearcher:
         self._referee.hand_over(everything=True)
         return harvest
 
+    def _step(self, harvest: Harvest) -> None:
+        search, began = self._next_search(), time.thread_time()
+        search.step()
+        harvest.screened += SLICE
+        self._referee.hand_over()
+        search.steering.spent(time.thread_time() - began)
+        for charges in filter(None, (found.charges for found in harvest.found + harvest.oversized)):
+            self._guide.gained(charges.price)
+            for limits, other in self._searches.items():
+                if limits.admit(charges):
+                    other.steering.found(charges.price)
+        if self.settled:
+            search.steering.spent(math.inf)
+
     def _next_search(self) -> PlanSearch:
         referee = self._referee
         targets = [limits for limits in referee.targets if not referee.is_settled(limits)]
@@ -126,7 +137,8 @@ class PlanSearcher:
         limits = self._random.choices(targets, odds)[0]._replace(budget=None)
         if limits not in self._searches:
             layout = Layout(self._problem, limits.max_delay)
-            self._searches[limits] = PlanSearch(layout, limits, referee, self._tactics, self._random)
+            steering = Steering(self._guide, self._problem, limits, self._tactics, self._random)
+            self._searches[limits] = PlanSearch(layout, limits, referee, steering, self._random)
             for net, charges in self._nets:
                 self._searches[limits].add_seed(net, charges)
         return self._searches[limits]

@@ -80,6 +80,13 @@ class Cooling(Struct, frozen=True):
     toll: float = 3  # times the heat, for each message, or cheap ones would crowd in
     flip_toll: float = 1.8
     step_toll: float = 0.3
+    warmth: float = 0.5  # the share of the cooling that a run from an old wiring goes through
+    warmth_spread: float = 0.4
+
+    # A trained policy seldom tries an edit with lower odds of being accepted, or an audit of finding a flaw.
+    near_edit_odds: float = 0.15
+    far_edit_odds: float = 0.06
+    audit_odds: float = 0.02
 
     # native/annealer.h explains these.
     weight: float = 0.35
@@ -93,7 +100,8 @@ class Cooling(Struct, frozen=True):
     focus: float = 0.15
     restraint: float = 0.4
     hope: float = 0.3
-    audit_states: int = 200
+    reweigh_period: float = 8000
+    audit_states: float = 200
     proof_states: int = 10_000
 
     # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
@@ -115,6 +123,7 @@ class PlanTactics(Struct, frozen=True):
     cooling: Cooling = Cooling()
 
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
+    anneals_first: bool = False  # one run comes before any start is built
     annealed_share: float = 0.88
     idle_share: float = 0.5
     patience: float = 300  # slices
@@ -130,8 +139,6 @@ class PlanTactics(Struct, frozen=True):
     guessed_share: float = 0.5  # of the new starts, from a seed that needs repair
     revote_share: float = 0.2  # of the others, with one voter replaced
     lineage_tolerance: float = 0.04  # as `tolerance` below
-    warmth: float = 0.5
-    warmth_spread: float = 0.4
 
     # Each excursion draws its own unit and heat.
     unit: float = 0.35  # of the price of some link between sites

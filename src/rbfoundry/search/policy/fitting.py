@@ -53,6 +53,9 @@ class _Rows:
         groups = ((request, sample.group) for request, lesson in lessons for sample in lesson.samples)
         self._groups = np.array([numbers.setdefault(group, len(numbers)) for group in groups])
         self._crossed = [context[self._rows] * self._values for context in self._contexts]
+        if head.least_spread:
+            gaps = self._centred(self.targets)
+            self.targets = gaps / np.sqrt(self._means(gaps * gaps) + head.least_spread * head.least_spread)
 
     def scores(self, table: Vector) -> Vector:
         terms = np.zeros(len(self._rows))
@@ -73,10 +76,10 @@ class _Rows:
         return np.concatenate([_totals(self._columns, some, self._head.features) for some in terms])
 
     def _centred(self, numbers: Vector) -> Vector:
-        if not self._head.centred:
-            return numbers
-        means: Vector = _totals(self._groups, numbers, 0) / np.bincount(self._groups)
-        return np.asarray(numbers - means[self._groups])
+        return numbers - self._means(numbers) if self._head.centred else numbers
+
+    def _means(self, numbers: Vector) -> Vector:
+        return np.take(_totals(self._groups, numbers, 0) / np.bincount(self._groups), self._groups)
 
 
 def _solved(rows: _Rows, curvature: Vector, damping: float, slope: Vector) -> Vector:

@@ -1,11 +1,7 @@
-"""One search's view of the policy: it gives out weights, and keeps a random few of the search's samples.
-
-It has a random generator of its own, so a search goes the same way whether or not notes are taken.
-"""
+"""One search's view of the policy: it gives out weights, and keeps a random few of the search's samples."""
 
 import hashlib
 from collections.abc import Sequence
-from itertools import zip_longest
 from random import Random
 
 import msgspec
@@ -63,10 +59,13 @@ class Guide:
         """The search has improved on all that it knew of, by its own work."""
         self._gains, self._cost = self._gains + 1, min(self._cost or cost, cost)
 
-    def notes(self, clock: float) -> list[bytes]:
-        """The note that is due after this many seconds of work, if one is."""
+    def notes(self, clock: float, *, is_last: bool = False) -> list[bytes]:
+        """The note that is due after this many seconds of work, if one is. A last period counts in full."""
         self._clock = clock
-        if not self.period or (age := (clock - self._began) // self.period * self.period) <= self._noted:
+        if (
+            not self.period
+            or (age := ((clock - self._began) // self.period + is_last) * self.period) <= self._noted
+        ):
             return []
         times = round(1000 * age), round(1000 * (age - self._noted))
         trained, lessons = bool(self.policy.tables), self._take_lessons()
@@ -75,14 +74,17 @@ class Guide:
         return [note.to_bytes()]
 
     def _take_lessons(self) -> tuple[Lesson, ...]:
-        """The heads take turns until the note is full."""
-        for kept in self._kept.values():
-            self._random.shuffle(kept)
+        """The heads have equal room, and each may use what those with less to tell have left."""
         room, chosen = NOTE_BYTES - _HEADER_BYTES, dict[_Setting, list[Sample]]()
-        for setting, sample in (one for turn in zip_longest(*self._kept.values()) for one in turn if one):
-            room -= len(msgspec.msgpack.encode(sample if setting in chosen else (setting, [[sample]])))
-            if room < 0:
-                break
-            chosen.setdefault(setting, []).append(sample)
+        heads = sorted(self._kept.values(), key=lambda kept: len(msgspec.msgpack.encode(kept)))
+        for served, kept in enumerate(heads):
+            self._random.shuffle(kept)
+            reserved = room - room // (len(heads) - served)
+            for setting, sample in kept:
+                size = len(msgspec.msgpack.encode(sample if setting in chosen else (setting, [[sample]])))
+                if room <= reserved or size > room:
+                    break
+                chosen.setdefault(setting, []).append(sample)
+                room -= size
         self._kept, self._seen = {}, {}
         return tuple(Lesson(*setting, tuple(samples)) for setting, samples in chosen.items())

@@ -25,6 +25,7 @@ class Head(Struct, frozen=True):
     fit: Fit
     contexts: int = 1
     centred: bool = False  # only differences count, among the samples of one request and group
+    least_spread: float = 0  # if not 0, each group's targets are divided by their spread, or at least this
     round_size: int = 4000  # samples
     request_share: float = 0.125  # the most of a round that one request may fill
     damping: float = 30  # the penalty on the square of a round's change

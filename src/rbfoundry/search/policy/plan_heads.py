@@ -1,5 +1,92 @@
-"""The heads of the search on networks."""
+"""The heads of the search on networks. plans/steering.py gives them their contexts and samples."""
 
-from rbfoundry.search.policy.head import Head
+from rbfoundry.search.policy.head import Fit, Head
 
-HEADS: tuple[Head, ...] = ()
+TRAIT_VALUES = 128  # as in plans/native/annealer.h
+
+
+def _dials(*spreads: tuple[float, str]) -> dict[str, float]:
+    return {name: spread for spread, names in spreads for name in names.split()}
+
+
+# A dial is a constant of plans/tactics.py. A weight of 1 moves its logarithm, or that of its odds, this far.
+RUN_DIALS = _dials(
+    (0.15, "first_heat last_heat"),
+    (0.25, "toll weight rise again"),
+    (0.35, "flip_toll step_toll late_weight late_rise growth decay starving focus restraint hope"),
+    (0.35, "reweigh_period audit_states pressure quench warmth least_ending ending overtime"),
+    (0.45, "near_edit_odds far_edit_odds audit_odds"),
+    (0.45, "odds.drop_message odds.add_message odds.change_sender odds.change_sender_in_site"),
+    (0.45, "odds.change_kind odds.rely_on_site odds.change_receiver odds.trade_messages odds.flip_input"),
+    (0.45, "odds.change_signal odds.trade_readers odds.reverse_message odds.forward"),
+)
+SEARCH_DIALS = _dials(
+    (0.5, "first_slices anneals_first failures fresh_share revote_share"),
+    (0.7, "annealed_share idle_share failing_share patience built_share stuck_share hasty_share thinning"),
+    (0.5, "drift stall repair"),
+    (0.3, "unit walk.heat walk.weight"),
+)
+
+EDITS = Head(
+    "plan-edits",
+    17 * TRAIT_VALUES,
+    Fit.ODDS,
+    contexts=3,
+    round_size=16_000,
+    damping=25,
+    keep=0.995,
+    about="which edits of a plan are worth trying",
+)
+AUDITS = Head(
+    "plan-audits",
+    5 * TRAIT_VALUES,
+    Fit.ODDS,
+    contexts=3,
+    round_size=24_000,
+    damping=10,
+    keep=0.995,
+    about="which placements of the faults to attack a plan with",
+)
+MOTIFS = Head(
+    "plan-motifs",
+    4 * TRAIT_VALUES,
+    Fit.GAIN,
+    contexts=3,
+    centred=True,
+    least_spread=0.1,
+    round_size=400,
+    damping=1500,
+    step=3,
+    keep=0.97,
+    limit=4,
+    about="which patterns of messages lead to cheap plans",
+)
+RUNS = Head(
+    "plan-runs",
+    len(RUN_DIALS),
+    Fit.GAIN,
+    contexts=6,
+    centred=True,
+    least_spread=0.1,
+    round_size=1200,
+    damping=800,
+    step=6,
+    keep=0.99,
+    limit=6,
+    about="how to cool a plan, and the odds of its edits",
+)
+SEARCHES = Head(
+    "plan-searches",
+    len(SEARCH_DIALS),
+    Fit.GAIN,
+    contexts=6,
+    centred=True,
+    least_spread=0.1,
+    round_size=600,
+    damping=400,
+    step=4,
+    keep=0.99,
+    limit=6,
+    about="which starts to try on a network, and for how long",
+)
+HEADS = (EDITS, AUDITS, MOTIFS, RUNS, SEARCHES)

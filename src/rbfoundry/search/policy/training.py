@@ -18,8 +18,8 @@ from rbfoundry.search.policy.weights import HEADS, Policy, Table
 class Folded(Enum):
     """What became of a note. Only the first two change the trainer."""
 
-    LEARNED = "learned"
     CLOSED = "closed"  # it was learned and closed a round, so the policy is new
+    LEARNED = "learned"
     UNUSED = "unused"  # it has no lesson, or its request has had its share of the round
     STALE = "stale"  # its weights are more than one round old
     MALFORMED = "malformed"

@@ -14,6 +14,7 @@
 #include "edits.h"
 #include "runs.h"
 
+#include "advice.h"
 #include "flaws.h"
 
 #include "pool.h"
@@ -28,13 +29,44 @@ static bool passes(Annealer *a, int placement, int states) {
     return !is_refuted && a->refuter.states >= 0;
 }
 
-/* A short search of the next placement, unless that is known to fail. True if it finds a flaw. */
+static inline bool is_watched(const Tactics *tactics) {
+    return tactics->sampling || tactics->edit_weights || tactics->audit_weights;
+}
+
+/* Whether to try what scores this far above the bar. A few of the worst are tried too, to learn from. */
+static inline bool is_promising(Annealer *a, float margin) {
+    return margin >= 0 || roll_chance(&a->dice, margin < -2.3f ? 0.01f : expf(2 * margin));
+}
+
+/* The next placement, or the likeliest to have a flaw of the next few. -1 if that is not worth a search. */
+static int choose_audit(Annealer *a, Sample *chosen) {
+    const float *weights = a->tactics->audit_weights;
+    if (!is_watched(a->tactics)) return a->next_placement = (a->next_placement + 1) % a->network->hostile;
+    float best = -INFINITY, odds;
+    int placement = -1;
+    for (int left = weights ? AUDIT_CHOICES : 1; left--;) {
+        Sample sample = {0};
+        a->next_placement = (a->next_placement + 1) % a->network->hostile;
+        show_audit(&a->adviser, &a->circuit, a->next_placement, a->progress->flaws, &sample);
+        if ((odds = weights ? score(&sample, weights) : INFINITY) > best)
+            best = odds, placement = a->next_placement, *chosen = sample;
+    }
+    return is_promising(a, best - a->tactics->audit_bar) ? placement : -1;
+}
+
+/* A short search of one placement, unless that is known to fail. True if it finds a flaw. */
 static bool audit(Annealer *a) {
-    int placement = a->next_placement = (a->next_placement + 1) % a->network->hostile;
+    Sample sample;
+    int placement = choose_audit(a, &sample);
+    if (placement < 0) return false;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         EACH_RUN (lane, pool->broken)
             if (pool->entry[lane].placement == placement) return false;
-    return !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
+    prepare(&a->refuter);
+    bool is_hit = !passes(a, placement, a->tactics->audit_states) && a->refuter.states >= 0;
+    recall_audit(&a->adviser, a->network, placement, is_hit);
+    if (a->tactics->sampling) offer(&a->adviser, &a->progress->audited, &sample, is_hit);
+    return is_hit;
 }
 
 /* The delay over all silent sets. If it is over the limit, the slowest of them takes a clock. */
@@ -64,7 +96,7 @@ static int prove(Annealer *a) {
     const Network *network = a->network;
     int delay = time_fully(a);
     if (network->limit && delay > network->limit) return -1;
-    a->progress->proofs++;
+    a->progress->proofs++, prepare(&a->refuter);
     for (int index = network->hostile + a->pinned; index < network->placement_count; index++)
         if (!passes(a, index, 1)) return -1;
     for (int left = network->hostile; left--;)
@@ -77,7 +109,6 @@ static int prove(Annealer *a) {
 /* After an edit is kept: a full proof if it could be the best, and otherwise a look for new flaws. */
 static void examine(Annealer *a) {
     Progress *progress = a->progress;
-    prepare(&a->refuter);
     bool is_simpler = a->tactics->tidying && size_of_rules(&a->circuit.version) < progress->best_size;
     if (progress->flaws || progress->price >= progress->best_price + is_simpler) {
         for (int left = AUDITS; a->network->hostile && left-- && audit(a);)
@@ -100,6 +131,22 @@ static void copy_nodes(Wiring *to, const Wiring *from, unsigned nodes) {
     }
 }
 
+/* The trace of the run in one lane. */
+static Flaw flaw_in(const Annealer *a, const Pool *pool, const Lanes *fired, int lane) {
+    Placement placement = pool->entry[lane].scenario.placement;
+    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
+    EACH (slot, a->circuit.version.derived)
+        sent |= (Slots)has_lane(&fired[slot], lane) << slot;
+    Slots unique = sent & of_kind(UNIQUE);
+    Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
+    sent |= unique >> 1 | unique >> 2;
+    unsigned starved = owners(correct & ~sent & of_kind(FINAL)), witnesses = 0;
+    EACH (slot, unique << 1 & counted)
+        witnesses |= holds(&rule_at(&a->circuit, slot)->when, sent) << slot / KINDS;
+    return (Flaw){starved & ~(unsigned)a->network->sure_of_itself, witnesses, correct & sent,
+                  correct & ~sent};
+}
+
 /* One of the scenarios that beat the wiring, by its weight. */
 static bool draw_flaw(Annealer *a, Flaw *flaw) {
     float sum = 0;
@@ -116,41 +163,73 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
         replay(&pool->block, &a->circuit, &a->editor.wiring, fired, &pool->trial);
         pool->unplayed = (Lanes){0}, a->progress->work += replay_work(a);
     }
-    Placement placement = entry_at(a, place)->scenario.placement;
-    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
-    EACH (slot, a->circuit.version.derived)
-        sent |= (Slots)has_lane(&fired[slot], place % LANES) << slot;
-    Slots unique = sent & of_kind(UNIQUE);
-    Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
-    sent |= unique >> 1 | unique >> 2;
-    *flaw =
-        (Flaw){owners(correct & ~sent & of_kind(FINAL)),
-               owners(holding(&a->refuter, unique << 1 & counted, sent)), correct & sent, correct & ~sent};
-    return flaw->starved &= ~(unsigned)a->network->sure_of_itself;
+    *flaw = flaw_in(a, pool, fired, place % LANES);
+    return flaw->starved;
+}
+
+/* One of the runs that stopped the edit on trial, and that did not beat the wiring before it. */
+static bool draw_new_flaw(Annealer *a, Flaw *flaw) {
+    const Pool *pool = &a->pools[a->stopper / LANES];
+    Lanes fresh = pool->trial & ~pool->broken;
+    Dice dice = {a->progress->edits};
+    unsigned words = 0;
+    for (int word = 0; word < WORDS; word++)
+        words |= (fresh[word] != 0) << word;
+    if (!words) return false;
+    int word = roll_member(&dice, words);
+    *flaw = flaw_in(a, pool, pool->fired[!a->current], 64 * word + roll_member(&dice, fresh[word]));
+    return true;
+}
+
+/* Derives the edited wiring's rules, and keeps them if its penalty is within the limit. */
+static bool survives(Annealer *a, float limit) {
+    const Tactics *tactics = a->tactics;
+    Progress *progress = a->progress;
+    float slack = (limit - a->penalty) / tactics->weight;
+    Sample sample;
+    bool is_far = is_watched(tactics) && show_edit(&a->adviser, &a->editor, progress, slack, &sample);
+    if (tactics->edit_weights) {
+        progress->work += ADVICE_WORK;
+        if (!is_promising(a, score(&sample, tactics->edit_weights) - tactics->edit_bar[is_far])) return false;
+    }
+    Version before = a->circuit.version;
+    progress->derived++, progress->work += DERIVE_WORK;
+    a->stopper = -1;
+    bool fits = derive(&a->circuit, &a->editor.wiring, a->editor.edited);
+    limit -= tactics->step_toll * (size_of_rules(&a->circuit.version) - size_of_rules(&before));
+    bool is_kept = fits && limit >= 0 && assess(a, limit) <= limit;
+    if (is_watched(tactics)) {
+        Flaw flaw;
+        bool is_traced = !is_kept && a->stopper >= 0 && draw_new_flaw(a, &flaw);
+        recall_edit(&a->adviser, &a->editor, progress, slack, is_kept, is_traced ? &flaw : NULL);
+        if (tactics->sampling) offer(&a->adviser, &progress->tried, &sample, is_kept);
+    }
+    if (is_kept) return true;
+    if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
+    return a->circuit.version = before, false;
 }
 
 static bool try_edit(Annealer *a) {
     const Tactics *tactics = a->tactics;
     Progress *progress = a->progress;
     Wiring *old = &progress->now, *new = &a->editor.wiring;
-    Flaw flaw;
-    bool is_focused = a->progress->flaws && roll_chance(&a->dice, tactics->focus) && draw_flaw(a, &flaw);
-    if (!edit(&a->editor, tactics, is_focused ? &flaw : NULL)) return false;
-    unsigned edited = a->editor.edited;
+    Flaw *flaw = &a->adviser.flaw;
+    bool is_focused = a->progress->flaws && roll_chance(&a->dice, tactics->focus) && draw_flaw(a, flaw);
+    if (!edit(&a->editor, tactics, is_focused ? flaw : NULL)) return false;
+    unsigned edited = a->editor.edited, valued = tactics->motif_weights ? edited : 0;
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(roll_unit(&a->dice));
-    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight)))
-        return false;
-    Version before = a->circuit.version;
-    progress->derived++, progress->work += DERIVE_WORK;
-    a->stopper = 0;
-    bool fits = derive(&a->circuit, new, edited);
-    limit -= tactics->step_toll * (size_of_rules(&a->circuit.version) - size_of_rules(&before));
-    if (!fits || limit < 0 || assess(a, limit) > limit) {
-        if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
-        return a->circuit.version = before, false;
+    float worth[NODES];
+    EACH (node, valued) {
+        worth[node] = worth_of(&a->circuit, new, node, tactics->motif_weights);
+        limit += tactics->heat * (worth[node] - a->adviser.worth[node]);
     }
+    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight)) ||
+        !survives(a, limit))
+        return false;
+    EACH (node, valued)
+        a->adviser.worth[node] = worth[node];
     copy_nodes(old, new, edited);
     progress->price += dearer, progress->accepted++;
     adopt(a), examine(a);
@@ -176,10 +255,13 @@ WIDE static void reweigh(Annealer *a) {
 void annealer_run(Annealer *a, int work) {
     Progress *progress = a->progress;
     add_up_penalty(a);
+    for (int node = 0; a->tactics->motif_weights && node < a->network->n; node++)
+        a->adviser.worth[node] = worth_of(&a->circuit, &progress->now, node, a->tactics->motif_weights);
     for (int64_t end = progress->work + work; progress->work < end; progress->work += EDIT_WORK) {
         if (!try_edit(a)) copy_nodes(&a->editor.wiring, &progress->now, a->editor.edited);
         progress->edits++;
-        if (progress->work >= a->reweighed + REWEIGH_PERIOD) a->reweighed = progress->work, reweigh(a);
+        if (progress->work >= a->reweighed + a->tactics->reweigh_period)
+            a->reweighed = progress->work, reweigh(a);
     }
 }
 
@@ -198,6 +280,13 @@ bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries,
     return true;
 }
 
+void annealer_count_motifs(const Annealer *a, float *counts) {
+    Sample motifs;
+    for (int node = 0; node < a->network->n; node++)
+        for (show_node(&a->circuit, &a->progress->now, node, &motifs); motifs.size--;)
+            counts[motifs.feature[motifs.size]]++;
+}
+
 const Condition *annealer_condition(const Annealer *a, int slot) {
     return a->circuit.version.derived >> slot & 1 ? &rule_at(&a->circuit, slot)->when : NULL;
 }
@@ -214,8 +303,7 @@ bool annealer_narrow(Annealer *a, int slot, const Condition *condition) {
     if (slot % KINDS == UNIQUE && !implies(&rule_at(&a->circuit, slot + 1)->when, condition)) return false;
     a->circuit.version.rule_side ^= one(slot);
     rule_at(&a->circuit, slot)->when = *condition;
-    if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0 && (prepare(&a->refuter), prove(a) >= 0))
-        return true;
+    if (compile(rule_at(&a->circuit, slot)) && assess(a, 0) == 0 && prove(a) >= 0) return true;
     a->circuit.version.rule_side ^= one(slot);
     return false;
 }

@@ -44,6 +44,43 @@ typedef struct {
     const uint16_t *silent_sets;
 } Network;
 
+/* The traits that advice.h shows the policy. Those from a FIRST_TRACED on are read from counterexamples. */
+enum { TRAIT_VALUES = 128, MOST_FEATURES = 64, SAMPLES = 3 };
+enum {
+    EDIT_KIND,
+    EDIT_ROOM,
+    EDIT_SLACK,
+    EDIT_FLAWS,
+    EDIT_MEMO,
+    CHANGE_OF_KIND,
+    CHANGE_OF_SENDER,
+    LOSS_SORT,
+    LOSS_REFUSALS,
+    LOSS_AGE,
+    GAIN_SORT,
+    GAIN_NOVELTY,
+    GAIN_REFUSALS,
+    GAIN_AGE,
+    LOSS_TRACES,
+    LOSS_REMEDIES,
+    GAIN_FLAW,
+    EDIT_TRAITS
+};
+enum { AUDIT_FAULTS, AUDIT_EDIT, AUDIT_CALM, AUDIT_RECORD, AUDIT_TRACE, AUDIT_TRAITS };
+enum { MOTIF_MESSAGE, MOTIF_FAR, MOTIF_DOUBLES, MOTIF_KINDS, MOTIF_TRAITS };
+enum { FIRST_TRACED_OF_EDITS = LOSS_TRACES, FIRST_TRACED_OF_AUDITS = AUDIT_RECORD };
+
+typedef struct {
+    int size;
+    bool success; /* the edit was accepted, or the audit found a flaw */
+    uint16_t feature[MOST_FEATURES];
+} Sample;
+
+typedef struct {
+    int seen; /* since Python last took them */
+    Sample kept[SAMPLES];
+} Samples;
+
 /* Heat and weights are prices. It may change between calls. */
 typedef struct {
     uint8_t edits[ODDS_TABLE];        /* an edit is drawn evenly from this table */
@@ -58,12 +95,19 @@ typedef struct {
     float hope;   /* the share of the scenarios' weight that any other edit is expected to save, at most */
     bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
+    int reweigh_period;             /* work */
+
+    /* The policy's weights, each NULL if it is untrained. The first two add up to logarithms of odds. */
+    const float *edit_weights, *audit_weights, *motif_weights;
+    float edit_bar[2], audit_bar; /* the scores below which few are tried; edits within sites come first */
+    bool sampling;
 } Tactics;
 
 typedef struct {
     Wiring now, best; /* the best is the cheapest that was proved within the limits */
     int price, best_price, best_delay, best_sends, best_size, flaws;
     int64_t edits, derived, accepted, proofs, refutations, states, replays, work;
+    Samples tried, audited;
 } Progress;
 
 /* A function of the signals that it reads. Bit p of the table is for those that p picks out, in order. */
@@ -78,5 +122,6 @@ void annealer_free(Annealer *annealer);
 bool annealer_start(Annealer *annealer, const Wiring *wiring, const Forgery *forgeries, int honest,
                     int count);
 void annealer_run(Annealer *annealer, int work);
+void annealer_count_motifs(const Annealer *annealer, float *counts);
 const Condition *annealer_condition(const Annealer *annealer, int slot);
 bool annealer_narrow(Annealer *annealer, int slot, const Condition *condition);

@@ -7,6 +7,8 @@ typedef struct {
     Slots audible[NODES];
     unsigned edited; /* nodes */
     int node, slot;  /* the message: this node hears that signal */
+    int kind,
+        edits; /* the first edit's place in EDITS, or beyond them for a repair; and how many were made */
 } Editor;
 
 typedef struct {
@@ -148,20 +150,25 @@ static bool mend(Editor *e, unsigned nodes, Slots wanted) {
 
 /* A node that the run leaves out hears more of it, or a node that delivers waits for more than it holds. */
 static bool repair(Editor *e, const Tactics *tactics, const Flaw *flaw) {
-    if (flaw->witnesses && roll_chance(e->dice, tactics->restraint))
-        return mend(e, flaw->witnesses, flaw->unsent);
-    return mend(e, flaw->starved, flaw->sent);
+    bool restrains = flaw->witnesses && roll_chance(e->dice, tactics->restraint);
+    e->kind = EDIT_KINDS + restrains;
+    return restrains ? mend(e, flaw->witnesses, flaw->unsent) : mend(e, flaw->starved, flaw->sent);
+}
+
+static bool edit_at_random(Editor *e, const Tactics *tactics) {
+    int kind = tactics->edits[roll_below(e->dice, ODDS_TABLE)];
+    if (!e->edits) e->kind = kind;
+    return EDITS[kind](e);
 }
 
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
 static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     const Network *network = e->circuit->network;
-    e->edited = 0, e->node = roll_below(e->dice, network->n);
+    e->edited = e->edits = 0, e->node = roll_below(e->dice, network->n);
     for (;; e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
-        if (!(flaw && !e->edited ? repair(e, tactics, flaw)
-                                 : EDITS[tactics->edits[roll_below(e->dice, ODDS_TABLE)]](e)))
-            return false;
+        if (!(flaw && !e->edited ? repair(e, tactics, flaw) : edit_at_random(e, tactics))) return false;
+        e->edits++;
         if (!roll_chance(e->dice, tactics->again)) break;
     }
     EACH (node, e->edited) {

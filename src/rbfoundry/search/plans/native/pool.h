@@ -3,13 +3,13 @@
 enum {
     MOST_WEIGHTS = 20, /* first weights, beyond which a weight grows no faster */
     BLOCKS = 6,
-    REWEIGH_PERIOD = 8000, /* work */
+    AUDIT_CHOICES = 3,
     EVICTION_DRAWS = 8,
     LATE_SHARES = 16, /* lateness is counted in these parts of the limit */
     MOST_LATENESS = 8 /* of one node in one lane */
 };
 enum { SIGNAL_SIZE = 6, AUDITS = 8 }; /* in steps of a rule; and the most after one edit */
-enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10 };
+enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, ADVICE_WORK = 1 };
 
 typedef struct {
     Scenario scenario;
@@ -34,6 +34,7 @@ struct Annealer {
     Circuit circuit;
     Editor editor;
     Refuter refuter;
+    Adviser adviser;
     Dice dice;
     const Network *network;
     const Tactics *tactics;

@@ -1,0 +1,155 @@
+"""Applies the learned policy to the search under one pair of limits, and records what comes of its choices.
+
+While notes are taken, a trained search turns each dial a little at random. The trainer then moves the dials
+towards the turns that did better than others on the same request.
+"""
+
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from random import Random
+from typing import Any, TypeVar
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from rbfoundry.core.problem import Problem
+from rbfoundry.language.plan_bounds import floors
+from rbfoundry.search.goal import Limits
+from rbfoundry.search.plans.annealer import Advice, Annealed, Annealer
+from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.head import Head
+from rbfoundry.search.policy.notes import UNIT, Sample
+from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, MOTIFS, RUN_DIALS, RUNS, SEARCH_DIALS, SEARCHES
+
+_CHANCES = ("_share", "again", "focus", "restraint", "hope")
+_MOST_TURN = 8
+_FIRST_AGE, _AGES = 1 / 16, 8  # CPU seconds: a search is scored each time that its age has doubled
+_NO_PLAN = 12  # counts as this many times the lower bound
+_HASTE = 0.05  # a run that takes 1% longer must end 0.05% cheaper, as a longer cooling would
+_FAILURE = 0.2  # of the price, for a run that could have led but was never right
+_SCALE = 10  # of the targets, which are logarithms of prices
+
+Constants = TypeVar("Constants", bound=Struct)
+
+
+class Steering:
+    def __init__(
+        self, guide: Guide, problem: Problem, limits: Limits, tactics: PlanTactics, random: Random
+    ) -> None:
+        self._guide, self._random, self._bound = guide, random, floors(problem).price
+        self._context = _context(problem, limits)
+        self._search_turns = self._draw_turns(SEARCHES)
+        self.tactics = self._turned(tactics, SEARCHES, SEARCH_DIALS, self._search_turns)
+        self._run_turns: dict[int, float] = {}
+        self._seconds, self._ages, self._runs, self._price = 0.0, 0, 0, _NO_PLAN * self._bound
+
+    def advice(self) -> Advice:
+        """For the annealer's next run."""
+        self._run_turns = self._draw_turns(RUNS)
+        tables = [
+            self._guide.weights(head, self._context[: head.contexts]).astype(np.float32)
+            for head in (EDITS, AUDITS, MOTIFS)
+        ]
+        cooling = self._turned(self.tactics.cooling, RUNS, RUN_DIALS, self._run_turns)
+        return Advice(cooling, tables, self._record_tries if self._guide.period else None)
+
+    def ran(self, annealer: Annealer, start: Annealed, ended: Annealed, slices: int, bar: float) -> None:
+        """A new start is scored by where it ends, and a run from an old one by what it gains."""
+        self._runs += 1
+        if not (self._guide.period and annealer.slices):
+            return
+        doubt, haste = self.tactics.cooling.doubt, math.log(annealer.slices / slices)
+        energy = ended.energy
+        if not ended.charges and (
+            energy < bar * doubt**2 or annealer.flaws_left > self.tactics.cooling.most_flaws
+        ):
+            energy = max(energy, min(bar, 3 * self._bound)) * (
+                1 + _FAILURE * math.log2(2 + annealer.flaws_left)
+            )
+        if start.is_new:
+            target, group = (
+                math.log(self._bound / energy) - _HASTE * math.log(annealer.slices),
+                self._runs > 1,
+            )
+            motifs = annealer.motifs
+            (seen,) = np.nonzero(motifs >= 0.25)
+            self._record(
+                MOTIFS, dict(zip(seen.tolist(), motifs[seen].tolist(), strict=True)), target, int(group)
+            )
+            self._record(RUNS, self._run_turns, target, int(group))
+        else:
+            self._record(
+                RUNS,
+                self._run_turns,
+                max(math.log(start.energy / energy), 0) / math.exp(haste),
+                2 + self._runs.bit_length() // 2,
+            )
+
+    def found(self, price: int) -> None:
+        self._price = min(self._price, price)
+
+    def spent(self, seconds: float) -> None:
+        """Of CPU time, which is infinite once the search has settled. Only the notes use it."""
+        self._seconds += seconds
+        while self._ages < _AGES and self._seconds >= _FIRST_AGE * 2**self._ages:
+            self._record(SEARCHES, self._search_turns, math.log(self._bound / self._price), self._ages)
+            self._ages += 1
+
+    def _record(self, head: Head, features: Mapping[int, float], target: float, group: int) -> None:
+        if features:
+            self._guide.record(
+                head, self._context[: head.contexts], Sample.of(features, _SCALE * target, group)
+            )
+
+    def _record_tries(
+        self, edits: Iterator[tuple[bytes, bool]], audits: Iterator[tuple[bytes, bool]]
+    ) -> None:
+        for head, tries in ((EDITS, edits), (AUDITS, audits)):
+            for features, success in tries:
+                self._guide.record(
+                    head, self._context[: head.contexts], Sample(features, b"", UNIT * success)
+                )
+
+    def _draw_turns(self, head: Head) -> dict[int, float]:
+        explores = self._guide.period and self._guide.policy.tables
+        return {dial: self._random.gauss() for dial in range(head.features if explores else 0)}
+
+    def _turned(
+        self, constants: Constants, head: Head, dials: Mapping[str, float], turns: Mapping[int, float]
+    ) -> Constants:
+        weights = self._guide.weights(head, self._context).tolist()
+        for dial, (name, spread) in enumerate(dials.items()):
+            if turn := max(min(weights[dial], _MOST_TURN), -_MOST_TURN) + turns.get(dial, 0):
+                constants = _scaled(constants, name, math.exp(spread * turn))
+        return constants
+
+
+def _scaled(constants: Constants, path: str, factor: float) -> Constants:
+    name, _, rest = path.partition(".")
+    value: Any = getattr(constants, name)
+    if rest:
+        value = _scaled(value, rest, factor)
+    elif isinstance(value, bool):
+        value = factor > 1
+    else:
+        value *= factor / (1 + value * (factor - 1) if name.endswith(_CHANCES) else 1)
+    return replace(constants, **{name: value})
+
+
+def _context(problem: Problem, limits: Limits) -> Sequence[float]:
+    """Each but the first is about 0 for a usual request, and seldom beyond 1."""
+    adversary = problem.adversary
+    liars = max(
+        sum(term.most for term in model.terms if term.kind == "byzantine") for model in adversary.models
+    )
+    writers = floors(problem).messages / (problem.n - 1)
+    return (
+        1,
+        (liars == 0) - 0.25,
+        min(math.log(len(adversary.placements) / 80) / 2.5, 1),
+        min((writers - 4) / 3, 1),
+        max((problem.n - 11) / 6, -1),
+        (limits.max_delay is not None) - 0.5,
+    )
