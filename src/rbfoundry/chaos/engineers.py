@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import cycle
 from random import Random
 
 from msgspec.structs import replace
@@ -96,6 +97,12 @@ class Engineer:
             self.follow()
             self._look_back()
 
+    def steer(self) -> None:
+        """Offer protocols, and prefer the fastest, the simplest and the cheapest in turn."""
+        preferences = cycle(reversed(api.PREFERENCES))
+        while not self._stop.wait(SURVEY_SECONDS):
+            self._answer(samples.steered_question(self._random, next(preferences)))
+
     def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
         while not self._stop.wait(SURVEY_SECONDS):
@@ -114,11 +121,12 @@ class Engineer:
                 doubted = self._jobs[-1]
                 dispute(protocols[0])
 
-    def operate(self) -> None:
+    def operate(self, show: Callable[[api.Status], None]) -> None:
         """Watch the status, and withdraw one of the writers' builds once it has saved something."""
         call = WithdrawCall(WITHDRAWN_BUILD)
         while not self._stop.wait(2 * PAUSE_SECONDS):
-            status = self.status()
+            if status := self.status():
+                show(status)
             if not call.got and status and any(build.id == WITHDRAWN_BUILD for build in status.builds):
                 with self._history.call(WithdrawCall(WITHDRAWN_BUILD)) as call:
                     call.got = self.client.withdraw(WITHDRAWN_BUILD, dry_run=False)
