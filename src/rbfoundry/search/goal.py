@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.tariff import Charges
@@ -43,7 +44,7 @@ class Checked(Struct, frozen=True):
     """An exhaustive check of the canonical text `source`. A plan has `ranks`, as in `Found`."""
 
     key: str
-    model: Model
+    model: Faults
     source: str
     verdict: Verdict
     ranks: tuple[str, ...] = ()

@@ -61,6 +61,7 @@ class Annealer:
         self._network, self._arrays = _network(layout, most_sends)
         self._tactics, self._progress = ffi.new("Tactics *"), ffi.new("Progress *")
         self.slices = 0  # of the last run
+        self.refuted: Annealed | None = None  # the last that a slice ended on, while it was watched
         self.motifs = np.zeros(lib.MOTIF_TRAITS * lib.TRAIT_VALUES, np.float32)  # its means, while it cooled
         native = lib.annealer_new(self._network, self._tactics, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
@@ -99,6 +100,8 @@ class Annealer:
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
             lib.annealer_count_motifs(self._native, ffi.from_buffer("float[]", self.motifs))
+            if self._advice.watch and progress.flaws > bool(self._network.limit or self._network.most_sends):
+                self.refuted = Annealed(start.vote, self._copy(progress.now))
         self.motifs /= slices
         energy = progress.price * cooling.doubt + unit * cooling.flaw_price * progress.flaws
         cooled, ending = (

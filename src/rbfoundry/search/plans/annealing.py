@@ -4,7 +4,9 @@ import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from random import Random
+from typing import cast
 
 from rbfoundry.core.protocol import ranks
 from rbfoundry.language.tariff import Charges
@@ -17,6 +19,7 @@ from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
 _KEPT = 8
+_SHORT_RULE = 10  # inputs
 _LARGE_VOTE = 420  # forgeries
 _SMALL_FAILURE = 0.2  # what a run with a small vote counts as
 
@@ -37,6 +40,7 @@ class Annealing:
         self._leader: tuple[int, Net] | None = None  # the cheapest seed that is right, until it is taken up
         self._guesses: deque[Net] = deque(maxlen=_KEPT)
         self._failures = 0.0
+        self._annealer: Annealer | None = None
 
     @property
     def has_run(self) -> bool:
@@ -63,7 +67,7 @@ class Annealing:
         if not self._voting.can_vote((1 << self._layout.n) - 1):
             return
         tactics, random, slices = self._tactics, self._random, self._tactics.first_slices
-        annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
+        annealer = self._annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
         while True:
             yield from self._take_up_leader(annealer)
             annealer.take(advice := self._steering.advice())
@@ -80,6 +84,25 @@ class Annealing:
             lineage.best = min(ended, lineage.best, key=lambda one: one.energy)
             self._keep(lineage)
 
+    def last_refuted(self) -> Net | None:
+        """Each comes once. One with long rules, which are slow to write, does not come."""
+        if not self._annealer or not (refuted := self._annealer.refuted):
+            return None
+        self._annealer.refuted = None
+        if max(map(int.bit_count, refuted.wiring.heard)) > _SHORT_RULE:
+            return None
+        steps = self._writer.net(refuted)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as end:
+            return cast(Net | None, end.value)
+
+    @cached_property
+    def _writer(self) -> Annealer:
+        """A second annealer, since the first is in the middle of a run."""
+        return Annealer(self._layout, self._most_sends, self._tactics.cooling, Random(0))
+
     def _keep(self, lineage: _Lineage) -> None:
         others = [one for one in self._lineages if one is not lineage]
         self._lineages = sorted([lineage, *others], key=lambda one: one.best.energy)[:_KEPT]
@@ -92,7 +115,7 @@ class Annealing:
             if self._guesses and self._lineages and random.random() < tactics.guessed_share:
                 wiring = read(self._guesses.pop(), self._layout)
                 return self._start(wiring, (yield from voting.draw(wiring.likely_voters()))), warmth
-            return self._start(blank(self._layout.n), (yield from voting.draw())), 1
+            return self._start(blank(self._layout.n), (yield from self._steering.draw_vote(voting))), 1
         least = self._lineages[0].best.energy
         lineage = min(
             self._lineages,

@@ -66,6 +66,10 @@ class PlanSearch:
             next(self._walk_steps)
             self._owed += _STEP_EFFORT * self._has_plan  # Until then, nothing interrupts a build.
 
+    def last_refuted(self) -> Net | None:
+        nets = (line.walk.last_refuted() for line in self._lines)
+        return self._annealing.last_refuted() or next(filter(None, nets), None)
+
     @property
     def _has_plan(self) -> bool:
         return self._referee.cheapest(self._limits)[0] < math.inf

@@ -21,6 +21,7 @@ from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.net import Net
+from rbfoundry.search.plans.failures import FailureReferee
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 from rbfoundry.search.plans.steering import Steering
@@ -48,6 +49,7 @@ class PlanSearcher:
     ) -> None:
         self._problem, self._tactics, self._random = problem, tactics or PlanTactics(), Random(seed)
         self._referee = PlanReferee(problem, checker)
+        self._failures = FailureReferee(problem, checker)
         self._searches: dict[Limits, PlanSearch] = {}  # by their limits on delay and sends
         self._seen: dict[tuple[str, tuple[str, ...]], None] = {}
         self._arrivals: deque[tuple[str, tuple[str, ...]]] = deque(maxlen=_SEEDS_WAITING)
@@ -105,7 +107,6 @@ class PlanSearcher:
                     self._take_seed(*self._arrivals.popleft())
             else:
                 self._step(harvest)
-            harvest.notes += self._guide.notes(self._referee.clock, is_last=self.settled)
             if harvest.found or harvest.oversized or time.perf_counter() >= deadline:
                 break
         return harvest
@@ -129,6 +130,9 @@ class PlanSearcher:
                     other.steering.found(charges.price)
         if self.settled:
             search.steering.spent(math.inf)
+        if notes := self._guide.notes(self._referee.clock, is_last=self.settled):
+            harvest.notes += notes
+            harvest.checked += self._failures.sample(search)
 
     def _next_search(self) -> PlanSearch:
         referee = self._referee
@@ -137,7 +141,7 @@ class PlanSearcher:
         limits = self._random.choices(targets, odds)[0]._replace(budget=None)
         if limits not in self._searches:
             layout = Layout(self._problem, limits.max_delay)
-            steering = Steering(self._guide, self._problem, limits, self._tactics, self._random)
+            steering = Steering(self._guide, self._problem, layout, self._tactics, self._random)
             self._searches[limits] = PlanSearch(layout, limits, referee, steering, self._random)
             for net, charges in self._nets:
                 self._searches[limits].add_seed(net, charges)

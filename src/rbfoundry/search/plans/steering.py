@@ -5,7 +5,7 @@ towards the turns that did better than others on the same request.
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from random import Random
 from typing import Any, TypeVar
 
@@ -15,16 +15,28 @@ from msgspec.structs import replace
 
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.plan_bounds import floors
-from rbfoundry.search.goal import Limits
+from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.annealer import Advice, Annealed, Annealer
 from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.vote_features import VoteFeatures
+from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.head import Head
 from rbfoundry.search.policy.notes import UNIT, Sample
-from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, MOTIFS, RUN_DIALS, RUNS, SEARCH_DIALS, SEARCHES
+from rbfoundry.search.policy.plan_heads import (
+    AUDITS,
+    EDITS,
+    MOTIFS,
+    RUN_DIALS,
+    RUNS,
+    SEARCH_DIALS,
+    SEARCHES,
+    VOTES,
+)
 
 _CHANCES = ("_share", "again", "focus", "restraint", "hope")
 _MOST_TURN = 8
+_MOST_FORGERIES = 2000  # of all the votes that are drawn for one start
 _FIRST_AGE, _AGES = 1 / 16, 8  # CPU seconds: a search is scored each time that its age has doubled
 _NO_PLAN = 12  # counts as this many times the lower bound
 _HASTE = 0.05  # a run that takes 1% longer must end 0.05% cheaper, as a longer cooling would
@@ -36,10 +48,11 @@ Constants = TypeVar("Constants", bound=Struct)
 
 class Steering:
     def __init__(
-        self, guide: Guide, problem: Problem, limits: Limits, tactics: PlanTactics, random: Random
+        self, guide: Guide, problem: Problem, layout: Layout, tactics: PlanTactics, random: Random
     ) -> None:
         self._guide, self._random, self._bound = guide, random, floors(problem).price
-        self._context = _context(problem, limits)
+        self._context = _context(problem, layout)
+        self._votes = VoteFeatures(layout, self._bound)
         self._search_turns = self._draw_turns(SEARCHES)
         self.tactics = self._turned(tactics, SEARCHES, SEARCH_DIALS, self._search_turns)
         self._run_turns: dict[int, float] = {}
@@ -54,6 +67,17 @@ class Steering:
         ]
         cooling = self._turned(self.tactics.cooling, RUNS, RUN_DIALS, self._run_turns)
         return Advice(cooling, tables, self._record_tries if self._guide.period else None)
+
+    def draw_vote(self, voting: Voting) -> Generator[None, None, Vote]:
+        """The most promising of a few. Later starts have fewer to choose from, so that they differ more."""
+        weights = self._guide.weights(VOTES, self._context[: VOTES.contexts])
+        votes = [(yield from voting.draw())]
+        if not (weights.any() and votes[0].voters):
+            return votes[0]
+        wanted = self.tactics.ballots ** (self._random.random() if self._runs > 1 else 1)
+        while len(votes) < round(wanted) and sum(len(vote.forgeries) for vote in votes) < _MOST_FORGERIES:
+            votes.append((yield from voting.draw()))
+        return max(votes, key=lambda vote: math.fsum(weights * self._votes.of(vote)))
 
     def ran(self, annealer: Annealer, start: Annealed, ended: Annealed, slices: int, bar: float) -> None:
         """A new start is scored by where it ends, and a run from an old one by what it gains."""
@@ -79,6 +103,8 @@ class Steering:
                 MOTIFS, dict(zip(seen.tolist(), motifs[seen].tolist(), strict=True)), target, int(group)
             )
             self._record(RUNS, self._run_turns, target, int(group))
+            if start.vote.voters:
+                self._record(VOTES, dict(enumerate(self._votes.of(start.vote))), target, 0)
         else:
             self._record(
                 RUNS,
@@ -138,7 +164,7 @@ def _scaled(constants: Constants, path: str, factor: float) -> Constants:
     return replace(constants, **{name: value})
 
 
-def _context(problem: Problem, limits: Limits) -> Sequence[float]:
+def _context(problem: Problem, layout: Layout) -> Sequence[float]:
     """Each but the first is about 0 for a usual request, and seldom beyond 1."""
     adversary = problem.adversary
     liars = max(
@@ -151,5 +177,5 @@ def _context(problem: Problem, limits: Limits) -> Sequence[float]:
         min(math.log(len(adversary.placements) / 80) / 2.5, 1),
         min((writers - 4) / 3, 1),
         max((problem.n - 11) / 6, -1),
-        (limits.max_delay is not None) - 0.5,
+        (layout.limit is not None) - 0.5,
     )

@@ -135,6 +135,7 @@ class PlanTactics(Struct, frozen=True):
     lengthening: float = 1.1
     most_slices: float = 600
     votes: int = 2  # new starts, before any other
+    ballots: float = 8  # votes that are drawn for a new start, if a trained policy can choose among them
     fresh_share: float = 0.2
     guessed_share: float = 0.5  # of the new starts, from a seed that needs repair
     revote_share: float = 0.2  # of the others, with one voter replaced

@@ -61,6 +61,18 @@ MOTIFS = Head(
     limit=4,
     about="which patterns of messages lead to cheap plans",
 )
+VOTES = Head(
+    "plan-votes",
+    27,
+    Fit.VALUE,
+    contexts=3,
+    centred=True,
+    least_spread=0.1,
+    round_size=400,
+    damping=30,
+    keep=0.99,
+    about="which nodes should vote",
+)
 RUNS = Head(
     "plan-runs",
     len(RUN_DIALS),
@@ -89,4 +101,4 @@ SEARCHES = Head(
     limit=6,
     about="which starts to try on a network, and for how long",
 )
-HEADS = (EDITS, AUDITS, MOTIFS, RUNS, SEARCHES)
+HEADS = (EDITS, AUDITS, MOTIFS, VOTES, RUNS, SEARCHES)

@@ -1,0 +1,48 @@
+"""The learned policy in the search on networks."""
+
+from rbfoundry.check import check
+from rbfoundry.language.parse import parse
+from rbfoundry.search.plans._native import lib
+from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.policy.notes import Note
+from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS
+from rbfoundry.search.policy.training import Folded, Trainer
+from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
+from testbed.networks.known import problem_of
+
+
+def patient_check(*question, seconds, **options):
+    return check(*question, seconds=None, **options)
+
+
+def harvests(policy, period, steps=300, seed=1):
+    searcher = PlanSearcher(problem_of("mesh-12-outage"), seed, policy=policy, checker=patient_check)
+    searcher.take_notes(period)
+    return [searcher.run(0) for _ in range(steps)]
+
+
+def plans(harvests):
+    return [found for harvest in harvests for found in harvest.found]
+
+
+def test_an_untrained_search_goes_the_same_way_with_notes():
+    assert plans(harvests(UNTRAINED, 0.1)) == plans(harvests(UNTRAINED, None)) != []
+
+
+def test_notes_teach_every_head_and_come_with_failed_verdicts():
+    policy = Policy({head.name: Table(1, (0,) * head.contexts * head.features) for head in HEADS})
+    taken, trainer = harvests(policy, 0.1), Trainer(policy)
+    notes = [note for harvest in taken for note in harvest.notes]
+    assert Folded.MALFORMED not in map(trainer.fold, notes)
+    assert {lesson.head for note in notes for lesson in Note.from_bytes(note).lessons} == set(policy.tables)
+    failures = [one for harvest in taken for one in harvest.checked]
+    assert failures
+    for one in failures:
+        adversary = problem_of("mesh-12-outage").ranked(one.ranks).adversary
+        verdict = check(parse(one.source, adversary), adversary)
+        assert (verdict.outcome, verdict.key) == ("failed", one.key)
+
+
+def test_the_heads_have_a_weight_for_each_native_feature():
+    traits = {EDITS: lib.EDIT_TRAITS, AUDITS: lib.AUDIT_TRAITS, MOTIFS: lib.MOTIF_TRAITS}
+    assert all(head.features == count * lib.TRAIT_VALUES for head, count in traits.items())
