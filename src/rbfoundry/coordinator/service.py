@@ -325,9 +325,8 @@ class Service:
 
 
 def _with_next(alarm: api.Alarm) -> api.Alarm:
-    return (
-        replace(alarm, next=alarm.requests[-1]) if alarm.key and len(alarm.requests) == MAX_LISTED else alarm
-    )
+    is_full = alarm.key is not None and len(alarm.requests) == MAX_LISTED
+    return replace(alarm, next=alarm.requests[-1] if is_full else None)
 
 
 def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestion) -> CheckJob:

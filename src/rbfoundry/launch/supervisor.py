@@ -199,7 +199,8 @@ def _roles(
             name = f"coordinator-{number}"
             yield name, partial(roles.run_coordinator, number, layout), name, f"site-{number}"
     else:
-        yield "learner", partial(roles.run_learner, layout, plan.data / "learner"), "metrics-learner"
+        learn = partial(roles.run_learner, layout, plan.data / "learner", plan.training)
+        yield "learner", learn, "metrics-learner"
         for number in range(1, workers + 1):
             yield f"worker-{number}", partial(_run_worker, plan, number), f"metrics-worker-{number}"
 
@@ -214,5 +215,6 @@ def _run_worker(plan: Plan, number: int, metrics: socket.socket | None) -> None:
         shard,
         plan.advertise,
         metrics,
+        training=plan.training,
         is_wanted=lambda: number <= count.read(),
     )

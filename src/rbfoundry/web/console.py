@@ -126,6 +126,7 @@ table = [
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
     _page("checks/{name}", _check, pages.check),
     _page("health", lambda call: call.service.status(), pages.health),
+    _page("learning", lambda call: call.service.status(), pages.learning),
     get("/console/alarm-count", _alarm_count),
     _page("alarms", lambda call: call.service.alarms(ALARMS_A_PAGE, call.query.before_alarm), pages.alarms),
     _page(

@@ -54,10 +54,10 @@ class Worker:
     """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns."""
 
     def __init__(
-        self, name: str, layout: Layout, folder: Path, is_wanted: Callable[[], bool] = lambda: True
+        self, name: str, layout: Layout, folder: Path, policy: Policy | None = None, is_wanted: Callable[[], bool] = lambda: True
     ) -> None:
         self.name, self.layout, self.folder = name, layout, folder
-        self._is_wanted = is_wanted
+        self._first_policy, self._is_wanted = policy or Policy(), is_wanted
         self._shift: _Shift | None = None
         self.tally: Counter[str] = Counter(
             dict.fromkeys(("proposed", "checked", "saved", "repeated", "dropped", "jobs", "leases"), 0)
@@ -70,11 +70,11 @@ class Worker:
             CatalogClient(self.layout, credentials),
             CoordinatorClient(self.layout, credentials),
         )
-        host, life, policy = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8), Policy()
+        host, life = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8)
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)
-        offload = Offload()
+        offload, policy = Offload(), self._first_policy
         while self._is_wanted():
             began = time.monotonic()
             stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))
