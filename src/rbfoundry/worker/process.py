@@ -54,7 +54,12 @@ class Worker:
     """`folder` gets the logs of its live runs. One that is not wanted drains, and then `run` returns."""
 
     def __init__(
-        self, name: str, layout: Layout, folder: Path, policy: Policy | None = None, is_wanted: Callable[[], bool] = lambda: True
+        self,
+        name: str,
+        layout: Layout,
+        folder: Path,
+        policy: Policy | None = None,
+        is_wanted: Callable[[], bool] = lambda: True,
     ) -> None:
         self.name, self.layout, self.folder = name, layout, folder
         self._first_policy, self._is_wanted = policy or Policy(), is_wanted

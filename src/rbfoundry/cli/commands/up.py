@@ -58,7 +58,9 @@ def command(
     their jobs first.
     """
     folder = local.data_folder(data)
-    access = local.start(folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library)))
+    access = local.start(
+        folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library))
+    )
 
     try:
         remember(access.addresses, access.token, access.ca_file)
