@@ -64,4 +64,4 @@ quorum runs would save its folder, but it may already have signed `Ready` for it
 | 40,000,000 | 333f2736 | 40091759: a source a little below the least rate was asked again for ever. Fixed |
 | 50,000,000 | 5c0dc5cd | 50050881: three deliveries in a liar's own lane wait on a gap that it serves 100 bytes at a time, so a member that has restarted stays `recovering`. Open, and not diagnosed further |
 
-The last two are of one kind. A rule for it might be that a start does not wait for a lane in which only its origin serves.
+The last two are of one kind. A rule for it might be that a start does not wait for a lane in which only its origin serves. [A later entry](last-known-issues.md) has the diagnosis.

@@ -87,7 +87,9 @@ class Controller(Driver):
     async def confirmed(self, broadcast_id: str) -> None:
         """Wait until a quorum has this node's broadcast on disk, so that it outlasts this node."""
         self._check_running()
-        if not self.machine.is_confirmed(broadcast_id := broadcast_id.lower()):
+        with self._calling():
+            is_confirmed = self.machine.is_confirmed(broadcast_id := broadcast_id.lower())
+        if not is_confirmed:
             self._run(self.machine.ask_confirmation, broadcast_id)
             self._check_running()
             await self._unconfirmed.setdefault(broadcast_id, asyncio.Event()).wait()
@@ -116,7 +118,8 @@ class Controller(Driver):
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
         if not self._readable:
             raise self._stopped()
-        reader, began = self.machine.open_reader(after, from_oldest=not bookmarked), time.monotonic()
+        with self._calling():
+            reader, began = self.machine.open_reader(after, from_oldest=not bookmarked), time.monotonic()
         self.wake()
         while self._readable:
             try:
@@ -138,10 +141,16 @@ class Controller(Driver):
         if self._failure is not None:
             raise self._stopped()
 
+    def check_position(self, after: int) -> None:
+        """Raises `InputError` if `deliveries` would."""
+        with self._calling():
+            self.machine.open_reader(after)
+
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
         if self._readable:
-            self.machine.handled(position)
+            with self._calling():
+                self.machine.handled(position)
             if self._running and self.machine.deadline < self._timer_at:
                 self.set_timer()
 
@@ -154,7 +163,8 @@ class Controller(Driver):
             raise InputError(f"{self._keys.member} has another key now: restart it")
         self.check_bundle(bundle, group)
         self._check_running()
-        self.machine.reconfigure(group.chain, bundle)
+        with self._calling():
+            self.machine.reconfigure(group.chain, bundle)
         self.links.addresses = group
         self.wake()
         saved = self._syncs + self._syncing + self._store.changed

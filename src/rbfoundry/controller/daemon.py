@@ -97,7 +97,7 @@ class Daemon:
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller))
         if options.after is not None:
-            controller.machine.open_reader(options.after)  # Refuse a position before any input is read.
+            controller.check_position(options.after)  # Refuse a position before any input is read.
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 following = asyncio.create_task(printer.follow_reader(self._stop))

@@ -6,8 +6,8 @@ import math
 import secrets
 import socket
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -93,9 +93,13 @@ class Driver:
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
         try:
-            self._start(self._first_start)
-        except Damaged:
-            self._start(first_start=False)  # which sets the damaged files aside
+            try:
+                self._start(self._first_start)
+            except Damaged:
+                self._start(first_start=False)  # which sets the damaged files aside
+        except OSError as error:
+            self._failure = error
+            raise self._stopped() from error
         return self
 
     def _start(self, first_start: bool) -> None:
@@ -196,6 +200,15 @@ class Driver:
             except Exception as error:
                 self.fail(error)
             self.wake()
+
+    @contextmanager
+    def _calling(self) -> Iterator[None]:
+        """Around a program's call. Even one that only reads may be the first to meet a failed write."""
+        try:
+            yield
+        except OSError as error:
+            self.fail(error)
+            raise self._stopped() from error
 
     def wake(self) -> None:
         """Give the machine a turn, once this round of the event loop has given it all its inputs."""

@@ -1,9 +1,13 @@
 """A process's input, and whether an earlier life left off in the middle of one of its lines.
 
 A pipe or an open file may outlive the node, and what has been read is gone. The rest of a line is no line.
+
+A FIFO loses its bytes once every process has closed it, and its next line is then whole. Its name does not
+show that, but its capacity does, which goes back to the default. So the node keeps a FIFO wider than that.
 """
 
 import codecs
+import fcntl
 import os
 import select
 import stat
@@ -14,12 +18,15 @@ from contextlib import suppress
 from pathlib import Path
 
 from rbfoundry.controller.config import MAX_PAYLOAD
+from rbfoundry.controller.output import WIDE_PIPE_BYTES
 from rbfoundry.core.errors import InputError
 
 MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
 
 _READ_BYTES = 64 << 10
 _MARK_BYTES = 96
+_DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
+_WIDENED = b"widened"
 _CLOSE_SECONDS = 1.0  # A read blocks only if another process shares the input.
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
@@ -57,7 +64,7 @@ class Input:
     def __init__(self, descriptor: int, mark: Path) -> None:
         self._descriptor, self._path, self._mark, self._pipe = descriptor, mark, -1, b""
         self._reading = threading.Lock()
-        self._splits_lines = self._is_inside_a_line = self._is_closed = False
+        self._splits_lines = self._is_inside_a_line = self._is_closed = self._is_named = False
 
     def open(self) -> bool:
         """Returns whether the input may begin inside a line."""
@@ -70,9 +77,14 @@ class Input:
             try:
                 self._pipe = f"{status.st_dev} {status.st_ino} {_BOOT_ID.read_text()}".encode()
                 self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-                self._splits_lines = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ") == self._pipe
+                marked = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ")
             except OSError as error:
                 raise MarkFailed(error) from error
+            self._is_named = stat.S_ISFIFO(status.st_mode) and not os.readlink(
+                f"/proc/self/fd/{self._descriptor}"
+            ).startswith("pipe:")
+            self._splits_lines = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
+            self._widen()
             self._note(self._splits_lines)  # The first write needs room on the disk.
         return self._splits_lines
 
@@ -108,9 +120,20 @@ class Input:
             self._note(self._is_inside_a_line)
         return data
 
+    def _is_wide(self) -> bool:
+        return fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) != _DEFAULT_CAPACITY
+
+    def _widen(self) -> bool:
+        """Returns whether the input is a FIFO that can be told from one that was opened anew."""
+        with suppress(OSError):  # The user may have no more room for pipes.
+            if self._is_named and not self._is_wide():
+                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
+        return self._is_named and self._is_wide()
+
     def _note(self, is_inside_a_line: bool) -> None:
         try:
             if self._pipe:
-                os.pwrite(self._mark, (self._pipe if is_inside_a_line else b"").ljust(_MARK_BYTES), 0)
+                mark = self._pipe + _WIDENED * self._widen() if is_inside_a_line else b""
+                os.pwrite(self._mark, mark.ljust(_MARK_BYTES), 0)
         except OSError as error:
             raise MarkFailed(error) from error

@@ -18,7 +18,7 @@ from queue import SimpleQueue
 
 _EVENT_START = b'{"event":'
 _LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
-_WIDE_BYTES = 1 << 20  # the most that Linux gives any user by default
+WIDE_PIPE_BYTES = 1 << 20  # the most that Linux gives any user by default
 _DRAIN_SECONDS = 2.0
 
 
@@ -64,8 +64,11 @@ class Output:
         """Wait for the last lines, as long as the reader takes some. A pipe is widened to hold them."""
         await asyncio.sleep(0)
         with suppress(OSError):  # it is no pipe, or may be no wider
-            if self.written < self.given and fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < _WIDE_BYTES:
-                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, _WIDE_BYTES)
+            if (
+                self.written < self.given
+                and fcntl.fcntl(self._descriptor, fcntl.F_GETPIPE_SZ) < WIDE_PIPE_BYTES
+            ):
+                fcntl.fcntl(self._descriptor, fcntl.F_SETPIPE_SZ, WIDE_PIPE_BYTES)
         before = None
         while before != self.written:
             before = self.written

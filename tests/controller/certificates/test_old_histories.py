@@ -10,10 +10,11 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.events import Missed
+from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade.folder import upgrade_folder
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
 from tests.controller.certificates.test_upgrade import alone, history, unpack
+from tests.controller.runtime.rig import Rig, until
 
 
 def write_redo(round_, records):
@@ -70,3 +71,25 @@ async def test_a_history_that_0_3_0_kept_whole_is_not_pruned_under_the_same_limi
         events, _ = await history(node)
     assert not isinstance(events[0], Missed)
     assert [event.payload for event in events] == [*payloads, b"new"]
+
+
+async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member():
+    unpack("0.3.0-unconfirmed")
+    resent = sum(upgrade_folder(Path(name), name, resend=True).resent for name in "abc")
+    rig = Rig(Path(), "eager", "abc", "crash:1")
+
+    def new(name):
+        return [event for event in rig.events[name] if getattr(event, "version", "").startswith("v")]
+
+    try:
+        for name in "abc":
+            await rig.start(name)
+        await until(lambda: all(len(new(name)) == resent for name in "abc"))
+    finally:
+        await rig.__aexit__()
+    for name in "abc":
+        had = {event.payload for event in rig.events[name][:-resent] if not isinstance(event, Missed)}
+        assert [type(each) for each in new(name)] == [
+            Replayed if each.payload in had else Delivery for each in new(name)
+        ]
+    assert {type(each) for name in "abc" for each in new(name)} == {Delivery, Replayed}

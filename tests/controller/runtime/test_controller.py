@@ -10,8 +10,10 @@ import pytest
 
 from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller, ControllerStopped, Removed
+from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
 from rbfoundry.controller.group import Member
+from rbfoundry.controller.machine.positions import Positions
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
 from testbed.known import source
@@ -340,3 +342,30 @@ async def test_a_name_that_is_loopback_or_ipv6_here_is_reached(tmp_path, monkeyp
         async with Controller(rig.bundle, group, rig.operator.keys("a"), tmp_path):
             with socket.socket(family) as peer:
                 assert peer.connect_ex((reached, port)) == 0
+
+
+@pytest.mark.parametrize("call", ["start", "deliveries", "confirmed", "check_position"])
+async def test_whichever_call_meets_a_failed_disk_says_that_the_controller_failed(
+    tmp_path, monkeypatch, call
+):
+    def fail(*_):
+        raise OSError("disk I/O error")
+
+    async def check_position():
+        node.check_position(1 << 40)
+
+    async with Rig(tmp_path, "eager", "a", "crash:0") as rig:
+        node = rig.nodes["a"]
+        rig.stop_reading("a")
+        if call == "start":
+            await rig.stop("a")
+        calls = {
+            "start": lambda: rig.start("a"),
+            "deliveries": lambda: anext(node.deliveries(1 << 40)),
+            "confirmed": lambda: node.confirmed("0" * 67),
+            "check_position": check_position,
+        }
+        monkeypatch.setattr(Disk, "get", fail)
+        monkeypatch.setattr(Positions, "find", fail)
+        with pytest.raises(ControllerStopped, match="the controller failed: disk I/O error"):
+            await calls[call]()

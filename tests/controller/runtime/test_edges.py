@@ -12,7 +12,6 @@ import pytest
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Replayed
 from rbfoundry.controller.group import Member, make_group, save_group
-from rbfoundry.controller.input import Input
 from rbfoundry.controller.signing_keys import signing_key
 from rbfoundry.core.errors import InputError
 from testbed.certificates import unproven
@@ -184,16 +183,6 @@ def test_a_read_that_waits_while_the_node_stops_takes_nothing_of_the_next_line(t
         os.write(writing, b"limit=4")
         assert isinstance(waiting.exception(), CancelledError)
     assert os.read(reading, 100) == b"limit=4"
-
-
-def test_a_fifo_that_is_opened_anew_still_counts_as_inside_a_line(tmp_path):
-    """Nothing says whether a FIFO has kept its buffer, so its first line is refused, even if it is whole."""
-    os.mkfifo(tmp_path / "fifo")
-    with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
-        fifo.write(b"limit=4")
-        opened(fifo.fileno(), tmp_path).read()
-    with open(tmp_path / "fifo", "r+b", buffering=0) as fifo:
-        assert Input(fifo.fileno(), tmp_path / "mark").open()
 
 
 async def test_a_member_on_an_abandoned_certificate_convicts_nobody_and_rejoins_on_an_empty_folder(tmp_path):

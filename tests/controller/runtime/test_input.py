@@ -223,3 +223,26 @@ def test_the_mark_follows_each_read(tmp_path):
         assert source.read() == piece
         marks.append(Input(reading, tmp_path / "mark").open())
     assert marks == [False, True, True, False, True, False]
+
+
+@pytest.mark.parametrize("stays_open", [False, True])
+@pytest.mark.parametrize("narrowed", [False, True])
+def test_a_fifo_is_inside_a_line_only_if_it_has_stayed_open(tmp_path, stays_open, narrowed):
+    os.mkfifo(path := tmp_path / "fifo")
+    source = opened(fifo := os.open(path, os.O_RDWR), tmp_path)
+    if narrowed:
+        fcntl.fcntl(fifo, fcntl.F_SETPIPE_SZ, 16 * os.sysconf("SC_PAGESIZE"))
+    os.write(fifo, b"limit=4")
+    source.read()
+    if not stays_open:
+        os.close(fifo)
+        fifo = os.open(path, os.O_RDWR)
+    assert [Input(fifo, tmp_path / "mark").open() for _ in range(2)] == [stays_open] * 2
+    os.close(fifo)
+
+
+def test_a_long_line_goes_into_a_fifo_whole_so_that_no_other_writer_can_cut_in(tmp_path):
+    os.mkfifo(path := tmp_path / "fifo")
+    opened(fifo := os.open(path, os.O_RDWR | os.O_NONBLOCK), tmp_path)
+    assert os.write(fifo, bytes(900_000)) == 900_000
+    os.close(fifo)

@@ -76,7 +76,6 @@ def a_fork_after_refills(emptied):
     return world, fork
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
 def test_a_fork_is_counted_though_only_two_members_remember_the_first_branch():
     world, fork = a_fork_after_refills("cde")
     assert accounted(world, "f", "g") == 100 + (fork in world.got("a"))
@@ -243,3 +242,29 @@ def test_a_member_that_cannot_fetch_says_that_it_lacks_broadcasts():
     world.start("c")
     world.run(20)
     assert health.STALLED in world["c"].alarms
+
+
+def test_an_old_fork_is_still_delivered_if_a_quorum_can_count_it():
+    world, fork = a_fork_after_refills("")
+    assert all(fork in world.got(label) for label in "abcde")
+    assert accounted(world, "f", "g") == 101
+
+
+def test_an_old_copys_head_in_a_closed_epoch_is_not_reported_again_in_each_epoch():
+    world = short("crash-3")
+    world.send("a", 3)
+    world.rest()
+    copy = world["c"].backup()
+    world.send("a", 40)
+    for close in False, True:
+        world.change(close=close)
+        world.rest()
+    world.lose_folder("c", copy)
+    world.rest()
+    world.run(30)
+    reported = world.missed("b")
+    assert reported
+    world.change()
+    world.rest()
+    world.run(30)
+    assert world.missed("b") == reported

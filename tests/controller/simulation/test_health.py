@@ -2,6 +2,7 @@
 
 import pytest
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
@@ -138,3 +139,25 @@ def test_a_member_whose_disk_hangs_says_so():
     assert world["a"].health().warnings
     assert world.shows("b", "a") != "up"
     world.rest()
+
+
+@pytest.mark.parametrize(("batches", "share"), [(1, 1 << 25), (60, 100_000)], ids=["window", "gap"])
+def test_a_liar_that_serves_its_own_lane_just_fast_enough_does_not_draw_a_start_out(batches, share):
+    world = World.running("liar-4", share=share, limits=Limits(progress_bytes=4000))
+    liar = liar_in(world, "d", quiet=False)
+    world.change()
+    world.rest()
+    head = liar.chain(batches, None, (1, 0), size=1_000_000 // batches)[-1]
+    liar.manners.piece_bytes, liar.manners.piece_seconds = 2000, 0.4 if batches == 1 else 0.2
+    if batches > 1:
+        liar.name("abc", head)
+        world.run(15)
+    world.stop("a")
+    world.hold("b", "a")
+    world.start("a")
+    world.run(0.1)
+    liar.name("a", head)
+    world.run(0.1)
+    world.mend()
+    world.run_until(lambda: world.shows("a", "a") == "up", 15, step=0.5)
+    assert not world.got("a")

@@ -7,7 +7,6 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
-from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -73,9 +72,12 @@ def test_a_seed_that_once_failed(fault):
     assert simulate(ONCE_FAILED[fault])["delivery"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a liar's trickle holds up a gap in its own lane")
 def test_a_member_ends_its_start_though_a_liar_serves_a_gap_slowly():
-    simulate(50050881)
+    assert simulate(50050881)["delivery"]
+
+
+def test_asking_again_does_not_renew_the_time_that_a_liar_gets_for_one_body():
+    assert simulate(61005923)["delivery"]
 
 
 def test_a_seed_tells_the_same_story_again():

@@ -123,3 +123,21 @@ def test_a_peer_that_feigns_stalls_keeps_a_bounded_queue_on_the_uplink(seconds):
         world.run(0.01)
         queues.append(uplink.free_at - world.now)
     assert max(queues) < 2.2
+
+
+@pytest.mark.parametrize("load", [0.2, 0.5, 0.8])
+def test_an_emptied_member_catches_up_about_as_fast_as_its_spare_capacity_allows(load):
+    capacity, origins = 2e6, "abcdef"
+    world = World.running("two-liars-7", share=MIB, limits=Limits(history_bytes=4 * MIB))
+    for origin in origins:
+        world.send(origin, 30, 100_000, gap=0.06)
+    world.rest()
+    world.lose_folder("g")
+    world.throttle(origins, "g", Throttle(capacity))
+    slow_down(world, "g", 0.02)
+    world.start("g")
+    due = world.now + 1.5 * len(origins) * MIB / (capacity * (1 - load))
+    while not world.all_are_up():
+        assert world.now < due
+        world.send(world.random.choice(origins), 1, 60_000, gap=60_000 / (capacity * load))
+    world.rest()

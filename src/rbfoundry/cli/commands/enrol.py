@@ -16,7 +16,7 @@ from rbfoundry.core.errors import InputError
 @click.argument("name")
 @file_option("--keys", "keys_file", required=True, help="This member's key file. It is made on first use.")
 @folder_option("--data", help="Also convert this data folder, if an earlier release wrote it.")
-@click.option("--resend", is_flag=True, help="With --data: send unconfirmed broadcasts again, under new ids.")
+@click.option("--resend", is_flag=True, help="With --data: send unconfirmed broadcasts again.")
 def command(name: str, keys_file: Path, data: Path | None, resend: bool) -> None:
     """Make a member's key on its own device.
 

@@ -27,6 +27,7 @@ from rbfoundry.controller.machine.wire import (
 
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 MAX_LINES = 4096  # in one batch
+FORMER_BYTES = 24
 
 # The purposes for which a member signs.
 BATCH, READY, FOLDER = b"batch", b"ready", b"folder"
@@ -52,12 +53,18 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lifetime: Count = 0  # from that clock's reading to the expiry; 0 never expires
 
 
-_bodies = msgspec.msgpack.Decoder(Annotated[list[Line], Meta(min_length=1, max_length=MAX_LINES)])
+class FullLine(Line, frozen=True, array_like=True, gc=False):
+    """As every line is read. Only one that is sent again after an upgrade is written so."""
+
+    former: Annotated[bytes, Meta(max_length=FORMER_BYTES)] = b""  # how its id began before the upgrade
 
 
-def read_body(body: bytes) -> list[Line]:
+_bodies = msgspec.msgpack.Decoder(Annotated[list[FullLine], Meta(min_length=1, max_length=MAX_LINES)])
+
+
+def read_body(body: bytes) -> list[FullLine]:
     try:
-        lines: list[Line] = _bodies.decode(body)
+        lines: list[FullLine] = _bodies.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         raise Malformed("a batch whose lines cannot be read") from None
     return lines

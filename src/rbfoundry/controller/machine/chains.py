@@ -11,7 +11,7 @@ import msgspec
 
 from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import BATCH, Line, is_placed_well, read_body, weight_of
+from rbfoundry.controller.machine.batches import BATCH, FullLine, is_placed_well, read_body, weight_of
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.marks import Marks
@@ -51,7 +51,7 @@ class Chains:
             raise Malformed("a batch with impossible totals")
         return Record(header, weight, len(lines), max(line.time for line in lines))
 
-    def check_lines(self, origin: Entry, lines: list[Line]) -> None:
+    def check_lines(self, origin: Entry, lines: list[FullLine]) -> None:
         if origin.prefixes is not None and not all(origin.may_send(line.payload) for line in lines):
             raise Malformed("a broadcast that its origin may not send")
 

@@ -107,6 +107,11 @@ class Context:
     def common_links(self) -> list[Link]:
         return [link for link in self.links if link.common]
 
+    def others_have_filled(self, lane: Lane) -> bool:
+        """Whether an honest set of the peers has started, and is fetching no gap in the lane."""
+        past = (link.peer.bit for link in self.links if link.started and lane.id not in link.filling)
+        return self.running.quorums.is_honest(sum(past))
+
     def has_quorum(self) -> bool:
         """Whether a quorum is connected, and in this member's epoch."""
         if self.epoch is None:

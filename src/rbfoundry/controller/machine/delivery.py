@@ -13,6 +13,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.pacing import SURE_RATE
 from rbfoundry.controller.machine.wire import Header, Ref
 
@@ -31,7 +32,10 @@ class _Path(NamedTuple):
 
 
 class Deliveries:
-    def __init__(self, context: Context, chains: Chains, fetching: Fetching, log: Log) -> None:
+    def __init__(
+        self, context: Context, chains: Chains, fetching: Fetching, log: Log, losses: Losses
+    ) -> None:
+        self._losses = losses
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
 
     def deliver(
@@ -79,7 +83,8 @@ class Deliveries:
         if header and path.gap and not path.waypoints and lane.is_old(head):
             self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
         if path.gap and path.before and when_stable:
-            yield from self._fill(lane, head, path.before)
+            if not lane.is_old(path.before) or (yield from self._losses.await_witnesses(lane, path.before)):
+                yield from self._fill(lane, head, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
             yield from self._follow(lane, path)
@@ -113,7 +118,8 @@ class Deliveries:
     def _follow(self, lane: Lane, path: _Path) -> Iterator[bool]:
         chains, done = self._chains, path.before
         if path.gap and done and chains.marks.may_have_forgotten(lane, done):  # rule 10
-            self._log.add_missed(lane, path.lines)
+            if chains.marks.is_first_report(lane, done):
+                self._log.add_missed(lane, path.lines)
         elif path.gap and done:
             self._skip(lane, done, path.lines)
             if not path.waypoints and lane.is_old(done):  # or a liar could name one old place after another

@@ -131,8 +131,7 @@ class Watch:
         due, is_honest = context.now - seconds, context.running.quorums.is_honest
         present = sum(link.peer.bit for link in context.links)
         for lane in context.lanes.values():
-            past = (link.peer.bit for link in context.links if link.started and lane.id not in link.filling)
-            if lane.has_had_gap(context.now - context.timing.overdue) and is_honest(sum(past)):
+            if lane.has_had_gap(context.now - context.timing.overdue) and context.others_have_filled(lane):
                 return True
         return any(
             tally.lacking_since <= due and is_honest(tally.counted[ref] & present)

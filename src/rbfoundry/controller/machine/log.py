@@ -4,10 +4,14 @@ An entry is a whole batch, whose body stays with its lane, and it goes when that
 numbered without gaps, so a reader can count what has gone.
 """
 
+from collections import defaultdict
+from hashlib import sha256
+
 import msgspec
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.positions import Doubt, Positions
 from rbfoundry.controller.machine.store import Store
@@ -45,6 +49,12 @@ def _key(last: int) -> bytes:
 def _imported_size(event: Delivery | Replayed | Missed) -> int:
     """No more than the release that wrote it counted, so that what fitted in a history then still does."""
     return 0 if isinstance(event, Missed) else len(event.payload) + _IMPORTED_OVERHEAD
+
+
+def _former(origin: str, id: bytes) -> tuple[bytes, bytes]:
+    """The row and the short hash for an id of an earlier release."""
+    digest = sha256(origin.encode() + b"\0" + id[:FORMER_BYTES]).digest()
+    return rows.FORMER + bytes([digest[0], digest[1] >> 4]), digest[2:10]
 
 
 class Log:
@@ -97,6 +107,11 @@ class Log:
         found = self._store.scan(rows.ENTRY, number.to_bytes(8), limit=1)
         return (int.from_bytes(found[0][0]), _entries.decode(found[0][1])) if found else None
 
+    def has_imported(self, origin: str, id: bytes) -> bool:
+        """Whether the history had this broadcast at the upgrade, even if it has been pruned since."""
+        key, mark = _former(origin, id)
+        return mark in (self._store.get(key) or b"")
+
     def prune_imported(self, wanted: int) -> None:
         goal = max(self.imported_bytes - wanted, 0)
         for key, data in self._store.scan(rows.ENTRY, (self._imported_pruned + 1).to_bytes(8), limit=16):
@@ -115,6 +130,7 @@ class Import:
     def __init__(self, store: Store) -> None:
         self._store, self._bytes = store, 0
         self._runs = [(0, 0, 0)]  # each with the numbers before its first and of its last, and its offset
+        self._former: defaultdict[bytes, bytearray] = defaultdict(bytearray)
 
     def add(self, event: Delivery | Replayed | Missed) -> None:
         """In the order of their positions, which they keep. A `Missed` with no origin has `count` of them."""
@@ -129,6 +145,9 @@ class Import:
             self._runs.append((last, last + count, event.position - count - last))
         self._store.put(_key(last + count), pack(Whole(count, event)))
         self._bytes += _imported_size(event)
+        if not isinstance(event, Missed):
+            key, mark = _former(event.origin, bytes.fromhex(event.id))
+            self._former[key] += mark
 
     def finish(self, handled: int) -> None:
         """`handled` is the position up to which the program was done."""
@@ -139,6 +158,8 @@ class Import:
                 earlier.next = run.end
                 positions.save(earlier)
             earlier, done = run, min(handled - offset, last) if handled - offset >= before else done
+        for key, marks in self._former.items():
+            self._store.put(key, bytes(marks))
         rows.write_note(self._store, "log", self._runs[-1][1])
         rows.write_note(self._store, "imported", (0, self._bytes))
         rows.write_note(self._store, "handled", done)

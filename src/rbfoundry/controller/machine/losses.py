@@ -5,6 +5,8 @@ the others (rule 5). A member that began after a closing cannot tell a closed ba
 one whose holders are slow, so it waits for a peer that can (rule 10).
 """
 
+from collections.abc import Generator
+
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
@@ -23,8 +25,8 @@ class Losses:
 
     def tell(self, lane: Lane) -> None:
         state = lane.state
-        if state.strays or state.doubted or lane.given_up:
-            loss = Loss(lane.id, lane.given_up, state.strays)
+        if state.strays or state.doubted or state.skipped != NOWHERE:
+            loss = Loss(lane.id, lane.given_up, state.strays, bool(state.doubted), state.skipped)
             if loss != self._said.get(lane):
                 self._said[lane] = loss
                 for link in self._context.common_links():
@@ -48,6 +50,24 @@ class Losses:
         return loss is not None and loss.given_up
 
     # Rule 5.
+
+    def await_witnesses(self, lane: Lane, fork: Ref) -> Generator[bool, None, bool]:
+        """Whether an honest set will count an old fork. If not, delivering it would be a silent split.
+
+        Members that have skipped its place take their count from the others, whose liars may keep silent.
+        """
+        context, timing = self._context, self._context.timing
+        quorums, due = context.running.quorums, context.now + 2 * timing.stall + timing.redial
+        while not quorums.is_honest(context.running.bit):
+            heard = self._heard.get(lane, {})
+            skipping = sum(link.peer.bit for link, loss in heard.items() if fork.place <= loss.skipped)
+            if quorums.is_quorum(self.handed_over() & ~skipping):
+                break
+            if context.now >= due or not quorums.is_quorum(quorums.everyone & ~skipping):
+                return False
+            lane.wake(min(due, context.now + timing.retry))
+            yield True
+        return True
 
     def count_strays(self, lane: Lane) -> None:
         """Those that it has not skipped get a while to arrive, so that they are not counted twice."""
@@ -96,7 +116,8 @@ class Losses:
         """
         epoch, spoken = self._context.running, self.handed_over()
         is_new = lane.state.unsure and lane.state.delivered == NOWHERE and not lane.state.doubted
-        if not is_new or self._heard.get(lane):
+        told = self._heard.get(lane, {}).values()
+        if not is_new or any(loss.strays or loss.doubted or loss.given_up for loss in told):
             return epoch.quorums.is_quorum(spoken)
         return spoken == epoch.quorums.everyone and not busy
 

@@ -54,6 +54,13 @@ class Marks:
         slots = self._store.get(rows.place_key(rows.FORGOTTEN, lane.id, (*ref.epoch, 0)))
         return slots is not None and ref.slot < int.from_bytes(slots)
 
+    def is_first_report(self, lane: Lane, ref: Ref) -> bool:
+        """For a batch at a forgotten place. An old copy's head is named again in every later epoch."""
+        key = rows.ref_key(rows.REPORTED, lane.id, ref)
+        if is_first := self._store.get(key) is None:
+            self._store.put(key, b"")
+        return is_first
+
     def forget(self, lane: Lane, before: int) -> Iterator[None]:
         """Drop the hashes under certificates with lower numbers, except each epoch's last."""
         store, prefix = self._store, rows.lane_key(rows.MARKS, lane.id)

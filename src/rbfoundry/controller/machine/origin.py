@@ -8,7 +8,15 @@ import msgspec
 
 from rbfoundry.controller.config import MAX_PAYLOAD, check_payload
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import LEAST_WEIGHT, MAX_LINES, Line, line_id, make_batch, weight_of
+from rbfoundry.controller.machine.batches import (
+    LEAST_WEIGHT,
+    MAX_LINES,
+    FullLine,
+    Line,
+    line_id,
+    make_batch,
+    weight_of,
+)
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
@@ -31,6 +39,17 @@ class _Waiting(NamedTuple):
     confirm: bool
     row: bytes = b""
     epoch: EpochId | None = None  # one that has ended, in which it is to be signed
+    former: bytes = b""
+
+    @property
+    def size(self) -> int:
+        return len(self.payload) + len(self.former) + _LINE_BYTES
+
+
+class _Unsent(NamedTuple):
+    payload: bytes
+    urgent: bool
+    former: bytes = b""
 
 
 class _Unconfirmed(NamedTuple):
@@ -51,10 +70,10 @@ class _Queue:
         self.late: Ref | None = None  # the same, in an epoch that had ended
 
 
-def leave_unsent(store: Store, payload: bytes, urgent: bool) -> None:
+def leave_unsent(store: Store, payload: bytes, urgent: bool, former: bytes = b"") -> None:
     """The origin will sign this at its next start, once, and before anything new."""
     count = rows.read_note(store, "unsent", int, 0)
-    store.put(rows.UNSENT + count.to_bytes(8), pack((payload, urgent)))
+    store.put(rows.UNSENT + count.to_bytes(8), pack(_Unsent(payload, urgent, former)))
     rows.write_note(store, "unsent", count + 1)
 
 
@@ -69,8 +88,9 @@ class Origin:
             for key, data in context.store.scan(prefix):
                 self._add(queue, rows.read_ref(key), msgspec.msgpack.decode(data, type=_Unconfirmed))
         for key, data in context.store.scan(rows.UNSENT):
-            payload, urgent = msgspec.msgpack.decode(data, type=tuple[bytes, bool])
-            self._enqueue(_Waiting(0, payload, *self._stamp(None), 0, False, rows.UNSENT + key), urgent)
+            payload, urgent, former = msgspec.msgpack.decode(data, type=_Unsent)
+            line = _Waiting(0, payload, *self._stamp(None), 0, False, rows.UNSENT + key, former=former)
+            self._enqueue(line, urgent)
 
     @property
     def unconfirmed(self) -> int:
@@ -118,7 +138,7 @@ class Origin:
     def _enqueue(self, line: _Waiting, urgent: bool) -> None:
         queue = self._queues[urgent]
         queue.waiting.append(line)
-        queue.waiting_bytes += len(line.payload) + _LINE_BYTES
+        queue.waiting_bytes += line.size
         lane = self._context.own_lane(urgent)
         if len(queue.waiting) == 1:
             lane.stir()
@@ -234,7 +254,8 @@ class Origin:
         lines = []
         for each in taken:
             time = max(each.time, time + 1)
-            lines.append(Line(each.payload, time, time - each.clock, each.lifetime))
+            fields = each.payload, time, time - each.clock, each.lifetime
+            lines.append(FullLine(*fields, each.former) if each.former else Line(*fields))
         self._signed_ticket = max(self._signed_ticket, taken[-1].ticket)
         size = sum(len(each.payload) for each in taken)
         filling = 2 * (queue.lines + len(lines)) >= limits.window or (
@@ -294,7 +315,7 @@ class Origin:
             return []
         while queue.waiting and len(taken) < MAX_LINES:
             line = queue.waiting[0]
-            cost = len(line.payload) + _LINE_BYTES
+            cost = line.size
             alone = not taken and (not queue.weight or queue.weight + cost <= context.share)
             if (size + cost > room and not alone) or line.epoch != epoch:
                 break

@@ -12,7 +12,7 @@ import msgspec
 
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import Line, line_id, read_body, version
+from rbfoundry.controller.machine.batches import FullLine, line_id, read_body, version
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.log import Lines, Log
@@ -169,7 +169,7 @@ class Reader:
         self._done, self._blind = done, blind
         self.opened = 0  # it gives out nothing until its positions are on disk
         self._visits = visits  # it has nothing to do with the position that `handled` saves
-        self._lines: tuple[int, Lines, list[Line]] | None = None  # the entry that it is in the middle of
+        self._lines: tuple[int, Lines, list[FullLine]] | None = None  # the entry that it is in the middle of
         self._newest = (0, 0)
 
     @property
@@ -229,14 +229,15 @@ class Reader:
         count, self._done, self._log.missed = last - self._done, last, True
         return Missed(self.position, None, count)
 
-    def _event(self, number: int, entry: Lines, index: int, line: Line) -> Delivery | Replayed:
+    def _event(self, number: int, entry: Lines, index: int, line: FullLine) -> Delivery | Replayed:
         position, origin = self.position, self._readers.context.lanes[entry.lane].name
         id, stamp = line_id(entry.ref, index), (entry.ref.certificate, line.time)
         late, self._newest = stamp < self._newest, max(stamp, self._newest)
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(entry.ref.place, line.time, id)
-        if number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
+        is_repeat = line.former and self._log.has_imported(origin, line.former)
+        if is_repeat or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
 

@@ -20,6 +20,7 @@ HEAD = b"h"  # lane, ref: the header of a head that is not the lane's highest
 MARKS = b"m"  # lane, place of the first: the short hashes of a run of delivered slots
 MARK = b"k"  # lane, place, short hash: one that is kept apart from those
 FORGOTTEN = b"f"  # lane, first place of an epoch: how many of its slots have lost their short hashes
+REPORTED = b"d"  # lane, ref: a batch at such a slot that has been reported as missed
 INSTANCE = b"i"  # lane, slot
 TIPS = b"t"  # lane: what the member vouches for in this epoch
 NAMED = b"v"  # lane, ref in descending order: a batch of an earlier epoch that it vouches for
@@ -28,6 +29,7 @@ RUN = b"g"  # the last position that is reserved for it
 OWN = b"o"  # hash: the lane and ref of a batch of the member's own key
 UNCONFIRMED = b"u"  # lane, ref
 UNSENT = b"w"  # number: a payload that an upgrade has left for the origin
+FORMER = b"e"  # a hash's first bits: the short hashes of the broadcasts from before an upgrade
 
 _PLACE = struct.Struct(">IIQ")
 _LANE_PLACE = struct.Struct(">cIIIQ")

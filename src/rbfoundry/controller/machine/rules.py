@@ -71,10 +71,10 @@ class Rules:
         self.readers = Readers(context, chains, self.log, first_start)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
-        self.deliveries = Deliveries(context, chains, self.fetching, self.log)
+        self.losses = Losses(context, self.log)
+        self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
-        self.losses = Losses(context, self.log)
         self.handovers = Handovers(
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )

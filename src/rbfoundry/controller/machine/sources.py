@@ -52,6 +52,7 @@ class Search:
         self.is_patient: Callable[[], bool] = lambda: True  # whether a slow holder is better than none
         self.last_resort = False
         self.second_round = False
+        self.overran: set[Peer] = set()  # those that have used up the time that one body may take
         self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
 
 
@@ -235,7 +236,11 @@ class Sources:
         for search in waiting[waiting.index(mine[0]) :]:  # those behind it are waiting for their turn
             search.got += size
             search.until = max(search.until, min(search.until + size / context.limits.progress_bytes, most))
-            keeps_pace = search.until >= context.now + context.timing.stall
+            if most < context.now + context.timing.stall:
+                search.overran.add(link.peer)
+            keeps_pace = (
+                search.until >= context.now + context.timing.stall and link.peer not in search.overran
+            )
             if keeps_pace and search.got >= context.limits.progress_bytes * context.timing.stall:
                 search.second_round = False
         if not bodies or (batch.offset + len(batch.data) == batch.length and self._is_stored(lane, ref)):

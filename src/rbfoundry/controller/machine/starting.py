@@ -2,6 +2,7 @@
 
 It waits for its peers, and catches up in each lane before it signs or votes there. None of this waiting is
 needed for safety. It makes it rare that a member on an old folder signs or votes twice, which costs a round.
+It waits only for its own key's batches and for what an honest set has, so that liars cannot draw a start out.
 """
 
 import math
@@ -178,9 +179,15 @@ class Starting:
         """Whether it has caught up in every lane, and has delivered what it then held."""
         context = self._context
         return context.heard and all(
-            lane.caught_up and lane.tasks_done >= self._deliveries.get(lane, 0)
-            for lane in context.lanes.values()
+            lane.caught_up and not self._is_delivering(lane) for lane in context.lanes.values()
         )
+
+    def _is_delivering(self, lane: Lane) -> bool:
+        """A long gap that no honest set is past may be a liar's, who can then make it last at will."""
+        context = self._context
+        if lane.tasks_done >= self._deliveries.get(lane, 0):
+            return False
+        return not lane.has_had_gap(context.now - context.timing.overdue) or context.others_have_filled(lane)
 
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
@@ -198,11 +205,13 @@ class Starting:
                 ),
                 default=0,
             )
-            self._goals[lane] = (
-                epoch,
-                slots,
-                [ref for ref in named if self._handovers.may_follow(ref, named[ref])],
-            )
+            attested = [  # no liar can make up a batch of this member's own key
+                ref
+                for ref, each in named.items()
+                if epoch.quorums.is_honest(each.vouchers)
+                or (lane.own and self._handovers.may_follow(ref, each))
+            ]
+            self._goals[lane] = epoch, slots, attested
         _, slots, refs = self._goals[lane]
         if lane.own and any(want.job for want in self._wants.get(lane, {}).values()):
             return False  # its answers may be waiting behind those of other lanes

@@ -261,11 +261,13 @@ class Ping(_Message, frozen=True, tag=19):
 
 
 class Loss(_Message, frozen=True, tag=20):
-    """The sender has given this lane up, has met a fork in it, or has reported a closed batch there."""
+    """The sender has skipped in this lane, given it up, met a fork in it, or reported a closed batch."""
 
     lane: Small
     given_up: bool
     strays: Count  # the broadcasts that it has delivered or missed off its highest branch
+    doubted: bool = True  # it has reported a closed batch
+    skipped: Place = NOWHERE  # up to here, it cannot tell a fork from an ancestor
 
 
 Message = (

@@ -18,7 +18,7 @@ from rbfoundry.controller.disk import DATABASE, FORMAT, Disk, format_of
 from rbfoundry.controller.events import Missed
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.origin import leave_unsent
-from rbfoundry.controller.upgrade.history import Damaged, History, events_of, position_of
+from rbfoundry.controller.upgrade.history import TAG_BYTES, Damaged, History, events_of, position_of
 from rbfoundry.controller.upgrade.rows import read_rows
 from rbfoundry.controller.upgrade.tables import read_tables
 from rbfoundry.core.errors import InputError
@@ -109,7 +109,7 @@ def _check(history: History, folder: Path, member: str, group: str | None, resen
         raise InputError(
             f"{folder} is from rbfoundry 0.5.0 or earlier, and {len(history.unconfirmed):,} of its "
             "broadcasts are unconfirmed. Run the group with that release until they are confirmed, or send "
-            f"them again under new ids: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
+            f"them again: `rbfoundry enrol {member} --keys FILE --data {folder} --resend`"
         )
 
 
@@ -125,8 +125,8 @@ def _write(history: History, draft: Path) -> Converted:
                 disk.commit()
                 size = 0
         log.finish(position_of(history, history.handled))
-        for payload, urgent in history.unconfirmed:
-            leave_unsent(disk, payload, urgent)
+        for payload, urgent, tag in history.unconfirmed:
+            leave_unsent(disk, payload, urgent, tag[:TAG_BYTES])
         disk.commit()
         disk.sync()
     Disk(draft).close()  # A start moves all that the other files hold into the database.

@@ -50,7 +50,7 @@ class History(NamedTuple):
     handled: int  # the program has finished with the entries up to this one
     offsets: list[tuple[int, int]]  # after which entry the positions lie how far above the entries' numbers
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
-    unconfirmed: list[tuple[bytes, bool]]  # the member's own payloads, and whether each is urgent
+    unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
 
 
 def events_of(history: History) -> Iterator[Delivery | Replayed | Missed]:

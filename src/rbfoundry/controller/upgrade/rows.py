@@ -89,7 +89,7 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
         handled=rows.note("bookmark", [0])[0],
         offsets=[(entry, offset) for entry, offset in rows.note("offsets", [])],
         undelivered=+undelivered,
-        unconfirmed=[(decode(data)[1], key[0] == _URGENT) for key, data in rows.scan(_PENDING)],
+        unconfirmed=[(decode(data)[1], key[0] == _URGENT, key[1:]) for key, data in rows.scan(_PENDING)],
     )
 
 

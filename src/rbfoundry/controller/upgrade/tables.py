@@ -55,7 +55,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         handled=notes.get("bookmark", [0])[0],
         offsets=[],
         undelivered=Counter(origin for (origin,) in held),
-        unconfirmed=[(payload, False) for _, payload in sorted(map(tuple, outgoing))],
+        unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
     )
 
 
