@@ -66,10 +66,10 @@ def test_shards_count_the_same_states():
     assert (shared["verdict"], shared["rechecked"], shared["states"]) == ("verified", True, alone["states"])
 
 
-def test_a_terminal_gets_a_story_and_the_verdict_last():
+def test_a_terminal_gets_the_verdict_and_then_a_story():
     lines = run(WRONG, *GROUP).stdout.splitlines()
-    assert "How it goes wrong" in lines[0] and lines[-1].startswith("FAILED") and "totality" in lines[-1]
-    assert run(RIGHT, *GROUP).stdout.splitlines()[-1].startswith("VERIFIED")
+    assert "How it goes wrong" in lines[2] and lines[0].startswith("FAILED") and "totality" in lines[0]
+    assert run(RIGHT, *GROUP).stdout.startswith("VERIFIED")
 
 
 def test_a_likely_slip_is_pointed_out(tmp_path):

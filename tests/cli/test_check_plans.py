@@ -35,8 +35,8 @@ def test_a_plan_is_verified_by_both_checkers(plan):
     expected |= {"price": 78, "delay": 14, "most_sends": 3, "messages": 21, "steps": 5, "floodable": False}
     assert code == 0 and verdict.items() >= expected.items()
     assert verdict["model"] == {"n": 8, "faults": ["byzantine:1"]}
-    last = run("check", plan, *LIAR).stdout.splitlines()[-1]
-    assert last.startswith("VERIFIED") and "from a1 under byzantine:1: price 78, delay 14 ms" in last
+    verdict = run("check", plan, *LIAR).stdout.splitlines()[0]
+    assert verdict.startswith("VERIFIED") and "from a1 under byzantine:1: price 78, delay 14 ms" in verdict
 
 
 def test_shards_give_the_same_verdict_and_states():
@@ -50,9 +50,7 @@ def test_shards_give_the_same_verdict_and_states():
 def test_a_failure_is_told_by_name_and_replays(plan, tmp_path):
     told = run("check", plan, *MORE, "--ranks", RANKS)
     assert told.returncode == 10 and "The origin, node a2," in told.stdout
-    assert (
-        told.stdout.startswith("warning: outage:1@site covers") and "FAILED" in told.stdout.splitlines()[-1]
-    )
+    assert told.stdout.startswith("FAILED") and "\nwarning: outage:1@site covers" in told.stdout
     code, (verdict,) = verdicts(plan, *MORE, "--ranks", RANKS)
     assert code == 10 and "need crash:1@site" in verdict["warnings"][0]
     (trace := tmp_path / "trace.json").write_text(json.dumps(verdict, indent=1))

@@ -12,18 +12,18 @@ from rbfoundry import api
 from rbfoundry.cli.checking import (
     EXIT_CODES,
     LOCAL_SECONDS,
+    Checked,
     local_checker,
     on_cluster,
+    print_details,
     print_outcome,
-    print_story,
 )
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import Fitting, Plan, fit_plan, read_plans
-from rbfoundry.cli.terminal import bullets, print_json, printable, status_line
+from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import faults_to_json
-from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.words import counted
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import Misfit
@@ -47,8 +47,8 @@ def check_plans(
     plans = [
         (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in read_plans(path)
     ]
-    for warning in problem.warnings:
-        click.echo(f"warning: {warning}", err=as_json)
+    for warning in problem.warnings if as_json else ():
+        click.echo(f"warning: {warning}", err=True)
     with connected(cluster, None) if cluster is not None else nullcontext() as client:
         return _check_each(plans, problem, partial(_decide, client, options), as_json)
 
@@ -59,7 +59,7 @@ def _check_each(
     decide: Callable[[str, Fitting], PlanVerdict],
     as_json: bool,
 ) -> set[int]:
-    codes, is_reviewed = set(), False
+    codes, checked = set(), []
     for path, plan, fit in plans:
         ranks = plan.ranks or problem.ranks
         subject = f"{path} from {ranks[0]} under {problem.adversary.fault}"
@@ -84,12 +84,10 @@ def _check_each(
             fields |= {"floodable": floodable(fit.protocol, verdict.faults), "notes": notes}
             print_json(verdict.to_json() | charges._asdict() | fields)
             continue
-        print_story(fit.protocol, verdict, ranks)
-        if verdict.outcome == "verified" and verdict.rechecked and not is_reviewed:
-            is_reviewed = True  # It reads the same for every plan.
-            for title, sentences in review_plan(problem.adversary).items():
-                bullets(title, sentences)
         print_outcome(verdict, subject, _costs(result))
+        checked.append(Checked(f"{path} from {ranks[0]}", fit.protocol, verdict, ranks))
+    if not as_json:
+        print_details(checked, len(plans) - len(checked), problem.warnings)
     return codes
 
 

@@ -1,8 +1,9 @@
 """What `check` does alike for a protocol and for a plan: having it checked, and telling the result."""
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import click
 from msgspec.structs import replace
@@ -17,8 +18,9 @@ from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Reason, Verdict
+from rbfoundry.explain.claims import review
 from rbfoundry.explain.story import by_name, story
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.words import counted, summed_up
 from rbfoundry.shard.progress import in_words
 
 EXIT_CODES = {"verified": 0, "failed": 10, "inconclusive": 20}
@@ -70,14 +72,35 @@ def on_cluster(
     return verdict, check.verdict or {}
 
 
-def print_story(protocol: Protocol, verdict: Verdict, ranks: Sequence[str] = ()) -> None:
-    """Nothing, unless it failed."""
-    if verdict.trace and verdict.violation:
-        bullets(
-            "How it goes wrong",
-            story(protocol, verdict.faults, verdict.trace, verdict.violation, by_name(ranks)),
-        )
-        paragraph("Add --json for every step, which `rbfoundry replay` and `live --trace` can run.\n", "  ")
+class Checked(NamedTuple):
+    name: str
+    protocol: Protocol
+    verdict: Verdict
+    ranks: Sequence[str] = ()
+
+
+def print_details(checked: Sequence[Checked], misfits: int = 0, warnings: Sequence[str] = ()) -> None:
+    """What follows the verdicts: their sum, each failure's story, and what each pass means."""
+    outcomes = [*(one.verdict.outcome.value for one in checked), *["not fitting"] * misfits]
+    if outcomes[1:]:
+        click.secho(summed_up("check", outcomes), bold=True)
+    for warning in warnings:
+        click.echo(f"warning: {warning}")
+    stories: dict[tuple[str, ...], list[str]] = defaultdict(list)
+    reviews: dict[tuple[str, ...], list[str]] = defaultdict(list)
+    for name, protocol, verdict, ranks in checked:
+        if verdict.trace and verdict.violation:
+            told = story(protocol, verdict.faults, verdict.trace, verdict.violation, by_name(ranks))
+            stories["How it goes wrong", *told].append(name)
+        elif verdict.outcome == "verified" and verdict.rechecked:
+            for title, sentences in review(protocol, verdict.faults).items():
+                reviews[title, *sentences].append(name)
+    if stories or reviews:
+        click.echo()
+    for (title, *lines), names in (stories | reviews).items():
+        bullets(title if len(names) == len(outcomes) else printable(f"{title}: {', '.join(names)}"), lines)
+    if stories:
+        paragraph("Add --json for every step, which `rbfoundry replay` and `live --trace` can run.", "  ")
 
 
 def print_outcome(verdict: Verdict, subject: str, cost: str) -> None:

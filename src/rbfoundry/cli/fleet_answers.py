@@ -9,12 +9,11 @@ import click
 from msgspec.structs import asdict
 
 from rbfoundry.api import InstalledPlan, OfferedProtocol, Preference
-from rbfoundry.cli.inventories import tally
 from rbfoundry.cli.rollouts import print_notes
 from rbfoundry.cli.terminal import paragraph, printable, status_line, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.plan_report import Cell
 from rbfoundry.fleet.report import LINKS

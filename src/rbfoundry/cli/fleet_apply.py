@@ -10,7 +10,7 @@ from rbfoundry.cli import inventories, rollouts
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.options import FILE, file_option, folder_option, json_option
 from rbfoundry.cli.terminal import print_json, status_line
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.proposal import Refused, decide_again, load_proposal, results_for
 from rbfoundry.fleet.questions import mapping_path
@@ -73,7 +73,7 @@ def command(
             else:
                 earlier = f" An earlier apply had written {wanted - written:,}." * (wanted > written)
                 click.secho(f"APPLIED: wrote {counted(written, 'epoch')}.{earlier}", bold=True)
-                click.echo(f"Rollout: {inventories.tally(step.state for step in steps)}.")
+                click.echo(f"Rollout: {tally(step.state for step in steps)}.")
                 if any(step.state in ("new", "changed") for step in steps):
                     click.echo("Copy out the folder of each group that is new or changed.")
                 click.echo()

@@ -1,8 +1,7 @@
 """How the `fleet` commands read an inventory: the options, the questions, and the account of the reading."""
 
 import sys
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
@@ -14,7 +13,7 @@ from rbfoundry.cli.options import file_option
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.files import read_bytes
 from rbfoundry.core.errors import InputError
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet.claims import in_words
 from rbfoundry.fleet.inventory import Inventory, ReadOptions, read_inventory
 from rbfoundry.fleet.questions import Key, Question, load_answers, save_questions
@@ -189,7 +188,3 @@ def print_groups(inventory: Inventory, mapping: Path) -> None:
         shown |= {"Network": "network_file", "Most delay (ms)": "max_delay"}
     rows = ([*(getattr(group, field) for field in shown.values()), group.problem or ""] for group in groups)
     table((*shown, "Problem"), rows)
-
-
-def tally(words: Iterable[str]) -> str:
-    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common())

@@ -1,5 +1,6 @@
 """A protocol's roles and rules, and a fault model, as English."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import groupby
 
@@ -8,6 +9,15 @@ from rbfoundry.core.protocol import ORIGIN, Action, Protocol, Rule, Test, ranks
 from rbfoundry.language.roles import listeners
 
 _FEW_SENTENCES = 8  # up to which they keep the order of the file
+
+
+def tally(words: Iterable[str]) -> str:
+    return ", ".join(f"{count:,} {word}" for word, count in Counter(words).most_common())
+
+
+def summed_up(noun: str, states: Sequence[str]) -> str:
+    """Such as "3 requests: 2 found, 1 queued."."""
+    return f"{counted(len(states), noun)}: {tally(states)}." if states else f"There is no {noun}."
 
 
 def counted(number: int, noun: str, plural: str | None = None) -> str:

@@ -7,12 +7,13 @@ import click
 from rbfoundry.api import Atlas, Cell, Design
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import paragraph, print_json, table
+from rbfoundry.cli.terminal import heading, paragraph, print_json, table
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.explain.answers import ATLAS
 from rbfoundry.explain.plans import front_in_words
+from rbfoundry.explain.words import summed_up
 
 PLOT_WIDTH = 24
 
@@ -34,6 +35,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
     if as_json:
         print_json(Atlas(cells, None, networks))
         return
+    heading(summed_up("problem", [*(cell.state for cell in cells), *["on a network"] * len(networks)]))
     dearest = max((_cheapest(cell) for cell in cells), default=0)
     table(
         ("Faults", "n", "Front", "Bound", "Gap", "CPU s", "Requests", "State", "Messages"),

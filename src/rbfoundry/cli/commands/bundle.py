@@ -9,7 +9,7 @@ import msgspec
 from rbfoundry.cli.files import MAX_SAVED
 from rbfoundry.cli.options import file_option, network_option, problem_of, size_option
 from rbfoundry.cli.proofs import Unproven, plans_in, prove_bundle, prove_plans
-from rbfoundry.cli.terminal import printable
+from rbfoundry.cli.terminal import printable, status_line
 from rbfoundry.controller.bundle import Bundle, save_bundle
 from rbfoundry.controller.signing_keys import public_path, signing_key
 from rbfoundry.core.errors import InputError
@@ -71,18 +71,20 @@ def command(
     if out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
     try:
-        bundle = _prove(file, n, network, faults, seconds)
+        with status_line() as show:
+            show(f"proving {file} with both checkers")
+            bundle = _prove(file, n, network, faults, seconds)
     except Unproven as error:
         click.echo(printable(f"error: {error}"), err=True)
         sys.exit(FAILED if error.outcome == "failed" else INCONCLUSIVE)
     is_new = not key_file.exists()
     save_bundle(out, bundle, signing_key(key_file))
+    click.secho(printable(f"VERIFIED: signed {out}."), bold=True)
     if is_new:
         click.echo(printable(f"Made the signing key {key_file}. Groups need {public_path(key_file)}."))
     subjects = [f"from {plan.ranks[0]}" for plan in bundle.origins] or [f"for n={n}"] * len(bundle.proofs)
     for subject, proof in zip(subjects, bundle.proofs, strict=True):
         click.echo(f"Verified {subject} with {proof.fault}: {proof.messages} messages, key {proof.key[:12]}.")
-    click.echo(printable(f"Signed {out}."))
 
 
 def _prove(file: Path, n: int | None, network: Path | None, faults: tuple[str, ...], seconds: int) -> Bundle:

@@ -15,11 +15,12 @@ from rbfoundry.cli.checking import (
     EXIT_CODES,
     LOCAL_MIB,
     LOCAL_SECONDS,
+    Checked,
     Show,
     local_checker,
     on_cluster,
+    print_details,
     print_outcome,
-    print_story,
 )
 from rbfoundry.cli.connect import connected
 from rbfoundry.cli.files import read_protocol
@@ -33,14 +34,14 @@ from rbfoundry.cli.options import (
     size_option,
     time_option,
 )
-from rbfoundry.cli.terminal import bullets, printable, status_line
+from rbfoundry.cli.terminal import printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Verdict
-from rbfoundry.explain import claims, facts
+from rbfoundry.explain import facts
 from rbfoundry.explain.words import counted, faults_in_words
 from rbfoundry.language.lint import slips
 from rbfoundry.proof.prove import confirm
@@ -104,7 +105,7 @@ def command(
         _exit(check_plans(files, problem, options, cluster, has_ranks=ranks is not None, as_json=as_json))
     (model,) = problem.thresholds
     sources = [read_protocol(path, model) for path in files]
-    codes = set()
+    codes, checked = set(), []
     with ExitStack() as stack:
         decide = _decide_here
         if cluster is not None:
@@ -118,8 +119,10 @@ def command(
             if as_json:
                 click.echo(json.dumps(verdict.to_json() | {"file": str(path), "notes": notes}))
             else:
-                _print_verdict(path, protocol, verdict)
+                _print_verdict(path, verdict)
+                checked.append(Checked(str(path), protocol, verdict))
             codes.add(EXIT_CODES[verdict.outcome])
+    print_details(checked)
     _exit(codes)
 
 
@@ -143,13 +146,9 @@ def _decide_on_cluster(
     return on_cluster(client, question, protocol, model, options, show)[0]
 
 
-def _print_verdict(path: Path, protocol: Protocol, verdict: Verdict) -> None:
+def _print_verdict(path: Path, verdict: Verdict) -> None:
     model = verdict.model
     cost = f"{counted(verdict.messages, 'message')}, {counted(verdict.steps or 0, 'step')}"
     if remark := facts.idle_uniform(model):
         click.echo(f"note: {remark}", err=True)
-    print_story(protocol, verdict)
-    if verdict.outcome == "verified" and verdict.rechecked:
-        for title, sentences in claims.review(protocol, model).items():
-            bullets(title, sentences)
     print_outcome(verdict, f"{path} at n={model.n} with {faults_in_words(model)}", cost)

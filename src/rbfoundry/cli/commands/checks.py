@@ -6,9 +6,10 @@ import click
 
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.cli.terminal import heading, print_json, table
 from rbfoundry.client import Client
 from rbfoundry.explain.answers import moment
+from rbfoundry.explain.words import summed_up
 
 
 @click.command()
@@ -25,6 +26,7 @@ def command(client: Client, as_json: bool, **filters: Any) -> None:
     if as_json:
         print_json(found)
         return
+    heading(summed_up("check", [one.outcome or one.state for one in found]))
     rows = []
     for check in found:
         submitted = None if check.submitted is None else moment(check.submitted)
@@ -33,4 +35,7 @@ def command(client: Client, as_json: bool, **filters: Any) -> None:
         rows.append(
             (check.id, submitted, check.engineer, check.name, question, state, check.key and check.key[:12])
         )
-    table(("Id", "Submitted", "Engineer", "Protocol", "Question", "State", "Key"), rows)
+    if rows:
+        table(("Id", "Submitted", "Engineer", "Protocol", "Question", "State", "Key"), rows)
+    if len(found) == filters["limit"]:
+        click.echo(f"\nFor any older ones, add --before {found[-1].id}")

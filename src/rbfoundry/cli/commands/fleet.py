@@ -19,7 +19,7 @@ from rbfoundry.cli.options import FILE, file_option, folder_option, json_option,
 from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
-from rbfoundry.explain.words import counted
+from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
@@ -194,7 +194,7 @@ def _check_options(context: click.Context) -> None:
 
 
 def _print_proposal(decision: Decision, saved: str | None, arguments: list[str]) -> None:
-    count, states = len(decision.epochs), inventories.tally(step.state for step in decision.steps)
+    count, states = len(decision.epochs), tally(step.state for step in decision.steps)
     click.secho(f"DRY RUN: {counted(count, 'group')} would get a new epoch. Nothing was signed.", bold=True)
     click.echo(f"Rollout: {states}.")
     if saved:

@@ -32,7 +32,7 @@ from rbfoundry.cli.options import (
     size_option,
     time_option,
 )
-from rbfoundry.cli.terminal import print_json, printable
+from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -130,12 +130,14 @@ def command(
             for remote in remotes:
                 remote.close()
 
-    result = uvloop.run(run())
+    with status_line() as show:
+        show(f"running {problem.n} nodes under faults; their logs are in {folder}")
+        result = uvloop.run(run())
     if as_json:
         print_json(result.to_json() | ({"warnings": problem.warnings} if network else {}))
     else:
         warnings = (f"warning: {warning}" for warning in problem.warnings)
-        for line in (*warnings, *result.summary().splitlines(), f"logs and report: {folder}"):
+        for line in (*result.summary().splitlines(), *warnings, f"logs and report: {folder}"):
             click.echo(printable(line))
     sys.exit(EXIT_CODES[result.outcome])
 

@@ -75,14 +75,14 @@ def command(
         found |= {"ranks": ranks} if ranks else {}
         print_json({"verdict": "failed", **found, "source": source, "story": told})
     else:
+        click.echo(
+            f"REPLAYED: all {len(broken.trace.steps)} steps are allowed, "
+            f"and the run violates {broken.violation}.\n"
+        )
         listing(source)
         if every_step:
             bullets("Steps", (step_in_words(step, who) for step in broken.trace.steps))
         bullets("How it breaks", told)
-        click.echo(
-            f"REPLAYED: all {len(broken.trace.steps)} steps are allowed, "
-            f"and the run violates {broken.violation}."
-        )
     sys.exit(VIOLATED)
 
 

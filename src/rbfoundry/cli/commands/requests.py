@@ -7,9 +7,10 @@ import click
 from rbfoundry.api import Ending
 from rbfoundry.cli.connect import consulting
 from rbfoundry.cli.options import json_option
-from rbfoundry.cli.terminal import print_json, table
+from rbfoundry.cli.terminal import heading, print_json, table
 from rbfoundry.client import Client
 from rbfoundry.explain.answers import moment, question_in_words, state_in_words
+from rbfoundry.explain.words import summed_up
 
 
 @click.command()
@@ -32,8 +33,12 @@ def command(client: Client, as_json: bool, **filters: Any) -> None:
     if as_json:
         print_json(found)
         return
+    heading(summed_up("request", [state_in_words(one).partition(":")[0] for one in found]))
     rows = []
     for request in found:
         words = question_in_words(request.question), state_in_words(request), request.question.label
         rows.append((request.id, moment(request.submitted), request.engineer, *words))
-    table(("Id", "Submitted", "Engineer", "Question", "State", "Label"), rows)
+    if rows:
+        table(("Id", "Submitted", "Engineer", "Question", "State", "Label"), rows)
+    if len(found) == filters["limit"]:
+        click.echo(f"\nFor any older ones, add --before {found[-1].id}")
