@@ -30,10 +30,35 @@ def reference(models: list[Model]) -> int | None:
     return min(costs, default=None)
 
 
+def time_proposals(command: str, folder: Path) -> None:
+    """Each command starts and stops its own cluster, on the warm ledger."""
+
+    def timed(what: str, *arguments: object, runs: int = 3) -> None:
+        seconds = []
+        for _ in range(runs):
+            started = time.monotonic()
+            subprocess.run([command, "fleet", *arguments], cwd=folder, stdout=subprocess.DEVNULL, check=True)
+            seconds.append(f"{time.monotonic() - started:.1f}")
+        click.echo(f"{what}: {', '.join(seconds)} s")
+
+    ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--rollout", "proposed")
+    for what, orders in (
+        ("all groups new", ()),
+        ("no change", ()),
+        ("the first step of renewing all keys", ("--renew-keys", "all")),
+        *((f"step {step}", ("--continue-keys",)) for step in (2, 3, 4)),
+    ):
+        timed(f"dry run, {what}", *rollout, *ledger, "--offline", "--dry-run", "--save", "change", *orders)
+        timed("its apply", "apply", "change", *ledger, "--offline", runs=1)
+    timed("the dossier", "dossier", *rollout, *ledger)
+    timed("its check", "check-dossier", "dossier.html", "--key", "proposed/foundry.key.pub", "--prove")
+
+
 @click.command()
 @click.option("--command", default=str(Path(sys.executable).with_name("rbfoundry")), help="What to time.")
 @click.option("--groups", default=0, help="Then roll out, and start this many groups from their folders.")
-def main(command: str, groups: int) -> None:
+@click.option("--proposals", is_flag=True, help="Then time dry runs, applies and the dossier.")
+def main(command: str, groups: int, proposals: bool) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder, started = Path(name), time.monotonic()
         places = ["--data", folder / "ledger", "--out", folder / "report"]
@@ -51,6 +76,8 @@ def main(command: str, groups: int) -> None:
         for (fault, n, messages), ratio in sorted(ratios.items()):
             if ratio != 1:
                 click.echo(f"{fault}, n={n}: {messages} ({ratio - 1:+.1%})")
+        if proposals:
+            time_proposals(command, folder)
         if groups:
             changes = fleet(EXAMPLE, folder, "--time", "0")[:groups]
             deliveries = sum(exchange(change["folder"], folder / "states") for change in changes)
