@@ -41,6 +41,10 @@ class Vote(NamedTuple):
     voters: int
     forgeries: tuple[Forgery, ...]  # those in which the origin does not lie come first
 
+    @property
+    def is_complete(self) -> bool:
+        return len(self.forgeries) <= _MOST_FORGERIES
+
 
 class Voting:
     def __init__(self, layout: Layout, random: Random) -> None:
@@ -56,6 +60,25 @@ class Voting:
     def can_vote(self, voters: int) -> bool:
         """Whether any two sets of them that a correct origin can count on share a node that does not lie."""
         return not has(self._too_few, voters)
+
+    def smallest_committees(self) -> list[int]:
+        """The sets without the origin that can vote, and of which no node can be spared.
+
+        If the group allows, their correct nodes also outnumber a faulty origin's fellows and any set of liars.
+        """
+        n, everyone = self._layout.n, (1 << self._layout.n) - 1
+        hostile = family_of((one.faulty for one in self._layout.placements if one.faulty & ORIGIN), n)
+        unsure = subsets(unions(unions(self._silent, hostile, n), family_of(self._honest, n), n), n)
+        able = self._within(everyone - ORIGIN) & ~self._too_few
+        return [everyone - rest for rest in largest(sets_of(complements(able & ~unsure or able, n)), n)]
+
+    def fewest(self, order: Sequence[int]) -> list[int]:
+        """Voters of whom none can be spared, and as early in the order as can be."""
+        voters = next(filter(self.can_vote, accumulate((1 << node for node in order), or_)))
+        for node in reversed(order):
+            if self.can_vote(fewer := voters & ~(1 << node)):
+                voters = fewer
+        return [node for node in order if voters >> node & 1]
 
     def by_distance(self) -> list[int]:
         """The origin first, and then each node near those before it, and not far from the rest."""
@@ -88,13 +111,13 @@ class Voting:
         units, if the faults allow that.
         """
         order = [*first, *(node for node in self.by_distance() if node not in (*first, *last)), *last]
-        voters = next(filter(self.can_vote, accumulate((1 << node for node in order), or_)))
-        for node in reversed(order):
-            if self.can_vote(fewer := voters & ~(1 << node)):
-                voters = fewer
-        singles = [1 << node for node in order if voters >> node & 1]
-        units = list(dict.fromkeys(self._fellows[node] & voters for node in order if voters >> node & 1))
         by_units = self._random.random() < _UNITS_SHARE if by_units is None else by_units
+        return (yield from self.among(self.fewest(order), by_units=by_units))
+
+    def among(self, order: Sequence[int], *, by_units: bool) -> Generator[None, None, Vote]:
+        """The vote of just these nodes, of which the first break ties."""
+        voters, singles = mask(order), [1 << node for node in order]
+        units = list(dict.fromkeys(self._fellows[node] & voters for node in order))
         by_units = (
             by_units
             and sum(units) == voters

@@ -1,0 +1,20 @@
+"""Describes the committee annealer's native module to cffi."""
+
+import platform
+from pathlib import Path
+
+from cffi import FFI
+
+HERE = Path(__file__).resolve().parent
+SHARED = [HERE.parents[1] / "native" / "slots.h", HERE.parents[2] / "nodes" / "native" / "dice.h"]
+POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
+
+ffibuilder = FFI()
+ffibuilder.cdef((HERE / "committee.h").read_text())
+ffibuilder.set_source(
+    "rbfoundry.search.plans.committees._native",
+    '#include "committee.c"',
+    include_dirs=[str(HERE), *(str(path.parent) for path in SHARED)],
+    depends=[str(path) for path in [*sorted(HERE.glob("*.[ch]")), *SHARED]],
+    extra_compile_args=["-O3", "-Wno-psabi", *POPCOUNT],
+)

@@ -1,0 +1,86 @@
+/* Sets of signals, and vectors of runs. Node i owns slots 4i to 4i+3, and slot 0 is the origin's broadcast. */
+
+typedef uint64_t Slots;
+
+enum { BROADCAST = 1 };
+static const Slots FIRST_SLOTS = 0x1111111111111111;
+
+#define EACH(member, set)                                                                                    \
+    for (uint64_t rest_ = (set), member; rest_ && (member = __builtin_ctzll(rest_), 1); rest_ &= rest_ - 1)
+
+static inline int size_of(uint64_t set) {
+    return __builtin_popcountll(set);
+}
+static inline Slots one(int slot) {
+    return (Slots)1 << slot;
+}
+static inline Slots own(int node) {
+    return (Slots)15 << KINDS * node;
+}
+static inline Slots of_kind(int kind) {
+    return FIRST_SLOTS << kind;
+}
+static inline Slots slots_of(uint64_t nodes) {
+    nodes = (nodes | nodes << 24) & 0x000000ff000000ff;
+    nodes = (nodes | nodes << 12) & 0x000f000f000f000f;
+    nodes = (nodes | nodes << 6) & 0x0303030303030303;
+    return ((nodes | nodes << 3) & FIRST_SLOTS) * 15;
+}
+
+/* The bits of `set` that `mask` picks out, packed together. */
+static inline uint64_t packed(uint64_t set, uint64_t mask) {
+    uint64_t bits = 0, place = 0;
+#ifdef __x86_64__
+    if (__builtin_expect(__builtin_cpu_supports("bmi2") != 0, 1)) {
+        __asm__ volatile("pext %2, %1, %0" : "=r"(bits) : "r"(set), "r"(mask));
+        return bits;
+    }
+#endif
+    EACH (bit, mask)
+        bits |= (set >> bit & 1) << place++;
+    return bits;
+}
+
+static inline unsigned owners(Slots slots) {
+    slots |= slots >> 2;
+    return packed(slots | slots >> 1, FIRST_SLOTS);
+}
+
+#if defined(__x86_64__) && defined(__GLIBC__) && __GNUC__ >= 12
+#define WIDE __attribute__((flatten, target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#else
+#define WIDE __attribute__((flatten))
+#endif
+
+enum { WORDS = 8, LANES = 64 * WORDS, CLOCKS = 32 };
+
+typedef uint64_t Lanes __attribute__((vector_size(8 * WORDS), aligned(8 * WORDS)));
+
+static inline bool any_lane(const Lanes *lanes) {
+    uint64_t any = 0;
+    for (int word = 0; word < WORDS; word++)
+        any |= (*lanes)[word];
+    return any;
+}
+
+static inline bool has_lane(const Lanes *lanes, int lane) {
+    return (*lanes)[lane / 64] >> lane % 64 & 1;
+}
+
+static inline void set_lane(Lanes *lanes, int lane, bool value) {
+    uint64_t *word = (uint64_t *)lanes + lane / 64;
+    *word = (*word & ~one(lane % 64)) | (uint64_t)value << lane % 64;
+}
+
+#define EACH_TIME(lane) for (int lane = 0; lane < CLOCKS; lane++)
+
+typedef struct {
+    _Alignas(2 * CLOCKS) int16_t at[CLOCKS];
+} Times;
+
+static inline int16_t sooner(int16_t a, int16_t b) {
+    return a < b ? a : b;
+}
+static inline int16_t later(int16_t a, int16_t b) {
+    return a > b ? a : b;
+}
