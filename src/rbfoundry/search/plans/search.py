@@ -6,6 +6,8 @@ from collections.abc import Generator, Iterator
 from functools import partial
 from random import Random
 
+from rbfoundry.core.families import cheapest
+from rbfoundry.language.obstacles import obstacles
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
@@ -13,6 +15,7 @@ from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.nodes.walk import Proved
 from rbfoundry.search.plans.annealing import Annealing
 from rbfoundry.search.plans.building import Builder, Built
+from rbfoundry.search.plans.committees.search import Committees
 from rbfoundry.search.plans.line import PlanLine
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.steering import Steering
@@ -20,6 +23,7 @@ from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
 _STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
+_DENSE_WRITERS = 6  # the faults are dense if each node needs as many
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -41,6 +45,10 @@ class PlanSearch:
         self._slices: Counter[str] = Counter()
         self._annealing = Annealing(layout, limits.max_sends or 0, voting, steering, random)
         self._annealer_steps = self._annealing.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
+        self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
+        self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
+        self._committee_due = 0.0
+        self._is_dense = _fewest_writers(layout) >= _DENSE_WRITERS
         self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
         self._idle = 0  # the annealer's slices since it, or another worker, last gained
@@ -53,7 +61,11 @@ class PlanSearch:
         self._add_start(net, charges)
 
     def step(self) -> None:
-        """One slice of the annealer, of one walk, or of building a start."""
+        """One slice of either annealer, of one walk, or of building a start."""
+        self._committee_due += self._committee_share()
+        if self._committee_due >= 1 and next(self._committee_steps, True) is None:
+            self._committee_due -= 1
+            return
         share, is_opening = (
             self._annealed_share(),
             self._tactics.anneals_first and not self._annealing.has_run,
@@ -73,6 +85,20 @@ class PlanSearch:
     @property
     def _has_plan(self) -> bool:
         return self._referee.cheapest(self._limits)[0] < math.inf
+
+    def _committee_share(self) -> float:
+        """Under dense faults they are the quickest way to a first plan, and usually to the best."""
+        tactics, own = self._tactics, self._committees.cheapest
+        if not self._layout.covering.liars:
+            return 0
+        if self._is_dense and self._committees.is_in_first_run:
+            return 1
+        share = tactics.dense_share if self._is_dense else tactics.sparse_share
+        share /= 1 + (self._committees.idle / tactics.committee_patience) ** 2
+        if own < math.inf:
+            behind = max(own / self._referee.cheapest(self._limits)[0] - 1, 0)
+            share *= math.exp(-behind / tactics.committee_tolerance)
+        return max(share, tactics.least_committee_share)
 
     def _annealed_share(self) -> float:
         """The walks are the surer way to a first plan, and the better one where wirings must be dense."""
@@ -165,3 +191,8 @@ class PlanSearch:
     def _drop(self, line: PlanLine) -> None:
         line.dropped = True
         self._lines = [other for other in self._lines if other is not line]
+
+
+def _fewest_writers(layout: Layout) -> float:
+    """That Theorem N3 allows the last node, whatever its links."""
+    return cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]

@@ -116,11 +116,42 @@ class Cooling(Struct, frozen=True):
     doubt: float = 1.06  # a wiring that was not proved counts as this many times its price
 
 
+class CommitteeTactics(Struct, frozen=True):
+    """Heats and weights are in the units of `Cooling`."""
+
+    # Its runs grow longer. Each is for a new committee, for one like the best, or for a good one again.
+    first_slices: float = 25
+    lengthening: float = 1.06
+    most_slices: float = 300
+    fresh_share: float = 0.3
+    alike_share: float = 0.45  # of the others
+    repeat: float = 2.5  # times as long
+    tolerance: float = 0.05  # a committee that is dearer than the best by this share gets 1/e as many runs
+    relaying_share: float = 0.6  # of the repeats, with relayed votes
+    most_late: float = 1.2  # times the limit on delay, for a start
+
+    first_heat: float = 1.2
+    last_heat: float = 0.1
+    quench_heat: float = 0.01
+    toll: float = 0.6  # times the heat, for each message
+    late_weight: float = 0.5  # at first, and it grows in each round that ends over a limit
+    late_growth: float = 1.15
+    patience: float = 6  # such rounds, after which it goes back to its best plan
+
+
 class PlanTactics(Struct, frozen=True):
     """Lengths of time are in edits tried. A *unit* is the price that a walk counts as one message."""
 
     walk: Tactics = _WALK
     cooling: Cooling = Cooling()
+    committee: CommitteeTactics = CommitteeTactics()
+
+    # The committees' share of all the time while their plan is the best, under dense faults and under others.
+    dense_share: float = 0.85
+    sparse_share: float = 0.15
+    committee_tolerance: float = 0.15  # it is 1/e of that once their plan is dearer by this share
+    committee_patience: float = 400  # the slices without a gain that halve it
+    least_committee_share: float = 0.02
 
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
     anneals_first: bool = False  # one run comes before any start is built

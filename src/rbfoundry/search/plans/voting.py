@@ -27,7 +27,7 @@ from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans._native import lib
 
 _UNITS_SHARE = 0.9
-_MOST_FORGERIES = 64 * lib.FORGERY_WORDS
+_MOST_FORGERIES: int = 64 * lib.FORGERY_WORDS
 
 
 class Forgery(NamedTuple):
@@ -64,7 +64,7 @@ class Voting:
     def smallest_committees(self) -> list[int]:
         """The sets without the origin that can vote, and of which no node can be spared.
 
-        If the group allows, their correct nodes also outnumber a faulty origin's fellows and any set of liars.
+        If the group allows, their correct nodes also outnumber a faulty origin's fellows and any liars.
         """
         n, everyone = self._layout.n, (1 << self._layout.n) - 1
         hostile = family_of((one.faulty for one in self._layout.placements if one.faulty & ORIGIN), n)

@@ -2,8 +2,6 @@
 
 from collections.abc import Generator, Iterator
 from random import Random
-from statistics import geometric_mean
-from typing import Any
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.tariff import Charges
@@ -13,16 +11,21 @@ from rbfoundry.search.plans.committees import cases
 from rbfoundry.search.plans.committees._native import ffi, lib
 from rbfoundry.search.plans.committees.cases import Committee
 from rbfoundry.search.plans.committees.choosing import KINDS, Wiring
+from rbfoundry.search.plans.links import network_fields, usual_price
+from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Vote
 
 _SLICE = 250_000  # of work, which takes about five milliseconds
 _NO_PRICE = 1 << 30
-import os
-P=dict(h0=1.2,h1=0.1,toll=.6,late=0.5,up=1.15,down=0.95,cap=20,pat=10)|eval("dict(%s)"%os.environ.get("P",""))
+_ROUNDS = 3  # in a slice, if there is a limit on delay
+_QUENCH = 0.05  # of a run
+_MOST_WEIGHT = 20  # units
 
 
 class CommitteeAnnealer:
-    def __init__(self, layout: Layout, most_sends: int, committee: Committee, vote: Vote, random: Random) -> None:
+    def __init__(
+        self, layout: Layout, most_sends: int, committee: Committee, vote: Vote, random: Random
+    ) -> None:
         self._layout, self.committee = layout, committee
         placements = Random(0).sample(layout.placements, len(layout.placements))
         self._tables = [
@@ -33,7 +36,9 @@ class CommitteeAnnealer:
         ]
         addresses = [ffi.cast("void *", table.ctypes.data) for table in self._tables]
         self._committee = ffi.new("Committee *", (*committee, [*map(len, self._tables)], addresses))
-        self._network, self._arrays = _network(layout, most_sends)
+        units = _wide_units(layout)
+        self._fields = network_fields(ffi, layout, most_sends) | {"units": len(units), "unit": units}
+        self._network = ffi.new("Network *", self._fields)
         self._progress = ffi.new("Progress *", {"best_price": _NO_PRICE})
         native = lib.annealer_new(self._network, self._committee, self._progress, random.getrandbits(64))
         if native == ffi.NULL:
@@ -62,23 +67,21 @@ class CommitteeAnnealer:
         """False if no counts make it right."""
         return bool(lib.annealer_start(self._native, ffi.new("Wiring *", wiring)))
 
-    def run(self, slices: int) -> Iterator[None]:
-        """Cools the wiring, and yields after each slice."""
-        layout = self._layout
-        unit = geometric_mean(
-            [p for node in range(layout.n) for row in [sorted(layout.prices[node][o] for o in ranks(layout.linked[node] & ~layout.near[node] or layout.linked[node] ^ 1 << node))] for p in row[: len(row) // 2 + 1]]
-        )
-        late, over = P["late"], 0
-        lib.annealer_run(self._native, (1, 0, 1), 0)
+    def run(self, slices: int, tactics: CommitteeTactics) -> Iterator[None]:
+        """Cools the wiring, and yields after each slice. It may take half as many again to keep a limit."""
+        unit, rounds = usual_price(self._layout), _ROUNDS if self._layout.limit else 1
+        weight, rounds_over = tactics.late_weight, 0
         for left in range(slices, -slices // 2, -1):
-            if left < 0 and not self._progress.excess:
+            if left < 0 and not rounds_over:
                 return
-            heat = unit * P["h1"] * ((P["h0"] / P["h1"]) ** (left / slices) if left > slices // 20 else 0.1)
-            for _ in range(rounds := 3 if layout.limit else 1):
-                lib.annealer_run(self._native, (heat, P["toll"] * heat, late * unit), _SLICE // rounds)
-                late = min(max(late * (P["up"] if self._progress.excess else P["down"]), P["late"]), P["cap"])
-                over = over + 1 if self._progress.excess else 0
-                if over > P["pat"] and self.charges:
+            heat = tactics.last_heat * (tactics.first_heat / tactics.last_heat) ** (left / slices)
+            heat = unit * (heat if left > _QUENCH * slices else tactics.quench_heat)
+            for _ in range(rounds):
+                lib.annealer_run(self._native, (heat, tactics.toll * heat, weight * unit), _SLICE // rounds)
+                rounds_over = rounds_over + 1 if self._progress.excess else 0
+                weight *= tactics.late_growth ** (1 if rounds_over else -1 / _ROUNDS)
+                weight = min(max(weight, tactics.late_weight), _MOST_WEIGHT)
+                if rounds_over > tactics.patience and self.charges:
                     lib.annealer_resume(self._native)
             yield
 
@@ -117,25 +120,8 @@ class CommitteeAnnealer:
         return Net(self._layout.n, gates).pruned()
 
 
-def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
-    """The native network, and the arrays that it points to."""
+def _wide_units(layout: Layout) -> list[int]:
+    """No node, and then the largest sets that fail together."""
     units = {unit for model in layout.adversary.models for term in model.terms for unit in term.units}
-    wide = [0, *sorted((unit for unit in units if unit.bit_count() > 1), key=int.bit_count, reverse=True)][: lib.UNITS]
-    arrays = {
-        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
-        "silent_sets": ffi.new("uint16_t[]", layout.silent_sets),
-    }
-    fields = {
-        "n": layout.n,
-        "limit": layout.limit or 0,
-        "most_sends": min(most_sends, layout.n * KINDS),
-        "sure_of_itself": layout.sure_of_itself,
-        "price": layout.prices,
-        "delay": layout.ticks,
-        "linked": layout.linked,
-        "near": layout.near,
-        "units": len(wide),
-        "unit": wide,
-        "silent_set_count": len(layout.silent_sets),
-    }
-    return ffi.new("Network *", fields | arrays), arrays
+    wide = sorted((unit for unit in sorted(units) if unit.bit_count() > 1), key=int.bit_count, reverse=True)
+    return [0, *wide][: lib.UNITS]

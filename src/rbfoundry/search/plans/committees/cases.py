@@ -100,7 +100,7 @@ def _roles(placements: Sequence[Placement]) -> list[list[int]]:
 
 
 def _signals(lying: Words, correct: Words, counted: Words) -> tuple[Words, Words, Words]:
-    """By node and kind, as they are for the slots that forward, and for deliveries that have not been made."""
+    """By node and kind, as they are for the slots that forward, and for deliveries not yet made."""
     most, least = (np.repeat(one[:, None], lib.KINDS, axis=1) for one in (lying, correct))
     least[:, lib.FINAL] = 0
     return most, least, counted

@@ -36,7 +36,7 @@ class Chooser:
         self._guesses = self._guess().round()
 
     def members(self, like: int = 0) -> int | None:
-        """Cheap ones, which differ from `like` in a node or two if that is given. None if there are no more."""
+        """Cheap ones, which differ from `like` in a node or two if that is given. None if all are used."""
         places = np.flatnonzero(np.bitwise_count(self._sets ^ like) <= (2 if like else self._layout.n))
         guesses, first = np.unique(self._guesses[places], return_index=True)
         if not len(guesses):
@@ -91,7 +91,9 @@ def _bridge(wiring: Wiring, layout: Layout, committee: Committee, random: Random
     """A member that lacks links to others gets a proxy of its own, which gives the liars no further voice."""
     linked, members = layout.linked, committee.members
     spare = (1 << layout.n) - 1 & ~members & ~ORIGIN
-    for member in sorted(ranks(members), key=lambda one: random.random() - (members & ~linked[one]).bit_count()):
+    for member in sorted(
+        ranks(members), key=lambda one: random.random() - (members & ~linked[one]).bit_count()
+    ):
         cut_off = members & ~linked[member]
         offers = [
             (-reached.bit_count(), sum(layout.prices[node][j] for j in ranks(reached | 1 << member)), node)

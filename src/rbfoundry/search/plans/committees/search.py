@@ -9,18 +9,14 @@ from rbfoundry.core.protocol import ORIGIN, mask
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
-from rbfoundry.search.plans.committees.annealer import P,CommitteeAnnealer
+from rbfoundry.search.plans.committees.annealer import CommitteeAnnealer
 from rbfoundry.search.plans.committees.cases import Committee, count_undecided
 from rbfoundry.search.plans.committees.choosing import Chooser, Wiring, dense_wirings
+from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Vote, Voting
 
 _MOST_CASES, _MOST_RELAYED_CASES = 2_000_000, 500_000  # at 27 bytes each
 _CASES_A_RUN = 200_000  # that double the length of a run
-_FIRST_SLICES, _LENGTHENING, _MOST_SLICES = 25, 1.06, 300
-_AGAIN = 2.5  # times as long as a first run
-_FRESH_SHARE, _ALIKE_SHARE = 0.3, 0.3  # of the runs
-_TOLERANCE = 0.05  # a committee that is dearer than the best by this share gets 1/e as many runs
-_MOST_LATE = 1.2  # times the limit on delay, for a start
 _KEPT = 8
 
 
@@ -37,42 +33,58 @@ _Start = tuple[_Tried, CommitteeAnnealer] | None
 
 
 class Committees:
-    def __init__(self, layout: Layout, most_sends: int, voting: Voting, random: Random) -> None:
-        self._layout, self._most_sends, self._voting, self._random = layout, most_sends, voting, random
+    def __init__(
+        self, layout: Layout, most_sends: int, voting: Voting, tactics: CommitteeTactics, random: Random
+    ) -> None:
+        self._layout, self._most_sends, self._voting = layout, most_sends, voting
+        self._tactics, self._random = tactics, random
         self._tried: list[_Tried] = []  # the cheapest first
+        self.is_in_first_run, self.idle = False, 0  # the slices since its cheapest plan
 
     @property
     def cheapest(self) -> float:
         return self._tried[0].price if self._tried else math.inf
 
     def run(self, bar: Callable[[], float], offer: Callable[[Net, Charges], bool]) -> Iterator[None]:
-        """Yields after each slice, and ends if no committee has a plan.
+        """Yields after each slice, and ends if no committee has a start.
 
         It offers each plan that is cheaper than the `bar`, and forgets one that is refused.
         """
-        random, slices = self._random, float(_FIRST_SLICES)
-        chooser = Chooser(self._layout, self._voting.smallest_committees(), random)
+        least = math.inf
+        for _ in self._run(bar, offer):
+            self.idle, least = (self.idle + 1) * (self.cheapest >= least), self.cheapest
+            yield
+
+    def _run(self, bar: Callable[[], float], offer: Callable[[Net, Charges], bool]) -> Iterator[None]:
+        tactics, random, slices = self._tactics, self._random, self._tactics.first_slices
+        chooser = Chooser(self._layout, candidates := self._voting.smallest_committees(), random)
         while True:
-            luck = random.random() * (len(self._tried) > 1)
-            like = self._tried[0].committee.members if luck > _FRESH_SHARE else 0
-            if luck < _FRESH_SHARE + _ALIKE_SHARE and (members := chooser.members(like)):
+            is_fresh = len(self._tried) < 2 or random.random() < tactics.fresh_share
+            like = 0 if is_fresh else self._tried[0].committee.members
+            if (is_fresh or random.random() < tactics.alike_share) and (members := chooser.members(like)):
                 start, length = (yield from self._start_with(members, chooser)), slices
             elif self._tried:
-                start, length = (yield from self._start_again()), _AGAIN * slices
+                start, length = (yield from self._start_again()), tactics.repeat * slices
+            elif slices > tactics.first_slices:  # Some had starts, and a longer run may keep the limits.
+                chooser, start = Chooser(self._layout, candidates, random), None
             else:
                 return
             if not start:
                 continue
-            tried, annealer = start
-            yield from annealer.run(round(length * (1 + self._cases(annealer.committee) / _CASES_A_RUN)))
-            slices, tried.idle = min(slices * _LENGTHENING, _MOST_SLICES), tried.idle + 1
-            if P.get("log"): print(annealer.committee, round(length), tried.price, annealer.charges, annealer._progress.price, annealer._progress.excess, annealer._progress.edits,annealer._progress.accepted)
-            if not (charges := annealer.charges) or charges.price >= tried.price:
-                continue
-            if charges.price >= bar() or offer((yield from annealer.net()), charges):
-                tried.committee, tried.price, tried.wiring = annealer.committee, charges.price, annealer.best
-                tried.idle, others = 0, [one for one in self._tried if one is not tried]
-                self._tried = sorted([tried, *others], key=lambda one: one.price)[:_KEPT]
+            (tried, annealer), self.is_in_first_run = start, slices == tactics.first_slices
+            yield from annealer.run(
+                round(length * (1 + self._cases(annealer.committee) / _CASES_A_RUN)), tactics
+            )
+            slices, tried.idle = min(slices * tactics.lengthening, tactics.most_slices), tried.idle + 1
+            if (
+                (charges := annealer.charges)
+                and charges.price < tried.price
+                and (charges.price >= bar() or offer((yield from annealer.net()), charges))
+            ):
+                kept = _Tried(annealer.committee, tried.vote, charges.price, annealer.best)
+                others = [one for one in self._tried if one is not tried]
+                self._tried = sorted([kept, *others], key=lambda one: one.price)[:_KEPT]
+            self.is_in_first_run = False
 
     def _start_with(self, members: int, chooser: Chooser) -> Generator[None, None, _Start]:
         """With as few further members as will do."""
@@ -87,9 +99,12 @@ class Committees:
 
     def _start_again(self) -> Generator[None, None, _Start]:
         """Relayed votes allow cheaper plans, but they have so many cases that they need a thin start."""
-        tried = min(self._tried, key=lambda one: math.log(one.idle + 1) + one.price / self.cheapest / _TOLERANCE)
+        tried = min(
+            self._tried,
+            key=lambda one: math.log(one.idle + 1) + one.price / self.cheapest / self._tactics.tolerance,
+        )
         relaying = tried.committee._replace(relays_votes=True)
-        if tried.wiring and self._cases(relaying) <= _MOST_RELAYED_CASES and self._random.random() < P.get("rel",0.5):
+        if tried.wiring and self._fits(relaying) and self._random.random() < self._tactics.relaying_share:
             annealer = yield from self._start(relaying, tried.vote, tried.wiring)
         else:
             annealer = yield from self._start(relaying._replace(relays_votes=False), tried.vote)
@@ -101,7 +116,7 @@ class Committees:
     ) -> Generator[None, None, CommitteeAnnealer | None]:
         """From the first wiring that is right and on time, or else from one that is only a little late."""
         yield
-        if not vote.is_complete or self._cases(committee) > (_MOST_RELAYED_CASES if committee.relays_votes else _MOST_CASES):
+        if not (vote.is_complete and self._fits(committee)):
             return None
         annealer = CommitteeAnnealer(self._layout, self._most_sends, committee, vote, self._random)
         late, limit = [], self._layout.limit or math.inf
@@ -111,7 +126,12 @@ class Committees:
                 if limit == math.inf or (delay := annealer.delay) <= limit:
                     return annealer
                 late.append((delay, start))
-        return annealer if late and min(late)[0] <= P.get("ml",_MOST_LATE) * limit and annealer.start(min(late)[1]) else None
+        if late and min(late)[0] <= self._tactics.most_late * limit and annealer.start(min(late)[1]):
+            return annealer
+        return None
+
+    def _fits(self, committee: Committee) -> bool:
+        return self._cases(committee) <= (_MOST_RELAYED_CASES if committee.relays_votes else _MOST_CASES)
 
     def _cases(self, committee: Committee) -> int:
         return count_undecided(committee, self._layout.placements)

@@ -1,4 +1,5 @@
-/* Sets of signals, and vectors of runs. Node i owns slots 4i to 4i+3, and slot 0 is the origin's broadcast. */
+/* Sets of signals, and vectors of runs. Node i owns slots 4i to 4i+3, and slot 0 is the origin's broadcast.
+ */
 
 typedef uint64_t Slots;
 

@@ -97,8 +97,8 @@ static bool is_timely(Annealer *a) {
 WIDE static bool is_live(Annealer *a) {
     Cases owed = table_of(a, OWED);
     for (int left = owed.blocks; left--; a->next_owed = (a->next_owed + 1) % owed.blocks)
-        if (!all_deliver(&a->trial, &a->sorts, a->gates, a->committee->relays_votes, &owed.block[a->next_owed],
-                         &a->progress->work))
+        if (!all_deliver(&a->trial, &a->sorts, a->gates, a->committee->relays_votes,
+                         &owed.block[a->next_owed], &a->progress->work))
             return false;
     return true;
 }
@@ -195,8 +195,7 @@ static void try_edit(Annealer *a, const Tactics *tactics) {
         float allowed = progress->excess + slack / tactics->late_weight;
         uint64_t parts = roll_below(&a->dice, RESHAPE_ODDS) ? one(LEVELS) - 1 : every_part(a->network);
         is_kept = allowed >= 0 && (touched = edited, adopt_wiring(a, &touched, parts, allowed));
-        if (is_kept)
-            progress->price += dearer, progress->accepted++, touched = 0;
+        if (is_kept) progress->price += dearer, progress->accepted++, touched = 0;
     }
     copy_nodes(&a->trial, &progress->now, touched);
     if (is_kept && a->network->limit && !progress->excess && time_some(a) > a->network->limit)
@@ -216,6 +215,7 @@ static void keep_if_best(Annealer *a) {
 
 void annealer_run(Annealer *a, Tactics tactics, int work) {
     Progress *progress = a->progress;
+    if (!progress->edits) keep_if_best(a);
     for (int64_t end = progress->work + work; progress->work < end; progress->work += EDIT_WORK)
         try_edit(a, &tactics), progress->edits++;
     keep_if_best(a);
@@ -271,7 +271,8 @@ void annealer_resume(Annealer *a) {
     progress->price = progress->best_price;
 }
 
-Annealer *annealer_new(const Network *network, const Committee *committee, Progress *progress, uint64_t seed) {
+Annealer *annealer_new(const Network *network, const Committee *committee, Progress *progress,
+                       uint64_t seed) {
     size_t effects = committee->blocks[UNDECIDED] * sizeof(Effects[2]);
     Annealer *a = aligned_alloc(_Alignof(Annealer), sizeof *a + effects);
     if (!a) return NULL;

@@ -63,7 +63,8 @@ static inline Slots votes_of(const Committee *committee) {
 }
 
 static inline Slots forwarding_slots(const Committee *committee) {
-    return ~(votes_of(committee) | (slots_of(committee->members) & of_kind(UNIQUE)) | of_kind(FINAL) | own(0));
+    return ~(votes_of(committee) | (slots_of(committee->members) & of_kind(UNIQUE)) | of_kind(FINAL) |
+             own(0));
 }
 
 static inline Sorts sorts_of(const Committee *committee, const Wiring *wiring) {
@@ -93,7 +94,8 @@ static inline void list_levels(const Committee *committee, const Wiring *wiring,
                                int kind, Slots *level) {
     Slots before = own(node) & (one(KINDS * node + kind) - 1) & (sorts->votes | sorts->unique | BROADCAST);
     Slots heard = wiring->heard[node] | before, sure = heard & ~sorts->votes & ~BROADCAST;
-    Slots of_voters = heard & (sorts->votes | (sorts->unique & slots_of(committee->voters) & ~sorts->forwarded));
+    Slots of_voters =
+        heard & (sorts->votes | (sorts->unique & slots_of(committee->voters) & ~sorts->forwarded));
     memset(level, 0, LEVELS * sizeof *level);
     if (kind == VOTE) {
         level[0] = heard & BROADCAST;

@@ -111,7 +111,8 @@ static bool share(Editor *e) {
 /* These signals, with those of two nodes exchanged where both have one of that kind. */
 static inline Slots exchanged(const Editor *e, Slots signals, int node, int other) {
     int here = KINDS * node, there = KINDS * other;
-    Slots differing = (signals >> here ^ signals >> there) & e->signals >> here & e->signals >> there & own(0);
+    Slots differing =
+        (signals >> here ^ signals >> there) & e->signals >> here & e->signals >> there & own(0);
     return signals ^ differing << here ^ differing << there;
 }
 
@@ -121,7 +122,8 @@ static inline void hear_instead(Editor *e, int node, Slots signals) {
     e->wiring->heard[node] = signals & unheard(e, node);
 }
 
-/* The receiver hears what another node does. That one may take over its messages in return, and its readers. */
+/* The receiver hears what another node does. That one may take over its messages in return, and its readers.
+ */
 static bool imitate(Editor *e) {
     int node = e->node, other = 1 + roll_below(e->dice, e->network->n - 1), way = roll_below(e->dice, 3);
     Slots *heard = e->wiring->heard, before = heard[node];
@@ -134,10 +136,11 @@ static bool imitate(Editor *e) {
 }
 
 /* Each is listed as often as it is to be drawn. */
-static bool (*const EDITS[])(Editor *) = {
-    drop_message, drop_message, drop_message,    add_message,     add_message,     change_sender,
-    change_sender, change_sender, change_sender, change_kind,     rely_on_site,    rely_on_site, change_receiver,
-    change_receiver, reverse_message, forward,   forward,         share, imitate, imitate};
+static bool (*const EDITS[])(Editor *) = {drop_message,    drop_message,    drop_message,    add_message,
+                                          add_message,     change_sender,   change_sender,   change_sender,
+                                          change_sender,   change_kind,     rely_on_site,    rely_on_site,
+                                          change_receiver, change_receiver, reverse_message, forward,
+                                          forward,         share,           imitate,         imitate};
 
 /* A forwarder whose source its node no longer hears takes a signal that is new there. */
 static inline bool mend_forwarders(Editor *e, const Wiring *old) {

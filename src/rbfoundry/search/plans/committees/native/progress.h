@@ -3,7 +3,8 @@
 /* The gates that matter: each delivery, and all of a member's. */
 static inline Slots gates_of(const Network *network, const Committee *committee) {
     unsigned nodes = (1 << network->n) - 1 - network->sure_of_itself;
-    return (slots_of(nodes) & of_kind(FINAL)) | (slots_of(committee->members) & of_kind(UNIQUE)) | votes_of(committee);
+    return (slots_of(nodes) & of_kind(FINAL)) | (slots_of(committee->members) & of_kind(UNIQUE)) |
+           votes_of(committee);
 }
 
 static inline const Gate *gate_at(const Plan *plan, int slot) {
@@ -11,8 +12,8 @@ static inline const Gate *gate_at(const Plan *plan, int slot) {
 }
 
 /* Whether every correct node delivers in each case of the block, while the faulty ones are silent. */
-static inline bool all_deliver(const Plan *plan, const Sorts *sorts, Slots gates, bool relays_votes, const Block *block,
-                               int64_t *work) {
+static inline bool all_deliver(const Plan *plan, const Sorts *sorts, Slots gates, bool relays_votes,
+                               const Block *block, int64_t *work) {
     Lanes sent[SLOTS];
     memcpy(sent, block->least, sizeof sent);
     EACH (slot, sorts->votes & sorts->forwarded) /* a vote for another value may have taken its lock */

@@ -20,11 +20,12 @@ typedef struct {
 struct Annealer {
     Block recent[RECENT_BLOCKS];
     Lanes resting[2][RECENT_BLOCKS][NODES], stalls[RECENT_BLOCKS]; /* for the plan, and for the trial */
-    Effects (*effects)[2]; /* for each UNDECIDED block; a scan writes the spare side of the nodes that changed */
+    Effects (
+        *effects)[2]; /* for each UNDECIDED block; a scan writes the spare side of the nodes that changed */
     unsigned sides, exposed; /* by node: which side is the plan's, and whether it delivers on members' word */
     Plan trial;
     Sorts old_sorts, sorts; /* of the plan, and of the trial */
-    Part parts[NODES]; /* likewise, for the nodes that it has changed */
+    Part parts[NODES];      /* likewise, for the nodes that it has changed */
     Slots gates;
     Editor editor;
     Dice dice;
@@ -32,7 +33,7 @@ struct Annealer {
     const Committee *committee;
     Progress *progress;
     uint16_t clocks[CLOCKS]; /* the silent sets that were slowest lately */
-    int64_t needed[CLOCKS]; /* and when each last was */
+    int64_t needed[CLOCKS];  /* and when each last was */
     int next_recent, next_block, next_owed, next_set;
 };
 
@@ -45,7 +46,8 @@ static inline Lanes mattering(const Annealer *a, const Block *block, int node) {
     return a->sorts.sent & one(KINDS * node + FINAL) ? ~lying_in(block, node) : block->counted[node];
 }
 
-/* The terms of a node that bear on the stalls. Unless votes are relayed, a quorum may always have been met. */
+/* The terms of a node that bear on the stalls. Unless votes are relayed, a quorum may always have been met.
+ */
 static inline Part part_of(const Annealer *a, const Plan *plan, const Sorts *sorts, int node) {
     bool relays = a->committee->relays_votes;
     Part part;
@@ -55,7 +57,8 @@ static inline Part part_of(const Annealer *a, const Plan *plan, const Sorts *sor
         part.gate[kind].terms = 0;
         for (const Term *term = gate->term; term < gate->term + gate->terms; term++) {
             bool is_quorum = kind == UNIQUE && term->inputs & sorts->votes;
-            if (kind == FINAL ? term->inputs & (sorts->votes | sorts->unique) : relays || (kind && !is_quorum))
+            if (kind == FINAL ? term->inputs & (sorts->votes | sorts->unique)
+                              : relays || (kind && !is_quorum))
                 part.gate[kind].term[part.gate[kind].terms++] = (Term){term->inputs, term->count};
             part.is_free |= is_quorum && !relays;
         }
@@ -92,7 +95,8 @@ static inline void raise_delivery(Annealer *a, int node, Term *term, bool is_new
     a->progress->work += raise_past(term, (Cases){a->recent, RECENT_BLOCKS, mask}, &a->trial.wiring);
     for (int index = 0; is_new && index < owed.blocks; index++)
         mask[index] = mattering(a, &owed.block[index], node);
-    if (is_new) a->progress->work += raise_past(term, (Cases){owed.block, owed.blocks, mask}, &a->trial.wiring);
+    if (is_new)
+        a->progress->work += raise_past(term, (Cases){owed.block, owed.blocks, mask}, &a->trial.wiring);
 }
 
 /* With the parts that the gate has, and `more`. */
@@ -130,7 +134,8 @@ static inline bool find_stalls(Annealer *a, unsigned changed) {
         Lanes before = ~(Lanes){0}, after = before;
         EACH (node, a->committee->members) {
             if (changed >> node & 1)
-                a->resting[1][index][node] = at_rest(a, &a->trial.wiring, &a->parts[node], &a->recent[index], node);
+                a->resting[1][index][node] =
+                    at_rest(a, &a->trial.wiring, &a->parts[node], &a->recent[index], node);
             before &= a->resting[0][index][node], after &= a->resting[changed >> node & 1][index][node];
         }
         a->stalls[index] = after, fresh |= after & ~before;
@@ -176,7 +181,8 @@ static inline bool scan(Annealer *a, unsigned changed, unsigned exposed) {
         const Block *block = &cases.block[a->next_block];
         Effects *effects = a->effects[a->next_block];
         EACH (node, changed & members)
-            effects[sides >> node & 1].resting[node] = at_rest(a, &a->trial.wiring, &a->parts[node], block, node);
+            effects[sides >> node & 1].resting[node] =
+                at_rest(a, &a->trial.wiring, &a->parts[node], block, node);
         EACH (node, changed & exposed) {
             const Gate *gate = &a->parts[node].gate[FINAL];
             effects[sides >> node & 1].delivering[node] =

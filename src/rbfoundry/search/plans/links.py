@@ -1,0 +1,37 @@
+"""A network's links and limits, as both native annealers take them."""
+
+from statistics import geometric_mean
+from typing import Any
+
+from rbfoundry.core.protocol import ranks
+from rbfoundry.search.nodes.layout import Layout
+
+_MOST_SENDS = 1 << 16  # a higher limit is as good as none
+
+
+def usual_price(layout: Layout) -> float:
+    """Of a message from another site."""
+    far = [
+        sorted(
+            layout.prices[node][other] for other in ranks(linked & ~layout.near[node] or linked ^ 1 << node)
+        )
+        for node, linked in enumerate(layout.linked)
+    ]
+    return geometric_mean(price for prices in far for price in prices[: len(prices) // 2 + 1])
+
+
+def network_fields(ffi: Any, layout: Layout, most_sends: int) -> dict[str, Any]:
+    """For a native `Network`. They own the arrays that it points to, so they must live as long as it does."""
+    return {
+        "n": layout.n,
+        "limit": layout.limit or 0,
+        "most_sends": min(most_sends, _MOST_SENDS),
+        "sure_of_itself": layout.sure_of_itself,
+        "price": layout.prices,
+        "delay": layout.ticks,
+        "linked": layout.linked,
+        "near": layout.near,
+        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
+        "silent_sets": ffi.new("uint16_t[]", layout.silent_sets),
+        "silent_set_count": len(layout.silent_sets),
+    }
