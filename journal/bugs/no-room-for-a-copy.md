@@ -31,7 +31,7 @@ ledger until an operator attested. The life now goes on, and its leader forgets 
   `test_an_emptied_folder_is_not_restored_as_an_empty_ledger`
 - In the same file: `test_a_replica_that_makes_room_goes_on_though_two_machines_are_lost_meanwhile` and `test_a_leader_starts_again_with_a_follower_that_has_emptied_its_disk`
 - `test_seeds_pass_with_replicas_that_empty_themselves_to_make_room` in [test_simulation.py](../../tests/ledger/test_simulation.py), with a planted error beside it
-- `test_a_replica_whose_set_aside_folder_takes_the_room_for_a_copy_is_filled`, in test_rejoining.py, is expected to fail
+- `test_a_replica_whose_set_aside_folder_takes_the_room_for_a_copy_is_filled`, in test_rejoining.py, was expected to fail
 - [own_state_takes_the_room.py](scripts/operator/own_state_takes_the_room.py) has it on a real small disk
 
 **Costs.** If three disks are lost while such a copy is under way, the emptied folder is no longer an old copy to restore from.
@@ -40,3 +40,6 @@ ledger until an operator attested. The life now goes on, and its leader forgets 
 
 Both cases are limits: two things that must both exist do not fit, and only an operator can add room. A disk that was set aside only for damage could be deleted safely once three others have saved more, but the
 manual promises that none is, and that would not help a fenced one. The expected failure stays, beside `test_a_set_aside_folder_that_takes_the_room_for_a_copy_is_kept_until_it_is_moved`.
+
+That expected failure was later removed. It could pass only by deleting the folder, which the test beside it forbids. Nor does the reason in `reason.txt` show that deleting is safe: a disk whose `meta` fails its checksum
+may also be one that a wrong attestation fenced, or another ledger's.

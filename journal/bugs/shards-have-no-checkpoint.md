@@ -1,6 +1,6 @@
 # A sharded check that loses all its workers starts again
 
-Status: open
+Status: a limit, by choice
 
 Rank 2. Found by a reading of the project's own records.
 
@@ -32,3 +32,8 @@ The check gives no wrong answer, and ends once it has the peace for one pass. Th
 **Tests.**
 
 - `test_a_check_keeps_its_progress_when_all_its_workers_restart` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py), expected to fail
+
+## In 0.6.0
+
+A checkpoint can be built, as the trial shows. But the states can be recomputed, and keeping them would let a pass rest on files that no account can test. So starting again is the design. The expected failure
+gave way to `test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one`, which has the same fault and demands the calm run's verdict.

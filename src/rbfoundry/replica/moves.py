@@ -1,0 +1,97 @@
+"""Moving a replica to another address: the operator's step, and the file in which replicas keep the moves."""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.health import ReplicaStatus, main_identity, named
+from rbfoundry.ledger.storage.folder import checked, with_checksum
+from rbfoundry.ledger.timing import INSPECT_SECONDS
+from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Role
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
+from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.system.durable import write_file
+
+MOVES_FILE = "moves"
+
+_log = logging.getLogger(__name__)
+
+
+def load_moves(folder: Path) -> list[wire.Move]:
+    """If the file is lost, damaged or old, the other replicas tell this one again."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode(checked((folder / MOVES_FILE).read_bytes()) or b"", type=list[wire.Move])
+    return []
+
+
+def save_moves(folder: Path, moves: list[wire.Move]) -> None:
+    try:
+        if moves != load_moves(folder):
+            write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(moves)))
+    except OSError as error:
+        _log.warning("the replicas' new addresses could not be saved: %s", error)
+
+
+async def move(client: LedgerClient, number: int, address: Address) -> list[ReplicaStatus]:
+    """Have every role look for a replica at the address where its new process runs. It is idempotent.
+
+    Returns the replicas that are out of reach. They hear of it from the others.
+    """
+    index = number - 1
+    new = await _inspect_new(client, number, address)
+    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
+    replicas = (await client.health()).replicas
+    others = [replica for replica in replicas if replica.number != number]
+    if (ledger := main_identity(others)) and new.identity and new.identity.origin != ledger.origin:
+        raise InputError(
+            f"the replica at {address} holds another ledger: expected this one, or an empty folder"
+        )
+    if not (present := [replica for replica in others if replica.state != "unreachable"]):
+        raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
+
+    async def found_by(replica: ReplicaStatus) -> ReplicaStatus:
+        channel = client.channels[replica.number - 1]
+        try:
+            return await channel.call(wire.Inspect(index), ReplicaStatus, 2 * INSPECT_SECONDS)
+        except (Unreachable, Refused) as error:
+            return ReplicaStatus(number, "unreachable", problem=str(error))
+
+    found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
+    if any(one.state != "unreachable" and one.started != new.started for one in found):
+        raise InputError(f"replica {number} still runs at its old address: stop it there first")
+
+    # The operator's own list may have the new address already.
+    former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
+    client.directory.learn([client.directory.draft(index, address, former)])
+    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
+
+    problems = [
+        f"{named([replica])}: {one.problem if one.state == 'unreachable' else 'it finds another process'}"
+        for replica, one in zip(present, await asyncio.gather(*map(found_by, present)), strict=True)
+        if one.started != new.started
+    ]
+    if problems:
+        raise LedgerUnavailable(
+            f"the move was sent, but not every replica is known to reach replica {number} at {address} "
+            f"({'; '.join(problems)}). Check their links, and run this again"
+        )
+    return [replica for replica in others if replica not in present]
+
+
+async def _inspect_new(client: LedgerClient, number: int, address: Address) -> ReplicaStatus:
+    with contextlib.closing(Channel(address, client.credentials, Role.REPLICA)) as channel:
+        try:
+            status: ReplicaStatus = await channel.call(wire.Inspect(), ReplicaStatus, 2 * INSPECT_SECONDS)
+        except (Unreachable, Refused) as error:
+            raise InputError(f"start replica {number} at its new address first ({error})") from error
+    if status.number != number:
+        raise InputError(
+            f"{address} is replica {status.number}: expected the new process of replica {number}"
+        )
+    return status
