@@ -144,7 +144,8 @@ def test_what_a_walk_proves_on_a_network_is_verified_at_those_charges(seed):
         pass
     referee, offered = PlanReferee(problem, patient_check), []
     referee.offer = offered.append
-    steering = Steering(Guide("", 0, UNTRAINED), problem, Layout(problem), PlanTactics(annealed_share=0), rng)
+    walks_alone = PlanTactics(annealed_share=0, dense_share=0, sparse_share=0, least_committee_share=0)
+    steering = Steering(Guide("", 0, UNTRAINED), problem, Layout(problem), walks_alone, rng)
     search = PlanSearch(Layout(problem), Limits(), referee, steering, rng)
     for _ in range(150):
         search.step()

@@ -48,7 +48,7 @@ class PlanSearch:
         self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
         self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._committee_due = 0.0
-        self._is_dense = _fewest_writers(layout) >= _DENSE_WRITERS
+        self._writers = _fewest_writers(layout)
         self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
         self._idle = 0  # the annealer's slices since it, or another worker, last gained
@@ -89,11 +89,12 @@ class PlanSearch:
     def _committee_share(self) -> float:
         """Under dense faults they are the quickest way to a first plan, and usually to the best."""
         tactics, own = self._tactics, self._committees.cheapest
-        if not self._layout.covering.liars:
+        is_dense, is_thin = self._writers >= _DENSE_WRITERS, self._writers < _DENSE_WRITERS - 1
+        if not self._layout.covering.liars or (is_thin and self._has_plan):
             return 0
-        if self._is_dense and self._committees.is_in_first_run:
+        if is_dense and self._committees.is_in_first_run:
             return 1
-        share = tactics.dense_share if self._is_dense else tactics.sparse_share
+        share = tactics.dense_share if is_dense else tactics.sparse_share
         share /= 1 + (self._committees.idle / tactics.committee_patience) ** 2
         if own < math.inf:
             behind = max(own / self._referee.cheapest(self._limits)[0] - 1, 0)

@@ -148,7 +148,7 @@ class PlanTactics(Struct, frozen=True):
 
     # The committees' share of all the time while their plan is the best, under dense faults and under others.
     dense_share: float = 0.85
-    sparse_share: float = 0.15
+    sparse_share: float = 0.25
     committee_tolerance: float = 0.15  # it is 1/e of that once their plan is dearer by this share
     committee_patience: float = 400  # the slices without a gain that halve it
     least_committee_share: float = 0.02
