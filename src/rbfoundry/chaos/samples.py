@@ -14,6 +14,7 @@ from rbfoundry import api
 from rbfoundry.catalog.records import VerdictRecord, pack_body, unpack_body
 from rbfoundry.chaos.judge.bounds import cost_of_a_listener
 from rbfoundry.chaos.judge.textbook import RIGHT, WRONG
+from rbfoundry.chaos.notes import Notes
 from rbfoundry.check import check
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
@@ -47,6 +48,7 @@ _SMALLEST_GROUPS = {
 }
 """The shapes that are asked for with default options. The first six are also grown."""
 _GROWING = 6
+_OFFERED = {"right.rbp": RIGHT, "wrong.rbp": WRONG, "notes.rbp": "This is not a protocol.\n"}
 _LARGEST_GROUP = 16
 _NETWORKS = {
     "byzantine:1": ({"a": 3, "b": 3}, ["ab"]),
@@ -85,8 +87,21 @@ def network_question(random: Random, *, plain: bool) -> api.Question:
         {"origins": tuple(random.sample(names, 2))},
         {"max_delay": 20, "seconds": 0.5},
         {"budget": price},
+        {"prefer": "fastest", "seconds": 0.5},
     ]
     return api.Question(len(names), (fault,), network=text, **({} if plain else random.choice(options)))
+
+
+def steered_question(random: Random, prefer: api.Preference) -> api.Question:
+    """It offers some files. With no time to search, its answer often rests on them alone."""
+    liars = random.randint(1, 2)
+    n = random.randint(3 * liars + 1, 12)
+    files = random.sample(list(_OFFERED.items()), random.randint(1, len(_OFFERED)))
+    offered = tuple(api.OfferedProtocol(source, name) for name, source in files)
+    seconds = random.choice([0, 0, 0.5])
+    return api.Question(
+        n, (f"byzantine:{liars}",), 3 * n * n, seconds=seconds, prefer=prefer, offered=offered
+    )
 
 
 def borderline_question(random: Random) -> api.Question:
@@ -153,8 +168,8 @@ def padded_check(random: Random, size: int) -> api.CheckQuestion:
 class Verdicts:
     """True verdicts on random protocols, so that audits pass them. No key comes twice."""
 
-    def __init__(self, random: Random, sizes: tuple[int, int] = (4, 6)) -> None:
-        self._random, self._sizes = random, sizes
+    def __init__(self, random: Random, sizes: tuple[int, int] = (4, 6), notes: Notes | None = None) -> None:
+        self._random, self._sizes, self._notes = random, sizes, notes
         self._keys: set[str] = set()
 
     def new(self, build: str, outcome: str | None = None) -> VerdictRecord:
@@ -166,7 +181,8 @@ class Verdicts:
             verdict = check(form.protocol, model, key=key)
             if verdict.outcome != "inconclusive" and outcome in (None, verdict.outcome):
                 self._keys.add(key)
-                return record_of(form.text, replace(verdict, build=build), _NOTE)
+                note = self._notes.for_verdict(verdict.outcome) if self._notes else _NOTE
+                return record_of(form.text, replace(verdict, build=build), note)
 
     def contradicting(self, key: str, model: Model, source: str, build: str) -> VerdictRecord:
         """A failure, as a faulty build might report it, for a key that has passed."""

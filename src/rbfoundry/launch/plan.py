@@ -1,6 +1,7 @@
 """What a local cluster is made of: its settings, its ports, and the description that other commands read."""
 
 import contextlib
+import os
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,7 @@ from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
 from rbfoundry.net.credentials import AUTHORITY_FILE
 from rbfoundry.net.layout import Address, Layout, listen, own_name
+from rbfoundry.net.training import Training
 
 SHARD_PORTS = 100
 """With fixed ports, the first worker's shard port is this far above the cluster's."""
@@ -38,6 +40,7 @@ class Lasting(Struct, frozen=True):
     port: int | None = None
     advertise: str | None = None
     restart: bool = True
+    training: Training = Training()
 
 
 class Plan(Struct, frozen=True):
@@ -53,6 +56,7 @@ class Plan(Struct, frozen=True):
     sites: tuple[Address, ...]
     layout: Layout
     sockets: dict[str, socket.socket]
+    training: Training
 
 
 def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contextlib.ExitStack) -> Plan:
@@ -88,7 +92,17 @@ def make_plan(data: Path, workers: int, lasting: Lasting | None, cleanup: contex
     )
     layout = Layout(data / "credentials", replicas, coordinators)
     return Plan(
-        data, workers, bool(lasting), settings.restart, advertise, scheme, shards, sites, layout, sockets
+        data,
+        workers,
+        bool(lasting),
+        settings.restart,
+        advertise,
+        scheme,
+        shards,
+        sites,
+        layout,
+        sockets,
+        settings.training,
     )
 
 
@@ -103,10 +117,15 @@ def describe(plan: Plan, pid: int) -> Running:
         str(plan.layout.credentials / AUTHORITY_FILE) if plan.scheme == "https" else None,
         format=2,
     )
-    with using(plan.data):
-        (draft := plan.data / "run" / "cluster.draft").write_bytes(json.encode(running))
-        draft.replace(plan.data / "run" / "cluster.json")
+    publish(plan.data, "cluster.json", json.encode(running))
     return running
+
+
+def publish(data: Path, name: str, content: bytes) -> None:
+    """Replace a file in `run/` at once. None of them matters after a power cut, so it is not synced."""
+    with using(data):
+        (draft := data / "run" / f"{name}.{os.getpid()}.draft").write_bytes(content)
+        draft.replace(data / "run" / name)
 
 
 @contextlib.contextmanager

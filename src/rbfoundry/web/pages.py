@@ -11,6 +11,7 @@ from rbfoundry import api
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.protocol import Protocol
+from rbfoundry.explain import learning as learning_words
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
@@ -238,8 +239,19 @@ def health(status: api.Status) -> str:
     return _render("health", status=status, silence=SILENCE_SECONDS, recent_minutes=RECENT_SECONDS // 60)
 
 
+def learning(status: api.Status) -> str:
+    learned = status.learner and status.learner.learning
+    return _render(
+        "learning", learner=status.learner, learning=learned, words=learning_words, silence=SILENCE_SECONDS
+    )
+
+
 def alarms(found: list[api.Alarm]) -> str:
-    return _render("alarms", alarms=found)
+    return _render("alarms", alarms=found, is_list=True)
+
+
+def alarm(shown: api.Alarm) -> str:
+    return _render("alarms", alarms=[shown], is_list=False)
 
 
 def withdrawal(shown: api.Withdrawal) -> str:
