@@ -163,6 +163,18 @@ def test_a_budget_that_is_nearly_met_is_given_up_later_than_a_hopeless_one():
     assert world.submit("again", budget=29).answer.outcome == "none-found"
 
 
+@pytest.mark.parametrize("is_first_late", [False, True])
+def test_slight_gains_keep_only_a_budget_that_is_within_reach_waiting(is_first_late):
+    world = asked(64, budget=26)
+    world.submit("far", budget=20)
+    if not is_first_late:
+        world.find(FAIR + LONGER)
+    world.run(timing.YOUNG - 1)
+    world.find(FAIR)
+    world.run(1 + 2 * TICK)
+    assert (world.request("r").closed, world.request("far").closed) == (False, not is_first_late)
+
+
 def test_a_searched_cell_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_time(monkeypatch):
     world = asked()
     world.find(FAIR)

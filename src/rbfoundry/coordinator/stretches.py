@@ -16,6 +16,8 @@ from rbfoundry.net import timing
 
 NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
+FAR = 0.15
+"""One that is this far below is out of reach even of a search that still gains, once that is no longer young."""
 LEEWAY = 1.5
 """An origin is owed twice the CPU time of its last gain, within this factor of the usual."""
 STALLED = 4
@@ -41,11 +43,13 @@ def left(aim: Aim, stretch: float) -> float:
 
 def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
     gaining = aim.gained_at > aim.cpu_seconds / 2
-    stalled = not gaining and aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
+    grown = aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
+    stalled, slowed = grown and not gaining, grown and (aim.found_at or 0) <= aim.seconds / 2
     enough = timing.PATIENCE_CPU if gaining or cheapest is None else timing.BARREN_CPU
     tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= enough
     exhausted = stalled and (cheapest is None or aim.cpu_seconds >= timing.NEAR_CPU)
-    near = math.floor((1 - NEAR) * cheapest) if stalled and cheapest else 0
+    reach = NEAR if stalled else FAR if slowed else 1
+    near = math.floor((1 - reach) * (cheapest or 0))
     return replace(
         aim,
         ripe=aim.ripe or optimal or improved,
