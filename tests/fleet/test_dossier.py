@@ -1,6 +1,7 @@
 """The signed page for an assessor, and its check."""
 # ruff: noqa: F811
 
+import lzma
 import re
 from hashlib import sha256
 from pathlib import Path
@@ -134,3 +135,9 @@ def test_proving_again_catches_a_wrong_protocol_that_was_signed(desk, monkeypatc
     write(desk)
     assert "on the signer's word" in check(desk)
     assert "violates totality" in check(desk, "--prove", code=10)
+
+
+def test_a_dossier_that_an_assessor_has_kept_is_still_checked(desk):
+    kept = Path(__file__).parents[1] / "data/dossiers"
+    Path("dossier.html").write_bytes(lzma.decompress((kept / "0.6.0.html.xz").read_bytes()))
+    assert "2 of 2 groups" in check(desk, "--prove", key=str(kept / "0.6.0.pub"))
