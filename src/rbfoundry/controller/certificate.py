@@ -81,6 +81,7 @@ class Certificate(
     bundle: bytes | None = None  # `Bundle.digest`; with None, members run what a quorum of them was given
     share: int  # in bytes; the first certificate fixes it
     closed_before: int = 0  # every epoch of a certificate with a lower number is closed
+    monitor: bytes | None = None  # the public key that may ask the members for their health
     signature: bytes = b""
 
     def __post_init__(self) -> None:
@@ -90,6 +91,7 @@ class Certificate(
         for value, length, what in (
             (self.previous or None, DIGEST_BYTES, "the previous certificate's digest"),
             (self.foundry, KEY_BYTES, "the foundry's key"),
+            (self.monitor, KEY_BYTES, "the monitor's key"),
             (self.bundle, DIGEST_BYTES, "the bundle's digest"),
         ):
             if value is not None:

@@ -71,7 +71,7 @@ class Owner:
     def __init__(self, keys: Keys, group: bytes) -> None:
         self.name, self.keys, self.group = keys.member, keys, group
 
-    def answers(self, name: str) -> bool:
+    def answers(self, channel: "Channel") -> bool:
         return True
 
     def newest_certificate(self) -> int:
@@ -80,7 +80,7 @@ class Owner:
     def certificates_after(self, number: int) -> list[bytes]:
         return []
 
-    def on_certificates(self, certificates: list[bytes]) -> None:
+    def on_certificates(self, channel: "Channel", certificates: list[bytes]) -> None:
         """They may come from anyone."""
 
     def admits(self, channel: "Channel") -> bool:
@@ -250,7 +250,7 @@ class Channel(asyncio.Protocol):
         try:
             opening = msgspec.msgpack.decode(data, type=_Opening)
             self.peer = self.peer or opening.sender
-            if not owner.answers(self.peer):
+            if not owner.answers(self):
                 return self.close()
             exchange, self._exchange = self._exchange or self._greet(), None
             if opening.version != VERSION:
@@ -282,7 +282,7 @@ class Channel(asyncio.Protocol):
         if not verify(self.peer_key, _PURPOSE, self._to_be_signed, proof.signature):
             return self._refuse("it does not hold the key that it shows")
         if proof.certificates:
-            self._owner.on_certificates(proof.certificates)
+            self._owner.on_certificates(self, proof.certificates)
         if not self._owner.admits(self):
             self.send(_UNWELCOME)
             return self._refuse("its key is not that of a member with its name")

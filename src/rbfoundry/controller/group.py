@@ -141,13 +141,15 @@ def make_group(
     new_keys: Collection[str] = (),
     close: bool = False,
     operator: Ed25519PrivateKey | None = None,
+    monitor: bytes | None = None,
 ) -> tuple[Group, list[Keys]]:
     """A group, and its members' keys in order, except those that are only on their devices.
 
     With `after` it is the epoch that follows that one, unless the change is unsafe or one has been signed.
     Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
     `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
-    A group that runs plans needs its `network` in every epoch.
+    A group that runs plans needs its `network` in every epoch. `monitor` replaces the public key that may
+    ask the members for their health.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
     prefixes, enrolled = prefixes or {}, enrolled or {}
@@ -185,6 +187,7 @@ def make_group(
         bundle=bundle.digest if bundle else None,
         share=share if share is not None else last.share if last else DEFAULT_SHARE,
         closed_before=0 if not last else last.number if close else last.closed_before,
+        monitor=monitor or (last.monitor if last else None),
     ).signed(signer)
     if last:
         check_change(last, certificate)

@@ -21,6 +21,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
+from rbfoundry.controller.queries import MONITOR, Queries
 from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
 from rbfoundry.system.gate import Entrant, Gate
@@ -63,6 +64,7 @@ class Links(Owner):
         self._dialers: dict[bytes, asyncio.Task[None]] = {}
         self._paid_until: defaultdict[bytes, float] = defaultdict(float)
         self._earlier_traffic: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self._queries = Queries()
         self._gate: Gate | None = None
         self._watch: asyncio.TimerHandle | None = None
         self._closed = False
@@ -159,8 +161,10 @@ class Links(Owner):
 
     # What a channel needs of its owner.
 
-    def answers(self, name: str) -> bool:
-        return name not in self.blocked
+    def answers(self, channel: Channel) -> bool:
+        return (
+            self._queries.has_room(channel) if channel.peer == MONITOR else channel.peer not in self.blocked
+        )
 
     def newest_certificate(self) -> int:
         return self._machine.chain.latest.number
@@ -168,8 +172,8 @@ class Links(Owner):
     def certificates_after(self, number: int) -> list[bytes]:
         return [certificate.to_bytes() for certificate in self._machine.chain.after(number)]
 
-    def on_certificates(self, certificates: list[bytes]) -> None:
-        for certificate in certificates:
+    def on_certificates(self, channel: Channel, certificates: list[bytes]) -> None:
+        for certificate in () if channel.peer == MONITOR else certificates:
             before = self.newest_certificate()
             self._run(self._machine.take_certificate, certificate)
             if self.newest_certificate() == before:
@@ -178,12 +182,16 @@ class Links(Owner):
     def admits(self, channel: Channel) -> bool:
         """A former member too, which the machine tells of its removal."""
         name, key = channel.peer, channel.peer_key
+        if name == MONITOR:
+            return key == self._machine.chain.latest.monitor
         is_member = self._machine.chain.name_of(key) == name
         if is_member and self._dialled.get(channel, key) != key:
             channel.close()  # While a key is being replaced, both are dialled at one address.
         return is_member and not channel.closed.is_set()
 
     def on_open(self, channel: Channel) -> None:
+        if channel.peer == MONITOR:
+            return self._queries.answer(channel, self._machine.health())
         key, transport = channel.peer_key, channel.transport
         if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()
@@ -210,6 +218,8 @@ class Links(Owner):
         self._run(self._machine.connect, key, channel.peer_certificate)
 
     def on_frame(self, channel: Channel, frame: bytes) -> None:
+        if channel.peer == MONITOR:
+            return channel.close()
         began = time.thread_time()
         self._run(self._machine.receive, channel.peer_key, frame)
         channel.pause_seconds = self._charge(channel.peer_key, time.thread_time() - began + _FRAME_SECONDS)

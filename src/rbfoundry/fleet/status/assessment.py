@@ -1,0 +1,196 @@
+"""Judges a group by its controllers' answers, some of which may be lies. Does no I/O.
+
+No controller's own margin is believed, nor its word that another is well. A member counts as up only if it
+says so itself, and if one member says that another is not up, one of the two counts as a fault. So a liar can
+hide no fault that correct members see.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Literal, get_args
+
+import msgspec
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.machine.health import OUTSIDE, cover
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.queries import Report
+from rbfoundry.core.protocol import mask, ranks
+from rbfoundry.fleet.status.query import Answer
+from rbfoundry.fleet.status.survey import Survey
+
+Verdict = Literal[  # the most urgent first
+    "outside model",
+    "no answer",
+    "rollout stale",
+    "no margin",
+    "degraded",
+    "drift",
+    "warning",
+    "not asked",
+    "ok",
+]
+Disputes = set[tuple[int, int]]  # a member, and one that it does not show as up
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    site: str | None
+    up: bool
+    epoch: int | None
+    problem: str | None
+    warnings: list[str]
+
+
+class GroupStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    verdict: Verdict
+    faults: tuple[str, ...] = ()
+    margin: int | None = None
+    full_margin: int | None = None  # with every member up
+    exposed_sites: list[str] = []  # whose loss the model covers only with fewer faults than there are now
+    epoch: int | None = None
+    rollout_epoch: int | None = None
+    problems: list[str]
+    members: list[MemberStatus] = []
+
+
+def by_urgency(groups: Iterable[GroupStatus]) -> list[GroupStatus]:
+    return sorted(groups, key=lambda one: (get_args(Verdict).index(one.verdict), one.margin or 0, one.name))
+
+
+def assess(survey: Survey) -> GroupStatus:
+    certificate, latest = _running(survey), survey.chain.latest
+    quorums, reports, names = Quorums(certificate), _reports(survey, certificate), certificate.names
+    well = mask(at for at, report in reports.items() if report.members.get(names[at]) == "up")
+    disputes = {
+        (one, other)
+        for one in ranks(well)
+        for other in ranks(well)
+        if reports[one].members.get(names[other]) != "up"
+    }
+    up = _most_favourable(certificate, quorums, well, disputes)
+    margin = quorums.faults_left(up) if reports else None
+    members = list(_members(survey, certificate, up, disputes))
+    exposed = [
+        site
+        for site, nodes in (certificate.layout.sites if certificate.layout else {}).items()
+        if quorums.is_quorum(up)
+        and quorums.is_quorum(quorums.everyone & ~nodes)
+        and not quorums.is_quorum(up & ~nodes)
+    ]
+    drifts = bool(reports) and certificate.number < survey.group.epoch
+    holds: dict[Verdict, object] = {
+        "outside model": margin is not None and margin < 0,
+        "rollout stale": survey.why_stale,
+        "no answer": margin is None,
+        "no margin": margin == 0 and up != quorums.everyone,
+        "degraded": up != quorums.everyone,
+        "drift": drifts,
+        "warning": any(member.warnings for member in members),
+        "ok": True,
+    }
+    problems = [
+        survey.why_stale,
+        f"epoch {latest.number} {_progress(survey)}" if drifts else "",
+        *_together((member.name, member.problem) for member in members if member.problem),
+        f"it cannot now lose the site {' or '.join(exposed)}" if exposed else "",
+        *_together((member.name, f"warns that {text}") for member in members for text in member.warnings),
+    ]
+    return GroupStatus(
+        name=survey.group.name,
+        verdict=next(verdict for verdict, is_so in holds.items() if is_so),
+        faults=certificate.faults,
+        margin=margin,
+        full_margin=quorums.faults_left(quorums.everyone),
+        exposed_sites=exposed,
+        epoch=certificate.number if reports else None,
+        rollout_epoch=survey.group.epoch,
+        problems=list(filter(None, problems)),
+        members=members,
+    )
+
+
+def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:
+    """Of the members that say they run this certificate, by their place in it."""
+    return {
+        certificate.index[answer.key]: answer.report
+        for answer in survey.answers.values()
+        if answer.report and answer.report.epoch == certificate.number and answer.key in certificate.index
+    }
+
+
+def _running(survey: Survey) -> Certificate:
+    """The latest that an honest set runs. Failing that, the one that most members do."""
+    claims = [(one, members) for one in survey.chain if (members := mask(_reports(survey, one)))]
+    if believed := [one for one, members in claims if Quorums(one).is_honest(members)]:
+        return believed[-1]
+    return max(claims, key=lambda claim: claim[1].bit_count())[0] if claims else survey.chain.latest
+
+
+def _most_favourable(certificate: Certificate, quorums: Quorums, up: int, disputes: Disputes) -> int:
+    """Those that stay up if each dispute is blamed on one side, so that the largest margin is left.
+
+    Any other choice could improve with a further dispute, which a liar could then make up.
+    """
+    links = {(min(pair), max(pair)) for pair in disputes if mask(pair) & up == mask(pair)}
+    if not links:
+        return up
+    if (left := quorums.faults_left(up)) < 0 or certificate.layout is None:
+        return up & ~cover(links, max(left, 0))
+    ends = [end for link in sorted(links) for end in link]
+    busiest = max(ends, key=ends.count)
+    others = mask({end for link in links if busiest in link for end in link} - {busiest})
+    choices = (
+        _most_favourable(certificate, quorums, up & ~blamed, links) for blamed in (1 << busiest, others)
+    )
+    return max(choices, key=lambda choice: (quorums.faults_left(choice), choice.bit_count()))
+
+
+def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) -> Iterator[MemberStatus]:
+    """Those of the running epoch, and then those that have yet to join."""
+    coming = [one for one in survey.chain.latest.members if one.name not in running.names]
+    sites = running.layout.sites if running.layout else {}
+    for at, member in enumerate([*running.members, *coming]):
+        answer = survey.answers.get(member.name, Answer("was not asked"))
+        report, is_up = answer.report, bool(up >> at & 1)
+        against = {one + other - at for one, other in disputes if at in (one, other)}
+        if report is None:
+            problem = answer.problem + (f", and has epoch {answer.newest}" if answer.key else "")
+        elif at >= running.n:
+            problem = "waits to join"
+        elif report.epoch != running.number:
+            problem = (
+                f"{'still runs' if report.epoch < running.number else 'is already at'} epoch {report.epoch}"
+            )
+        elif answer.key != member.key:
+            problem = "answers with the key of another epoch"
+        elif against:
+            problem = f"is cut off from, or not level with, {', '.join(running.names[one] for one in sorted(against))}"
+        else:
+            problem = f"is {report.members.get(member.name, 'not up')}"
+        yield MemberStatus(
+            member.name,
+            survey.group.address_of(member),
+            next((site for site, nodes in sites.items() if nodes >> at & 1), None),
+            is_up,
+            report.epoch if report else None,
+            None if is_up else problem,
+            [text for text in report.warnings if is_up or text != OUTSIDE] if report else [],
+        )
+
+
+def _progress(survey: Survey) -> str:
+    number = survey.chain.latest.number
+    if any(answer.newest == number for answer in survey.answers.values()):
+        return "has been copied out, but has not begun"
+    return "has not been copied out"
+
+
+def _together(findings: Iterable[tuple[str, str]]) -> Iterator[str]:
+    """Each text once, after the members that it concerns."""
+    names: dict[str, list[str]] = {}
+    for name, text in findings:
+        names.setdefault(text, []).append(name)
+    for text, those in names.items():
+        yield f"{'each of ' * (len(those) > 1)}{', '.join(those)} {text}"

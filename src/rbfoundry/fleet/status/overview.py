@@ -1,0 +1,60 @@
+"""The status of a whole rollout, as a value and as a page."""
+
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from rbfoundry.explain.pages import environment, stylesheet
+from rbfoundry.explain.words import counted
+from rbfoundry.fleet.status.assessment import GroupStatus, assess, by_urgency
+from rbfoundry.fleet.status.credential import read_credential
+from rbfoundry.fleet.status.survey import DEFAULT_SECONDS, survey_all
+
+
+class FleetStatus(msgspec.Struct, frozen=True):
+    time: float  # when the asking began
+    ok: bool
+    controllers: int
+    up: int
+    groups: list[GroupStatus]  # the most urgent first
+
+    @property
+    def headline(self) -> str:
+        needy = sum(group.verdict != "ok" for group in self.groups)
+        if not needy:
+            return "Every group is up, and runs the rollout's latest epoch."
+        return f"{needy:,} of {counted(len(self.groups), 'group')} need{'s' * (needy == 1)} attention."
+
+    @property
+    def verdicts(self) -> Counter[str]:
+        return Counter(group.verdict for group in self.groups)
+
+
+def fleet_status(
+    rollout: Path | str,
+    seconds: float = DEFAULT_SECONDS,
+    on_progress: Callable[[str], None] = lambda status: None,
+) -> FleetStatus:
+    """`rollout` is its folder, or a copy of its status key. Each controller gets `seconds` to answer."""
+    (key, groups), began = read_credential(Path(rollout)), time.time()
+    asked = [group for group in groups.values() if not isinstance(group, str)]
+    surveys = survey_all(
+        asked, key, seconds, lambda done: on_progress(f"asked {done:,} of {counted(len(asked), 'group')}")
+    )
+    unasked = (
+        GroupStatus(name=name, verdict="not asked", problems=[why])
+        for name, why in groups.items()
+        if isinstance(why, str)
+    )
+    statuses = by_urgency([*map(assess, surveys), *unasked])
+    members = [member for status in statuses for member in status.members]
+    is_ok = all(status.verdict == "ok" for status in statuses)
+    return FleetStatus(began, is_ok, len(members), sum(member.up for member in members), statuses)
+
+
+def as_page(status: FleetStatus) -> str:
+    template = environment("rbfoundry.fleet").get_template("status.html")
+    return template.render(status=status, stylesheet=stylesheet())

@@ -1,0 +1,140 @@
+"""Asks the controllers of many groups at once, and keeps those of their certificates that the operator signed."""
+
+import asyncio
+import resource
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+import uvloop
+
+from rbfoundry.controller.certificate import Certificate, Conflict, Entry
+from rbfoundry.controller.group import Group, Keys
+from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.status.query import Answer, ask
+from rbfoundry.system.processes import allow_many_files
+
+DEFAULT_SECONDS = 3.0
+
+_RECENT = 3  # certificates that each controller is asked to show at first
+_MOST_QUERIES = 4  # to one controller
+
+
+class Survey:
+    """What one group's controllers have said."""
+
+    def __init__(self, group: Group) -> None:
+        self.group = group  # as the rollout has it
+        self.chain = group.chain  # with the later certificates that controllers have shown
+        self.answers: dict[str, Answer] = {}
+        self.rivals: set[str] = set()  # who has shown a signed certificate that contradicts the chain
+        self._witness = ""  # who has shown the chain's latest
+        self._checked = set(group.signed)
+
+    @property
+    def why_stale(self) -> str:
+        """Empty unless a certificate with the operator's signature shows that the rollout is out of date."""
+        if self._witness:
+            return f"{self._witness} has epoch {self.chain.latest.number}, which the rollout lacks"
+        if self.rivals:
+            return f"{min(self.rivals)} has an epoch that differs from the rollout's of the same number"
+        return ""
+
+    def take(self, name: str, answer: Answer) -> None:
+        before = self.chain
+        with suppress(InputError):
+            try:
+                for data in answer.certificates:
+                    if data not in self._checked:
+                        self.chain = self.chain.extended([Certificate.from_bytes(data)])
+                        self._checked.add(data)
+            except Conflict:
+                self.rivals.add(name)
+        if self.chain is not before:
+            self._witness = name
+        epoch = answer.report.epoch if answer.report else answer.newest
+        if name in self.rivals:
+            answer = Answer("has a different epoch of the same number")
+        elif answer.key and self.chain.name_of(answer.key) != name:
+            answer = Answer("gives no valid answer (the key is not this controller's)")
+        elif answer.key and not (self.chain.get(epoch) and self.chain.get(answer.newest)):
+            answer = Answer("claims an epoch for which it shows no certificate")
+        self.answers[name] = max(self.answers.get(name, answer), answer, key=self._worth)
+
+    def _worth(self, answer: Answer) -> tuple[int, bool]:
+        """A replaced device may still answer under the name, and must not speak for its successor."""
+        return max((one.number for one in self.chain if answer.key in one.index), default=0), bool(
+            answer.report
+        )
+
+
+class _Asking:
+    """The members of the latest epoch are asked, and those of any other that one of them says it runs."""
+
+    def __init__(self, survey: Survey, key: Keys, seconds: float, files: asyncio.Semaphore) -> None:
+        self._survey, self._key, self._seconds, self._files = survey, key, seconds, files
+        self._asked: set[tuple[str, str]] = set()
+
+    async def run(self) -> None:
+        survey = self._survey
+        for number in survey.group.epoch, survey.group.epoch - 1:  # The latest may have moved them all.
+            if not any(answer.key for answer in survey.answers.values()):
+                async with asyncio.TaskGroup() as self._tasks:
+                    self._ask_members(number)
+
+    def _ask_members(self, number: int) -> None:
+        certificate = self._survey.chain.get(number)
+        for member in certificate.members if certificate else ():
+            if (member.name, member.address) not in self._asked:
+                self._asked.add((member.name, member.address))
+                self._tasks.create_task(self._ask(member))
+
+    async def _ask(self, member: Entry) -> None:
+        """Until it has shown its newest certificate, which may be far before or after the rollout's."""
+        survey, group = self._survey, self._survey.group
+        after, address = max(group.epoch - _RECENT, 0), group.address_of(member)
+        for _ in range(_MOST_QUERIES):
+            async with self._files:
+                answer = await ask(
+                    self._key, group.certificate.group, member.name, address, after, self._seconds
+                )
+            survey.take(member.name, answer)
+            known = survey.chain.latest.number
+            if not answer.newest or after < answer.newest <= known or after == known:
+                break
+            after = min(answer.newest - 1, known)
+        self._ask_members(survey.chain.latest.number)
+        if report := survey.answers[member.name].report:
+            self._ask_members(report.epoch)
+
+
+def survey_all(
+    groups: Sequence[Group],
+    key: Keys,
+    seconds: float = DEFAULT_SECONDS,
+    on_progress: Callable[[int], None] = lambda done: None,
+) -> list[Survey]:
+    """`seconds` is what each controller gets. `on_progress` is told how many groups are done."""
+    allow_many_files()
+    surveys = [Survey(group) for group in groups]
+
+    async def run() -> None:
+        files, tasks = asyncio.Semaphore(resource.getrlimit(resource.RLIMIT_NOFILE)[0] * 3 // 4), []
+        for survey in surveys:
+            tasks.append(asyncio.create_task(_Asking(survey, key, seconds, files).run()))
+            await asyncio.sleep(0)  # or this process's own work would use up the controllers' time
+        for done, task in enumerate(asyncio.as_completed(tasks), 1):
+            await task
+            on_progress(done)
+
+    uvloop.run(run())
+    return surveys
+
+
+def ahead_of(groups: Sequence[Group]) -> dict[str, str]:
+    """The groups that must get no further epoch from this rollout, each with the reason."""
+    return {
+        survey.group.name: f"{survey.why_stale}. Another epoch could split the group, so restore the "
+        "rollout's latest copy first"
+        for survey in survey_all(groups, Keys.generate("monitor"))
+        if survey.why_stale
+    }
