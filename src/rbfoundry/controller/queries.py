@@ -5,12 +5,11 @@ up. It takes nothing from the caller, so that key can change nothing.
 """
 
 import time
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from rbfoundry.controller.channel import Channel
-from rbfoundry.controller.events import Health
 
 MONITOR = "(monitor)"
 MAX_REPORT_BYTES = 16 << 10
@@ -18,19 +17,18 @@ MAX_REPORT_BYTES = 16 << 10
 _RATE, _BURST = 20, 40  # queries a second, and at once. One takes about half a millisecond.
 _KNOWN_HOSTS = 16
 
-State = Literal["up", "unreachable", "refused", "recovering", "behind", "liar"]
-
 
 class Report(msgspec.Struct, frozen=True):
     """The part of `Health` that a monitor gets. Alarms are left out, since they may quote a payload."""
 
     epoch: int
-    members: dict[str, State]
+    files_epoch: int  # of the group file that it last read; it may have a later epoch from its peers
+    members: dict[str, Annotated[str, msgspec.Meta(max_length=16)]]
     warnings: Annotated[list[Annotated[str, msgspec.Meta(max_length=200)]], msgspec.Meta(max_length=16)]
 
 
 class Queries:
-    """Bounds their cost. Hosts that have shown the key have their own allowance, which no stranger can use."""
+    """Bounds their cost. Hosts that have shown the key have an allowance that no stranger can use up."""
 
     def __init__(self) -> None:
         self._known: list[str] = []
@@ -44,10 +42,10 @@ class Queries:
             self._paid_until[is_known] = paid_until
         return has_room
 
-    def answer(self, channel: Channel, health: Health | Report) -> None:
+    def answer(self, channel: Channel, report: Report) -> None:
         if (host := _host_of(channel)) not in self._known:
             self._known = [*self._known, host][-_KNOWN_HOSTS:]
-        channel.send(msgspec.msgpack.encode(msgspec.convert(health, Report, from_attributes=True)))
+        channel.send(msgspec.msgpack.encode(report))
         if channel.transport is not None:
             channel.transport.close()
 

@@ -27,7 +27,7 @@ class Side(Owner):
     def certificates_after(self, number):
         return self.certificates[number:]
 
-    def on_certificates(self, certificates):
+    def on_certificates(self, channel, certificates):
         self.certificates += certificates
 
     def admits(self, channel):

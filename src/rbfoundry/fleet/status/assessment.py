@@ -38,6 +38,7 @@ class MemberStatus(msgspec.Struct, frozen=True):
     site: str | None
     up: bool
     epoch: int | None
+    files_epoch: int | None
     problem: str | None
     warnings: list[str]
 
@@ -80,13 +81,18 @@ def assess(survey: Survey) -> GroupStatus:
         and not quorums.is_quorum(up & ~nodes)
     ]
     drifts = bool(reports) and certificate.number < survey.group.epoch
+    outdated = [
+        (member.name, f"last read the files of epoch {member.files_epoch}")
+        for member in members
+        if member.up and (member.files_epoch or 0) < certificate.number
+    ]
     holds: dict[Verdict, object] = {
         "outside model": margin is not None and margin < 0,
         "rollout stale": survey.why_stale,
         "no answer": margin is None,
         "no margin": margin == 0 and up != quorums.everyone,
         "degraded": up != quorums.everyone,
-        "drift": drifts,
+        "drift": drifts or outdated,
         "warning": any(member.warnings for member in members),
         "ok": True,
     }
@@ -94,6 +100,7 @@ def assess(survey: Survey) -> GroupStatus:
         survey.why_stale,
         f"epoch {latest.number} {_progress(survey)}" if drifts else "",
         *_together((member.name, member.problem) for member in members if member.problem),
+        *_together(outdated),
         f"it cannot now lose the site {' or '.join(exposed)}" if exposed else "",
         *_together((member.name, f"warns that {text}") for member in members for text in member.warnings),
     ]
@@ -151,12 +158,15 @@ def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) 
     """Those of the running epoch, and then those that have yet to join."""
     coming = [one for one in survey.chain.latest.members if one.name not in running.names]
     sites = running.layout.sites if running.layout else {}
+    reports, quorums = _reports(survey, running), Quorums(running)
     for at, member in enumerate([*running.members, *coming]):
         answer = survey.answers.get(member.name, Answer("was not asked"))
         report, is_up = answer.report, bool(up >> at & 1)
         against = {one + other - at for one, other in disputes if at in (one, other)}
         if report is None:
             problem = answer.problem + (f", and has epoch {answer.newest}" if answer.key else "")
+            showing = mask(one for one, its in reports.items() if its.members.get(member.name) == "up")
+            problem += ", though its peers show it as up" * quorums.is_honest(showing)
         elif at >= running.n:
             problem = "waits to join"
         elif report.epoch != running.number:
@@ -166,7 +176,8 @@ def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) 
         elif answer.key != member.key:
             problem = "answers with the key of another epoch"
         elif against:
-            problem = f"is cut off from, or not level with, {', '.join(running.names[one] for one in sorted(against))}"
+            peers = ", ".join(running.names[one] for one in sorted(against))
+            problem = f"is cut off from, or not level with, {peers}"
         else:
             problem = f"is {report.members.get(member.name, 'not up')}"
         yield MemberStatus(
@@ -175,8 +186,9 @@ def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) 
             next((site for site, nodes in sites.items() if nodes >> at & 1), None),
             is_up,
             report.epoch if report else None,
+            report.files_epoch if report else None,
             None if is_up else problem,
-            [text for text in report.warnings if is_up or text != OUTSIDE] if report else [],
+            [text for text in report.warnings if text != OUTSIDE] if report else [],
         )
 
 

@@ -14,6 +14,7 @@ from rbfoundry.controller.queries import MAX_REPORT_BYTES, MONITOR, Report
 from rbfoundry.system import names
 
 _RETRY_SECONDS = 0.25
+_HANGS_UP = "hangs up without an answer"
 
 
 class Answer(NamedTuple):
@@ -53,7 +54,7 @@ class _Caller(Owner):
         self.answer = self.answer._replace(problem=problem)
 
 
-async def ask(key: Keys, group: bytes, name: str, address: str, after: int, seconds: float) -> Answer:
+async def ask(key: Keys, group: bytes, name: str, address: str, after: int, due: float) -> Answer:
     """Also fetches the certificates with numbers past `after`, which are public and so need no valid key."""
     loop, (host, port) = asyncio.get_running_loop(), split_address(address)
 
@@ -67,15 +68,15 @@ async def ask(key: Keys, group: bytes, name: str, address: str, after: int, seco
             channel.close()
         return caller.answer
 
-    problem = f"does not answer within {seconds:g} s"
+    problem = "does not answer in time"
     try:
-        async with asyncio.timeout(seconds):
-            while not ((answer := await names.connect(host, attempt)).report or answer.problem):
-                problem = "hangs up without an answer"  # as it does when it has had too many queries
+        async with asyncio.timeout_at(due):
+            while not ((answer := await names.connect(host, attempt)).key or answer.problem):
+                problem = _HANGS_UP  # as it does when it has had too many queries
                 await asyncio.sleep(_RETRY_SECONDS)
     except TimeoutError:
         return Answer(problem)
     except (OSError, UnicodeError) as error:
         number = getattr(error, "errno", 0)
         return Answer(f"does not answer ({os.strerror(number) if number in errno.errorcode else error})")
-    return answer
+    return answer if answer.report else answer._replace(problem=answer.problem or _HANGS_UP)

@@ -1,4 +1,4 @@
-"""Asks the controllers of many groups at once, and keeps those of their certificates that the operator signed."""
+"""Asks the controllers of many groups at once, and checks the certificates that they show."""
 
 import asyncio
 import resource
@@ -39,6 +39,10 @@ class Survey:
             return f"{min(self.rivals)} has an epoch that differs from the rollout's of the same number"
         return ""
 
+    @property
+    def is_silent(self) -> bool:
+        return not (self.why_stale or any(answer.key for answer in self.answers.values()))
+
     def take(self, name: str, answer: Answer) -> None:
         before = self.chain
         with suppress(InputError):
@@ -53,7 +57,7 @@ class Survey:
             self._witness = name
         epoch = answer.report.epoch if answer.report else answer.newest
         if name in self.rivals:
-            answer = Answer("has a different epoch of the same number")
+            answer = self.answers[name] = Answer("has a different epoch of the same number")
         elif answer.key and self.chain.name_of(answer.key) != name:
             answer = Answer("gives no valid answer (the key is not this controller's)")
         elif answer.key and not (self.chain.get(epoch) and self.chain.get(answer.newest)):
@@ -77,7 +81,7 @@ class _Asking:
     async def run(self) -> None:
         survey = self._survey
         for number in survey.group.epoch, survey.group.epoch - 1:  # The latest may have moved them all.
-            if not any(answer.key for answer in survey.answers.values()):
+            if survey.is_silent:
                 async with asyncio.TaskGroup() as self._tasks:
                     self._ask_members(number)
 
@@ -92,16 +96,15 @@ class _Asking:
         """Until it has shown its newest certificate, which may be far before or after the rollout's."""
         survey, group = self._survey, self._survey.group
         after, address = max(group.epoch - _RECENT, 0), group.address_of(member)
-        for _ in range(_MOST_QUERIES):
-            async with self._files:
-                answer = await ask(
-                    self._key, group.certificate.group, member.name, address, after, self._seconds
-                )
-            survey.take(member.name, answer)
-            known = survey.chain.latest.number
-            if not answer.newest or after < answer.newest <= known or after == known:
-                break
-            after = min(answer.newest - 1, known)
+        async with self._files:
+            due = asyncio.get_running_loop().time() + self._seconds
+            for _ in range(_MOST_QUERIES):
+                answer = await ask(self._key, group.certificate.group, member.name, address, after, due)
+                survey.take(member.name, answer)
+                known = survey.chain.latest.number
+                if not answer.newest or after < answer.newest <= known or after == known:
+                    break
+                after = min(answer.newest - 1, known)
         self._ask_members(survey.chain.latest.number)
         if report := survey.answers[member.name].report:
             self._ask_members(report.epoch)
@@ -130,11 +133,13 @@ def survey_all(
     return surveys
 
 
-def ahead_of(groups: Sequence[Group]) -> dict[str, str]:
-    """The groups that must get no further epoch from this rollout, each with the reason."""
-    return {
-        survey.group.name: f"{survey.why_stale}. Another epoch could split the group, so restore the "
-        "rollout's latest copy first"
-        for survey in survey_all(groups, Keys.generate("monitor"))
-        if survey.why_stale
-    }
+def ahead_of(groups: Sequence[Group], on_silence: Callable[[list[str]], None]) -> dict[str, str]:
+    """The groups that must get no further epoch from this rollout, each with the reason. It needs no key.
+
+    `on_silence` is given those of which no controller has answered.
+    """
+    surveys = survey_all(groups, Keys.generate("monitor"))
+    if silent := [survey.group.name for survey in surveys if survey.is_silent]:
+        on_silence(silent)
+    advice = "Another epoch could split the group, so first restore the rollout's latest copy"
+    return {survey.group.name: f"{survey.why_stale}. {advice}" for survey in surveys if survey.why_stale}

@@ -1,0 +1,34 @@
+"""Stand-ins for controllers. They make the real handshake and answer status queries, but run no machine."""
+
+import asyncio
+
+from rbfoundry.controller.channel import Channel, Owner
+from rbfoundry.controller.queries import Queries, Report
+
+
+class StandIn(Owner):
+    """It says that all is well. Change `report`, `newest` or `certificates` to make it lie."""
+
+    def __init__(self, group, keys):
+        super().__init__(keys, group.certificate.group)
+        self.report = Report(group.epoch, group.epoch, dict.fromkeys(group.names, "up"), [])
+        self.newest, self.certificates = group.epoch, list(group.signed)
+        self._monitor, self._queries = group.certificate.monitor, Queries()
+
+    async def serve(self, listening):
+        return await asyncio.get_running_loop().create_server(lambda: Channel(self), sock=listening)
+
+    def answers(self, channel):
+        return self._queries.has_room(channel)
+
+    def newest_certificate(self):
+        return self.newest
+
+    def certificates_after(self, number):
+        return self.certificates[number:]
+
+    def admits(self, channel):
+        return channel.peer_key == self._monitor
+
+    def on_open(self, channel):
+        self._queries.answer(channel, self.report)

@@ -1,0 +1,149 @@
+"""The status query, against real controllers and against stand-ins that lie."""
+
+import asyncio
+import socket
+import time
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from rbfoundry.controller.channel import Channel, Owner
+from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.queries import MONITOR, Queries
+from rbfoundry.fleet.status.assessment import assess
+from rbfoundry.fleet.status.overview import FleetStatus, as_page
+from rbfoundry.fleet.status.survey import ahead_of, survey_all
+from testbed.certificates import Operator
+from testbed.ports import reserved_ports
+from testbed.stand_ins import StandIn
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig
+
+KEY = Keys.generate("monitor")
+
+
+class Monitored(Rig):
+    def new_epoch(self, protocol, names, monitor=KEY.public):
+        super().new_epoch(protocol, names, monitor=monitor)
+
+
+async def status_of(group, key=KEY, seconds=PATIENCE_SECONDS):
+    [survey] = await asyncio.to_thread(survey_all, [group], key, seconds)
+    return assess(survey)
+
+
+async def test_only_the_key_that_the_latest_certificate_names_gets_an_answer(tmp_path):
+    async with Monitored(tmp_path) as rig:
+        assert (await status_of(rig.operator.group)).epoch == 1
+        for key in (successor := Keys.generate("monitor")), rig.operator.keys("a"):
+            assert (await status_of(rig.operator.group, key)).verdict == "no answer"
+        rig.new_epoch("bracha", "abcd", successor.public)
+        for name, node in rig.nodes.items():
+            await node.reconfigure(*rig.files(name))
+        assert (await status_of(rig.operator.group)).verdict == "no answer"
+        assert (await status_of(rig.operator.group, successor)).verdict != "no answer"
+
+
+async def test_the_key_can_change_nothing(tmp_path):
+    class Pushing(Owner):
+        def certificates_after(self, number):
+            return [rig.operator.chain.latest.to_bytes()]
+
+        def admits(self, channel):
+            return True
+
+        def on_open(self, channel):
+            channel.send(b"\x90")
+
+    async with Monitored(tmp_path) as rig:
+        rig.new_epoch("bracha", "abcd")
+        caller, node = Pushing(KEY, rig.operator.chain.latest.group), rig.nodes["a"]
+        caller.name, channel = MONITOR, Channel(caller, "a")
+        await asyncio.get_running_loop().create_connection(lambda: channel, *rig.sockets["a"].getsockname())
+        await channel.closed.wait()
+        assert channel.frames_sent == 3
+        assert (node.machine.chain.latest.number, KEY.public in node.links.channels) == (1, False)
+        await node.confirmed(await node.broadcast(b"alarm"))
+
+
+def test_a_flood_gets_a_bounded_number_of_handshakes_and_none_of_the_monitors(monkeypatch):
+    def channel(host):
+        transport = SimpleNamespace(get_extra_info=lambda _: (host, 1), close=lambda: None)
+        return SimpleNamespace(transport=transport, send=lambda frame: None)
+
+    monkeypatch.setattr(time, "monotonic", lambda: 1000 + step / 1000)
+    queries, served = Queries(), 0
+    queries.answer(channel("monitor"), None)
+    for step in range(10_000):
+        served += queries.has_room(channel(f"stranger {step}"))
+        assert step % 100 or queries.has_room(channel("monitor"))
+    assert 200 <= served <= 240
+
+
+@asynccontextmanager
+async def lone_stand_in(epochs=1):
+    with socket.create_server(("127.0.0.1", 0)) as listening:
+        operator, addresses = Operator(), {"a": f"127.0.0.1:{listening.getsockname()[1]}"}
+        for _ in range(epochs):
+            operator.certify("a", ["crash:0"], addresses=addresses, monitor=KEY.public)
+        stand_in = StandIn(operator.group, operator.keys("a"))
+        async with await stand_in.serve(listening):
+            yield operator, stand_in
+
+
+async def test_a_controller_that_is_many_epochs_ahead_shows_them_all():
+    async with lone_stand_in(100) as (operator, _):
+        first = Group.of([operator.chain.first])
+        status = await status_of(first)
+        assert (status.verdict, status.epoch, status.margin) == ("rollout stale", 100, 0)
+        assert "a has epoch 100" in (await asyncio.to_thread(ahead_of, [first], pytest.fail))["group"]
+
+
+async def test_a_rival_that_is_many_epochs_behind_is_found():
+    async with lone_stand_in(2) as (theirs, _):
+        ours, addresses = Operator(), {"a": theirs.group.members[0].address}
+        for monitor in KEY.public, *[None] * 9:
+            ours.certify("a", ["crash:0"], addresses=addresses, monitor=monitor)
+        assert (await status_of(ours.group)).verdict == "rollout stale"
+
+
+async def test_controllers_that_have_yet_to_move_are_asked_where_they_are():
+    async with lone_stand_in() as (operator, _):
+        with reserved_ports(1) as [port]:
+            operator.certify("a", ["crash:0"], addresses={"a": f"127.0.0.1:{port}"})
+            status = await status_of(operator.group)
+        assert (status.verdict, status.problems) == ("drift", ["epoch 2 has not been copied out"])
+
+
+async def test_a_controller_that_never_speaks_is_given_up():
+    with socket.create_server(("127.0.0.1", 0)) as listening:
+        (operator := Operator()).certify(
+            "a", ["crash:0"], addresses={"a": f"127.0.0.1:{listening.getsockname()[1]}"}
+        )
+        assert (await status_of(operator.group, seconds=0.1)).problems == ["a does not answer in time"]
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        {"epoch": 2},
+        {"epoch": -1},
+        {"epoch": "1"},
+        {"members": {}},
+        {"warnings": ["x" * 300]},
+        {"warnings": ["x" * 20_000]},
+    ],
+)
+async def test_a_senseless_report_counts_as_a_fault(lie):
+    async with lone_stand_in() as (operator, stand_in):
+        stand_in.report = msgspec.structs.replace(stand_in.report, **lie)
+        assert (await status_of(operator.group)).verdict in ("no answer", "outside model")
+
+
+async def test_a_controllers_text_stays_text_on_the_page():
+    async with lone_stand_in() as (operator, stand_in):
+        stand_in.report.warnings.append("<script>alert(1)</script>")
+        page = as_page(FleetStatus(0, False, 1, 1, [await status_of(operator.group)]))
+        assert "&lt;script&gt;" in page
+        assert "<script" not in page
