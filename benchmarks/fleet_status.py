@@ -76,9 +76,7 @@ def measure(folder, expected):
     status = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
     seconds, used = time.monotonic() - began, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before
     up = {member["address"] for group in status["groups"] for member in group["members"] if member["up"]}
-    print(
-        f"{len(up):,} of {status['controllers']:,} up in {seconds:.2f} s, with {used:.2f} s of CPU"
-    )
+    print(f"{len(up):,} of {status['controllers']:,} up in {seconds:.2f} s, with {used:.2f} s of CPU")
     if up != expected:
         sys.exit(f"wrong: {len(expected):,} answer")
 

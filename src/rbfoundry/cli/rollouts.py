@@ -29,6 +29,7 @@ from rbfoundry.fleet.proposal import Proposal, Refused
 from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change, Decision, Rollout
+from rbfoundry.fleet.status.survey import ahead_of
 
 REFUSED, INCOMPLETE = 10, 20
 
@@ -85,7 +86,16 @@ def make_rollout(
         signer,
         Provers(cache(prove_text), prove_plans),
         lambda key: trust_in(key_report(client, key)),
-        on_progress=on_progress,
+        (lambda groups: {}) if offline else partial(ahead_of, on_silence=_note_silence),
+        on_progress,
+    )
+
+
+def _note_silence(groups: list[str]) -> None:
+    others = f" or {counted(len(groups) - 1, 'other group')}" * (len(groups) > 1)
+    click.echo(
+        f"note: no controller of {groups[0]}{others} answered, so a later epoch there would go unseen",
+        err=True,
     )
 
 

@@ -63,7 +63,10 @@ class MustFollow(InputError):
 class Decider:
     """`trust` asks the ledger about a key, as it stands now."""
 
-    def __init__(self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust]) -> None:
+    def __init__(
+        self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust], monitor: bytes
+    ) -> None:
+        self._monitor = monitor
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
 
@@ -93,6 +96,8 @@ class Decider:
             choice = put_back[1]
             reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
         others = list(_ordered(before, orders, is_changing=bool(reasons)))
+        if isinstance(before, Certified) and before.certificate.monitor != self._monitor:
+            others.append("the rollout has a new status key")
         due = _keys_due(before, record, orders)
         # A step of a renewal that no run has reported is reported, and not followed by the next.
         is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
@@ -217,6 +222,7 @@ class Decider:
                 new_keys=new_keys,
                 close=orders.close,
                 operator=self._signer.key,
+                monitor=self._monitor,
             )
         except UnsafeChange as error:
             raise UnsafeChange(

@@ -26,6 +26,7 @@ from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Orders
 from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
+from rbfoundry.fleet.status.credential import key_for, write_credential
 
 Ahead = Callable[[Sequence[Certified]], Mapping[str, str]]
 """Names those of the groups whose controllers have a later epoch, and says how that shows."""
@@ -62,7 +63,8 @@ class Rollout:
     ) -> None:
         self.folder, self.signer, self._ahead, self._on_progress = folder, signer, ahead, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
-        self._decider = Decider(folder, signer, provers, self._trust)
+        self._status_key = key_for(folder)
+        self._decider = Decider(folder, signer, provers, self._trust, self._status_key.public)
         self._roster_of = self._decider.roster_of
         self._told: list[Path] = []
 
@@ -122,6 +124,7 @@ class Rollout:
             if isinstance(roster, Certified):
                 with self.signer.record.adding(roster.chain):
                     pass
+        write_credential(self.folder, self._status_key)  # before any certificate names its key
         if not (decision.epochs or entry.proposal):
             return
         steps = tuple(step for step in decision.steps if step.bundle)
@@ -133,6 +136,7 @@ class Rollout:
                 self._told.append(
                     epochs.write_epoch(self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why)
                 )
+        write_credential(self.folder, self._status_key)
 
     def mark_reported(self) -> None:
         """Call it once the changes have been printed and saved."""

@@ -31,6 +31,7 @@ from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
+    "status": "Show each group's margin of faults, epoch and drift from the rollout.",
     "log": "Show who changed a rollout, when, and how.",
     "dossier": "Write one signed page with the evidence for every group.",
     "check-dossier": "Check a dossier against a public key, without a cluster.",

@@ -1,0 +1,110 @@
+"""`fleet status`, and the asking before a rollout writes, on real controllers."""
+# ruff: noqa: F811
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.fleet.status.overview import fleet_status
+from testbed.rollout import PATIENCE, started
+from tests.fleet.desk import HEADER, certificate, desk, files  # noqa: F401
+from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
+
+
+@pytest.fixture
+def rolled(desk, ports):
+    rows = [f"West,{name},1 crash,30,127.0.0.1:{port}," for name, port in zip("abc", ports, strict=False)]
+    Path("fleet.csv").write_text("\n".join([HEADER, *rows]))
+    desk.roll()
+    return desk
+
+
+@pytest.fixture
+def devices(rolled, stack, tmp_path):
+    return started(stack, Path("out/west/epoch-1").absolute(), tmp_path)
+
+
+def shows(verdict, *problems, rollout="out"):
+    deadline = time.monotonic() + PATIENCE
+    while ((group := fleet_status(rollout).groups[0]).verdict, *group.problems) != (verdict, *problems):
+        assert time.monotonic() < deadline, group
+        time.sleep(0.1)
+
+
+def install(devices, epoch):
+    for device in devices:
+        device.install(Path(f"out/west/epoch-{epoch}/{device.name}")).reload()
+
+
+def test_it_follows_a_change_and_finds_a_stale_member_and_a_stopped_one(rolled, devices):
+    shows("ok")
+    rolled.change("--renew", "West")
+    shows("drift", "epoch 2 has not been copied out")
+    install(devices[:2], 2)
+    shows("drift", "c last read the files of epoch 1")
+    install(devices[2:], 2)
+    shows("ok")
+    shutil.move("out/status.key", "copy.key")
+    shutil.rmtree("out")
+    assert rolled.run("fleet", "status", "copy.key", "--time", "120", "--json")["up"] == 3
+    devices[1].stop()
+    said = rolled.run("fleet", "status", "copy.key", "--time", "120", "--page", "status.html", code=20)
+    assert said.startswith("1 of 1 group needs attention.")
+    assert "west no margin 0 of 1 2 of 3 crash:1 2 2" in said
+    assert "b does not answer (Connection refused)" in Path("status.html").read_text()
+
+
+def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rolled, devices):
+    shutil.copytree("out", "backup")
+    rolled.change("--renew", "West")
+    install(devices, 2)
+    shows("ok")
+    shutil.rmtree("out")
+    shutil.move("backup", "out")
+    assert fleet_status("out", PATIENCE).groups[0].verdict == "rollout stale"
+    rolled.propose("--renew", "West")
+    before, renew = files(), ("fleet", "fleet.csv", "--rollout", "out", "--renew", "West")
+    assert "has epoch 2, which the rollout lacks" in rolled.run("fleet", "apply", "change.json", code=10)
+    assert "has epoch 2, which the rollout lacks" in rolled.run(*renew, code=20)
+    assert files() == before
+    shutil.copytree(devices[0].files, "out/west/epoch-2/a")
+    rolled.run(*renew)
+    install(devices, 3)
+    shows("ok")
+
+
+def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):
+    shutil.move("out/status.key", "stolen.key")
+    assert rolled.change()["West"]["why"] == "the rollout has a new status key"
+    shows("no answer", "each of a, b, c does not accept this status key, and has epoch 1")
+    install(devices, 2)
+    shows("ok")
+    assert fleet_status("stolen.key").groups[0].margin is None
+
+
+def test_silence_blocks_no_change_but_is_mentioned(rolled):
+    said = rolled.run("fleet", "fleet.csv", "--rollout", "out", "--renew", "West")
+    assert "no controller of west answered" in said
+    assert certificate("west").number == 2
+
+
+def test_the_status_key_is_private_and_holds_no_other_secret(rolled):
+    path = Path("out/status.key")
+    assert (path.stat().st_mode & 0o777, path.read_text().count('"secret"')) == (0o600, 1)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_a_copy_of_the_key_may_have_been_saved_by_an_editor(rolled, encoding):
+    Path("copy.key").write_text(Path("out/status.key").read_text(), encoding, newline="\r\n")
+    assert fleet_status("copy.key").controllers == 3
+
+
+def test_bad_input_is_named(rolled):
+    assert "has no status.key" in rolled.run("fleet", "status", ".", code=2)
+    assert "expected a rollout's status key" in rolled.run("fleet", "status", "fleet.csv", code=2)
+    assert "No such file" in rolled.run("fleet", "status", "absent", code=2)
+    assert ".html" in rolled.run("fleet", "status", "out", "--page", "out/foundry.key", code=2)
+    Path("out/west/epoch-1/a/group.json").write_text("{")
+    assert "west not asked" in rolled.run("fleet", "status", "out", code=20)
