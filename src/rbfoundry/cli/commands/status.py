@@ -36,7 +36,7 @@ def command(cluster: str | None, data: Path | None, learning: bool, as_json: boo
     with connected(cluster, data) as client:
         client.patience = 5
         status = client.status()
-        alarms = client.alarms(ALARMS_SHOWN) if status.counts and status.counts.alarms else []
+        alarms = client.alarms(ALARMS_SHOWN, whole=as_json) if status.counts and status.counts.alarms else []
     if as_json:
         print_json(asdict(status) | {"alarms": alarms})
     elif learning:
