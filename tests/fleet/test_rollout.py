@@ -53,6 +53,7 @@ def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
     assert files(tmp_path / "out") == before
     changed = roll(rows("North", 1, size=5) + SOUTH)
     assert (changed["North"], changed["South"][0]) == (("changed", "epoch-2", "added n5"), "unchanged")
+    del before[tmp_path / "out/status.key"]  # It lists the latest certificates.
     assert before.items() <= files(tmp_path / "out").items()
     assert Group.load(tmp_path / "out/north/epoch-2/n5/group.json").epoch == 2
     assert roll(SOUTH)["north"][:2] == ("unlisted", "epoch-2")

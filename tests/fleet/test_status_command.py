@@ -75,6 +75,20 @@ def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rol
     shows("ok")
 
 
+def test_a_closing_waits_until_all_are_up_in_the_latest_epoch(rolled, devices):
+    rolled.change("--renew", "West")
+    close = "fleet", "fleet.csv", "--rollout", "out", "--close", "West"
+    assert "up in epoch 2, but epoch 2 has not been copied out" in rolled.run(*close, code=20)
+    install(devices, 2)
+    shows("ok")
+    devices[0].stop()
+    assert "but a does not answer" in rolled.run(*close, code=20)
+    devices[0].start()
+    shows("ok")
+    rolled.run(*close)
+    assert certificate("west").closed_before == 2
+
+
 def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):
     shutil.move("out/status.key", "stolen.key")
     assert rolled.change()["West"]["why"] == "the rollout has a new status key"

@@ -29,7 +29,7 @@ from rbfoundry.fleet.proposal import Proposal, Refused
 from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change, Decision, Rollout
-from rbfoundry.fleet.status.survey import ahead_of
+from rbfoundry.fleet.status.objections import objections
 
 REFUSED, INCOMPLETE = 10, 20
 
@@ -86,7 +86,7 @@ def make_rollout(
         signer,
         Provers(cache(prove_text), prove_plans),
         lambda key: trust_in(key_report(client, key)),
-        (lambda groups: {}) if offline else partial(ahead_of, on_silence=_note_silence),
+        (lambda *_: {}) if offline else partial(objections, on_silence=_note_silence),
         on_progress,
     )
 

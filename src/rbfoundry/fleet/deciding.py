@@ -51,6 +51,7 @@ class NextEpoch(NamedTuple):
     why: str
     keys_due: tuple[bytes, ...] = ()
     before: Roster | None = None
+    needs_all_up: bool = False  # in the epoch before it
 
     def record(self, proposal: str | None) -> EpochRecord:
         return EpochRecord("", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance)
@@ -116,7 +117,10 @@ class Decider:
             _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
-        return epoch._replace(before=before, keys_due=left, why=joined([epoch.why, *progress]))
+        needs_all_up = orders.close or (is_renewing and bool(record.keys_due))
+        return epoch._replace(
+            before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
+        )
 
     def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:
         with suppress(InputError):

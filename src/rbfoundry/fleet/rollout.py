@@ -5,7 +5,7 @@ A dry run is the deciding alone.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
 from hashlib import sha256
@@ -16,6 +16,7 @@ import msgspec
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
+from rbfoundry.controller.group import Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
@@ -28,8 +29,8 @@ from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.status.credential import key_for, write_credential
 
-Ahead = Callable[[Sequence[Certified]], Mapping[str, str]]
-"""Names those of the groups whose controllers have a later epoch, and says how that shows."""
+Objections = Callable[[Sequence[Certified], Keys, Collection[str]], Mapping[str, str]]
+"""Asks the groups' controllers. See `status.objections`."""
 
 
 class Change(NamedTuple):
@@ -58,10 +59,11 @@ class Rollout:
         signer: Signer,
         provers: Provers,
         trust: Callable[[str], Trust],
-        ahead: Ahead = lambda groups: {},
+        objections: Objections = lambda *_: {},
         on_progress: Callable[[str], None] = lambda status: None,
     ) -> None:
-        self.folder, self.signer, self._ahead, self._on_progress = folder, signer, ahead, on_progress
+        self.folder, self.signer = folder, signer
+        self._objections, self._on_progress = objections, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
         self._status_key = key_for(folder)
         self._decider = Decider(folder, signer, provers, self._trust, self._status_key.public)
@@ -124,7 +126,8 @@ class Rollout:
             if isinstance(roster, Certified):
                 with self.signer.record.adding(roster.chain):
                     pass
-        write_credential(self.folder, self._status_key)  # before any certificate names its key
+        if decision.epochs or self._told:  # The key is saved before any certificate that names it.
+            write_credential(self.folder, self._status_key)
         if not (decision.epochs or entry.proposal):
             return
         steps = tuple(step for step in decision.steps if step.bundle)
@@ -218,7 +221,8 @@ class Rollout:
         """
         self._on_progress("asking the controllers for their epochs")
         continuing = [one.before for one in coming.values() if isinstance(one.before, Certified)]
-        ahead = self._ahead(continuing) if continuing else {}
+        all_up = {one.roster.name for one in coming.values() if one.needs_all_up}
+        against = self._objections(continuing, self._status_key, all_up) if continuing else {}
         self._trust.cache_clear()
         held = {
             group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
@@ -226,7 +230,9 @@ class Rollout:
             for trusts in [self._decider.trusts(epoch.choice.bundle)]
             if "doubted" in trusts or (epoch.choice.is_winner and "unknown" in trusts)
         }
-        held |= {group: ahead[one.roster.name] for group, one in coming.items() if one.roster.name in ahead}
+        held |= {
+            group: against[one.roster.name] for group, one in coming.items() if one.roster.name in against
+        }
         settled = {file_name(change.group) for change in others.values() if change.state == "unchanged"}
         rosters = {group: epoch.roster for group, epoch in coming.items()} | {
             group: self._roster_of(change.folder)

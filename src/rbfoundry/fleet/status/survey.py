@@ -131,15 +131,3 @@ def survey_all(
 
     uvloop.run(run())
     return surveys
-
-
-def ahead_of(groups: Sequence[Group], on_silence: Callable[[list[str]], None]) -> dict[str, str]:
-    """The groups that must get no further epoch from this rollout, each with the reason. It needs no key.
-
-    `on_silence` is given those of which no controller has answered.
-    """
-    surveys = survey_all(groups, Keys.generate("monitor"))
-    if silent := [survey.group.name for survey in surveys if survey.is_silent]:
-        on_silence(silent)
-    advice = "Another epoch could split the group, so first restore the rollout's latest copy"
-    return {survey.group.name: f"{survey.why_stale}. {advice}" for survey in surveys if survey.why_stale}
