@@ -35,3 +35,8 @@ Four members ran in one process on a busy machine, and two processes dialled one
 | Handshakes in a member's name, which have no allowance | 1,300 | 30 and 88 ms |
 
 One allowance for all queries would let a stranger make a member look dead, so hosts that have shown the key have their own.
+
+## Time
+
+`benchmarks/fleet_status.py` plays 4,200 controllers in 389 groups, of which a tenth never answer. On a busy machine, three runs took 5.5 to 6.4 s with the page, and 6.7 to 7.5 s for 280 rings of 15. Three seconds of that is the wait for the silent ones.
+The rest is one core's work, at about 0.6 ms for each controller. Groups are begun one for each turn of the event loop, so that this work does not use up a controller's time to answer.

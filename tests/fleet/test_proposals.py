@@ -248,7 +248,7 @@ def test_controllers_that_are_ahead_of_the_folder_stop_an_apply(desk, monkeypatc
     desk.propose("--renew", "North")
     make = rollouts.Rollout
 
-    def ahead(groups):
+    def ahead(groups, *_):
         return {group.name: f"n2 has epoch {group.epoch + 1}" for group in groups}
 
     monkeypatch.setattr(rollouts, "Rollout", lambda *given, **_: make(*given[:4], ahead))
