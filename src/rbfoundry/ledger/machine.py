@@ -28,9 +28,10 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
-A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
-holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
-keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until it is there.
+A disk error stops a life but not its process, which remembers what the disk must hold. A process that is
+stopped on purpose passes that memory to the next. If the disk still holds it all, the same life goes on
+(`resume`). To the others it was only paused. One that was catching up keeps step 1, which is its view. It
+takes `_target` anew, as in a new view, and has no vote until it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -59,6 +60,7 @@ from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
 from rbfoundry.ledger.patience import Patience
+from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
@@ -147,18 +149,21 @@ class Machine:
 
     # Inputs
 
-    def resume(self, earlier: "Machine") -> None:
-        """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
-        synced, meta = earlier._durable, earlier.disk.meta
+    def memory(self) -> Memory:
+        claims, meta = self._register.claims, self.disk.meta
+        return Memory(
+            self.index, self.life, self._register.least_rank, claims, self.standing, meta, self._durable
+        )
+
+    def resume(self, earlier: Memory) -> None:
+        """Go on as a life that has stopped, if nothing of it is lost. Call this first of all."""
         if (
-            earlier.standing is not Standing.DOUBTFUL
-            and self.disk.meta.identity == meta.identity
-            and (meta.blank or not self.disk.meta.blank)
-            and self.view >= meta.view
-            and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
+            earlier.index == self.index
+            and earlier.standing is not Standing.DOUBTFUL
+            and earlier.is_held_by(self.disk)
         ):
-            self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
-            self._durable = synced
+            self.life, self.standing, self._durable = earlier.life, earlier.standing, earlier.synced
+            self._register = Register(self.index, self.life, earlier.born, earlier.claims)
             self._outbox.clear()
             self._probe_all()
 

@@ -22,6 +22,7 @@ from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.peeking import Peeker
+from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
@@ -69,9 +70,9 @@ class Life:
         directory: Directory,
         credentials: Credentials,
         application: Application,
-        stopped: Machine | None = None,
+        stopped: Memory | None = None,
     ) -> None:
-        """`stopped` is the machine of the life before, if a disk error or making room ended that."""
+        """`stopped` is the life before, if a disk error, making room or an operator stopped that."""
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
