@@ -133,6 +133,11 @@ class Machine:
         return min(self._following.matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
+    def has_caught_up(self) -> bool:
+        """Whether it has synced all that this view's leader had on first hearing from it."""
+        return self._target is not None and self.held >= self._target
+
+    @property
     def serving(self) -> Leadership | None:
         """Its leadership, if it takes commands and queries."""
         return None if self.leadership is None or self.leadership.caretaker else self.leadership
@@ -272,7 +277,7 @@ class Machine:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
-        if self.standing is Standing.CATCHING_UP and self._target is not None and synced >= self._target:
+        if self.standing is Standing.CATCHING_UP and self.has_caught_up:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.standing = Standing.RECOVERED

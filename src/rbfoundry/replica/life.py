@@ -84,6 +84,8 @@ class Life:
         self.machine.basis = basis(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
+        self._is_behind = stopped is not None
+        """A life that goes on may have missed much, so operators are not told at once that it is current."""
         self._service = Service(self.machine, state, time.monotonic)
         self.lender, self._peeker = Lender(volume), Peeker(volume.log)
         self._measure_space()
@@ -269,6 +271,7 @@ class Life:
         machine = self.machine
         try:
             messages = machine.flush()
+            self._is_behind = self._is_behind and not (machine.has_caught_up or machine.leadership)
             if self._settle_due and machine.standing is Standing.RECOVERED:
                 self._settle_due = False
                 self._volume.settle()
@@ -470,6 +473,6 @@ class Life:
         return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
-        if self.machine.standing is Standing.RECOVERED and not self.machine.diverged:
+        if self.machine.standing is Standing.RECOVERED and not (self.machine.diverged or self._is_behind):
             return "follower" if self.machine.leadership is None else "leader"
         return "recovering" if self.machine.standing is Standing.DOUBTFUL else "catching up"
