@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors, a limit for a reboot, open for a restart of the process
+Status: fixed for disk errors and stops on purpose, a limit for a reboot, open for a crash of the process
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -41,3 +41,23 @@ stays open, with `test_with_two_machines_lost_the_process_of_a_third_may_restart
 
 The first design above needs no new rule, since `Machine.resume` already goes on from a remembered life. But that memory could then be stale, if the folder had meanwhile been used
 by a process that could not see it. Neither the simulator nor the Spin model has that case, and both would need it first.
+
+## Stops on purpose
+
+That first design was then built for SIGTERM and Ctrl-C, and the expected failure passes unchanged. The stopping process writes what `resume` needs to `/dev/shm`, and the next deletes the note before it uses it. Spin's step for a disk error
+is the same step, so the model was not changed.
+
+Two things answer the worry about a stale memory.
+
+- The note holds the inode and time of change of `meta`, which every opening and every copy replaces. So it can be stale only if a process that could not see it used the folder, and an image of the whole disk was then put back, all within one boot.
+- Such a life is an earlier twin that wakes up, which the claims already fence. The simulator now mislays memories and uses them later, on whatever disk is there. 6,000 seeds passed, with 10,454 such memories that the disk held. The Spin model has no claims, and does not cover this.
+
+One of the first 4,000 seeds, 3174, reported an entry on two disks. The third was a disk that had just been rolled back, which the simulator counts as a holder. It had stopped counting that disk as bad when the stale life called itself recovered, though the
+other four all knew the later claim. It now waits for a life that nobody outranks, and that seed is in the test.
+
+A wrong guess was that nothing else had to change. `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled` failed, because a life that went on showed as a current follower at once, though it had yet to copy the whole state.
+An operator would have gone on to the next replica. It now shows as `catching up` until it has what it missed.
+
+A process that is killed leaves no note. It would have to keep one up to date before every message that it sends. That was not built: every crash, including one from a bug or bad memory, would then be trusted, where now it is followed by a full recovery.
+
+[test_handover.py](../../tests/ledger/test_handover.py) has the further tests.

@@ -32,3 +32,18 @@ One run each, on a machine with a load of about 12. The first column is from rel
 | `status` meanwhile | fails | 2.0 s |
 
 The second case is still wasteful, because an alarm lists all of its requests at every call.
+
+## Turns for engineers, and pages for alarms
+
+Distinct scans still stood in one line at each coordinator. `benchmarks.fair_reads` has one engineer filter 3,000 requests on 100 connections, while another lists ten. The runs alternated, on a machine with a load of about 50.
+
+| | One line | Engineers take turns |
+|---|---|---|
+| The other engineer's median, in three runs | 1,120, 1,209 and 1,128 ms | 10, 21 and 17 ms |
+| The worst | 1,358 ms | 89 ms |
+| Answers to the flood | 300, 302 and 301 | 223, 249 and 301 |
+
+A lock for each engineer in front of the common one would have been shorter. But one engineer's equal scans could then not share an answer. So a shared scan stands in the queue of each engineer who waits for it.
+
+An alarm now has one page of its requests, and the console's mark is a count from the coordinator's memory. With 100 clients that still ask for the latest alarm, so with the pages alone, the busiest replica fell from 0.69 of a core to 0.10, and `status` from
+2.0 s to 0.2 s, in one run. The mark now costs the ledger nothing.

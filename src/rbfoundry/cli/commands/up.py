@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from rbfoundry.access import forget, remember
-from rbfoundry.api import Status, Unavailable
+from rbfoundry.api import Status, Unavailable, WorkerStatus
 from rbfoundry.cli.connect import data_option
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import print_json
@@ -94,7 +94,7 @@ def command(
         )
     else:
         click.echo(f"The cluster {'was already' if access.shared else 'is'} up at {address}")
-        draining = sum(worker.doing.endswith("draining") for worker in status.workers)
+        draining = 0 if workers is None else len(_surplus(status, workers))
         click.echo(f"  workers: {len(status.workers)}" + f" ({draining} draining)" * bool(draining))
         click.echo(f"  data:    {folder}")
         click.echo(f"  console: rbfoundry console --cluster {address}")
@@ -106,9 +106,13 @@ def command(
 def _has_workers(status: Status, count: int) -> bool:
     """Whether that many local ones are there, and any others are only finishing their jobs."""
     wanted = {worker_name(number) for number in range(1, count + 1)}
-    surplus = {worker_name(number) for number in range(count + 1, MAX_WORKERS + 1)}
-    staying = {worker.name for worker in status.workers if not worker.doing.endswith("draining")}
-    return wanted <= {worker.name for worker in status.workers} and not surplus & staying
+    are_leaving = all(worker.doing.endswith("draining") for worker in _surplus(status, count))
+    return are_leaving and wanted <= {worker.name for worker in status.workers}
+
+
+def _surplus(status: Status, count: int) -> list[WorkerStatus]:
+    names = {worker_name(number) for number in range(count + 1, MAX_WORKERS + 1)}
+    return [worker for worker in status.workers if worker.name in names]
 
 
 def _wait_until_ready(client: Client, count: WorkerCount | None) -> Status:
