@@ -3,6 +3,7 @@
 import json
 import re
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,22 +24,29 @@ def jobs_in(data: Path) -> str:
 
 
 class CpuTimes:
-    """Of the processes that last. Call `read` now and then while they run."""
+    """Of the processes that last, less what those that are `running` have had. Call `read` before they end."""
 
-    def __init__(self) -> None:
+    def __init__(self, running: Iterable[psutil.Process] = ()) -> None:
+        self._before = {process.pid: sum(process.cpu_times()[:2]) for process in running}
         self._latest: dict[int, tuple[str, float]] = {}
 
-    def read(self, processes: list[psutil.Process]) -> None:
+    def read(self, processes: Iterable[psutil.Process]) -> None:
         for process in processes:
             with suppress(psutil.Error):
-                title = " ".join(process.cmdline())
-                if kind := re.search(r"^rbfoundry (worker|learner|\w+-\d)|(fleet|spawn_main)", title):
-                    self._latest[process.pid] = kind[1] or kind[2], sum(process.cpu_times()[:2])
+                if kind := _kind(process):
+                    used = sum(process.cpu_times()[:2]) - self._before.get(process.pid, 0)
+                    self._latest[process.pid] = kind, used
 
     def __str__(self) -> str:
         totals = Counter[str]()
         for kind, seconds in self._latest.values():
             totals[kind] += seconds
-        return (
-            f"CPU-seconds: {', '.join(f'{kind} {seconds:.0f}' for kind, seconds in sorted(totals.items()))}"
-        )
+        return f"CPU-seconds: {', '.join(f'{kind} {used:.0f}' for kind, used in sorted(totals.items()))}"
+
+
+def _kind(process: psutil.Process) -> str | None:
+    title = " ".join(process.cmdline())
+    if "spawn_main" in title:
+        return f"{_kind(process.parent())}'s pool"
+    kind = re.search(r"rbfoundry (worker|learner|fleet|\w+-\d)", title)
+    return kind and kind[1]

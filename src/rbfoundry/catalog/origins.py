@@ -1,5 +1,9 @@
 """Turns a question on a network into the command that saves it. It may compute for seconds."""
 
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+from functools import lru_cache
+
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -13,6 +17,7 @@ from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.language.refusal import impossible_plans
+from rbfoundry.language.tariff import Limits
 
 
 def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
@@ -27,18 +32,20 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
     problem, limits = question.problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)
-    refusal = impossible_plans(origins, *limits)
+    alike = [_first_alike(_Shaped(_shape(one), one)) for one in origins]
+    is_refused = any(_is_refused(one, limits) for one in alike)
+    refusal = impossible_plans(origins, *limits) if is_refused else None
     each = []
-    for one in origins:
+    for one, like in zip(origins, alike, strict=True):
         nodes = one.identity.ranks
         kept: tuple[str, Order] | None = None
         if plan := installed.get(nodes[0]):
             adversary = problem.ranked(plan.ranks).adversary
             key = key_of(parse(plan.source, adversary), adversary)
             kept = plan_digest(key, plan.source), tuple(map(nodes.index, plan.ranks))
-        bound = lowest_price(one, limits.max_delay, limits.max_sends) if refusal else floors(one).price
-        delay = floors(one).slowest.delay if question.prefer == "fastest" and bound is not None else 0
-        each.append(Origin(one.id, nodes, bound, kept, least_delay=delay))
+        bound = lowest_price(like, limits.max_delay, limits.max_sends) if refusal else floors(like).price
+        delay = floors(like).slowest.delay if question.prefer == "fastest" and bound is not None else 0
+        each.append(Origin(like.id, nodes, bound, kept, least_delay=delay))
     question = replace(question, n=problem.n, faults=problem.faults)
     reason, ruled_out = (refusal.reason, refusal.origin) if refusal else (None, None)
     return Submit(
@@ -48,6 +55,31 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
         reason,
         Origins(tuple(each), problem.ranks, tuple(warnings), ruled_out),
     )
+
+
+@dataclass(frozen=True)
+class _Shaped:
+    shape: Hashable
+    problem: Problem = field(compare=False)
+
+
+def _shape(problem: Problem) -> Hashable:
+    """All that a problem's id and bounds depend on. It holds no node's name."""
+    network, (digest, nodes) = problem.network, problem.identity
+    sites = (frozenset(map(nodes.index, network.names(site))) for site in network.sites.values())
+    return digest, problem.faults, frozenset(sites)
+
+
+@lru_cache(maxsize=2048)
+def _first_alike(shaped: _Shaped) -> Problem:
+    """The first problem of that shape that this process met. The theorems are applied only to that one."""
+    return shaped.problem
+
+
+@lru_cache(maxsize=2048)
+def _is_refused(problem: Problem, limits: Limits) -> bool:
+    least = lowest_price(problem, limits.max_delay, limits.max_sends)
+    return least is None or (limits.budget is not None and limits.budget < least)
 
 
 def _fitting(question: api.Question, problem: Problem, warnings: list[str]) -> dict[str, api.InstalledPlan]:
