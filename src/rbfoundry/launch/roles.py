@@ -9,6 +9,7 @@ import os
 import socket
 import ssl
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
@@ -78,12 +79,14 @@ def run_worker(
     metrics: socket.socket | None,
     shard_mib: int = SHARD_MIB,
     training: Training | None = None,
+    is_wanted: Callable[[], bool] = lambda: True,
 ) -> None:
+    """Returns once the worker is not wanted, and has finished what it held."""
     from rbfoundry.worker.process import Worker
 
     os.nice(WORKER_NICENESS)
     sys.setswitchinterval(GIL_SECONDS)
-    worker = Worker(name, layout, folder, training.until_published() if training else None)
+    worker = Worker(name, layout, folder, training.until_published() if training else None, is_wanted)
     serve_metrics(metrics, worker.samples)
     uvloop.run(worker.run(shard, advertise, shard_mib << 20))
 

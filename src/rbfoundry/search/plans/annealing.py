@@ -4,18 +4,22 @@ import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from random import Random
+from typing import cast
 
 from rbfoundry.core.protocol import ranks
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
 from rbfoundry.search.plans.annealer import Annealed, Annealer
-from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.plans.steering import Steering
+from rbfoundry.search.plans.tactics import Cooling
 from rbfoundry.search.plans.voting import Vote, Voting
 from rbfoundry.search.plans.wirings import Wiring, blank, fitted, read, with_vote_moved
 
 _KEPT = 8
+_SHORT_RULE = 10  # inputs
 _LARGE_VOTE = 420  # forgeries
 _SMALL_FAILURE = 0.2  # what a run with a small vote counts as
 
@@ -28,14 +32,19 @@ class _Lineage:
 
 class Annealing:
     def __init__(
-        self, layout: Layout, most_sends: int, voting: Voting, tactics: PlanTactics, random: Random
+        self, layout: Layout, most_sends: int, voting: Voting, steering: Steering, random: Random
     ) -> None:
         self._layout, self._most_sends, self._voting = layout, most_sends, voting
-        self._tactics, self._random = tactics, random
+        self._steering, self._tactics, self._random = steering, steering.tactics, random
         self._lineages: list[_Lineage] = []
         self._leader: tuple[int, Net] | None = None  # the cheapest seed that is right, until it is taken up
         self._guesses: deque[Net] = deque(maxlen=_KEPT)
         self._failures = 0.0
+        self._annealer: Annealer | None = None
+
+    @property
+    def has_run(self) -> bool:
+        return bool(self._lineages)
 
     @property
     def is_failing(self) -> bool:
@@ -58,11 +67,13 @@ class Annealing:
         if not self._voting.can_vote((1 << self._layout.n) - 1):
             return
         tactics, random, slices = self._tactics, self._random, self._tactics.first_slices
-        annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
+        annealer = self._annealer = Annealer(self._layout, self._most_sends, tactics.cooling, random)
         while True:
             yield from self._take_up_leader(annealer)
-            lineage, warmth = yield from self._choose()
-            ended = yield from annealer.run(lineage.best, round(slices), warmth, bar)
+            annealer.take(advice := self._steering.advice())
+            lineage, warmth = yield from self._choose(advice.cooling)
+            ended = yield from annealer.run(lineage.best, length := max(round(slices), 1), warmth, bar)
+            self._steering.ran(annealer, lineage.best, ended, length, bar())
             failure = _SMALL_FAILURE + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 4
             self._failures += -math.inf if ended.charges else failure
             slices = min(slices * tactics.lengthening, tactics.most_slices)
@@ -73,19 +84,38 @@ class Annealing:
             lineage.best = min(ended, lineage.best, key=lambda one: one.energy)
             self._keep(lineage)
 
+    def last_refuted(self) -> Net | None:
+        """Each comes once. One with long rules, which are slow to write, does not come."""
+        if not self._annealer or not (refuted := self._annealer.refuted):
+            return None
+        self._annealer.refuted = None
+        if max(map(int.bit_count, refuted.wiring.heard)) > _SHORT_RULE:
+            return None
+        steps = self._writer.net(refuted)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as end:
+            return cast(Net | None, end.value)
+
+    @cached_property
+    def _writer(self) -> Annealer:
+        """A second annealer, since the first is in the middle of a run."""
+        return Annealer(self._layout, self._most_sends, self._tactics.cooling, Random(0))
+
     def _keep(self, lineage: _Lineage) -> None:
         others = [one for one in self._lineages if one is not lineage]
         self._lineages = sorted([lineage, *others], key=lambda one: one.best.energy)[:_KEPT]
 
-    def _choose(self) -> Generator[None, None, tuple[_Lineage, float]]:
+    def _choose(self, cooling: Cooling) -> Generator[None, None, tuple[_Lineage, float]]:
         """Where the next run starts, and how warm."""
         tactics, random, voting = self._tactics, self._random, self._voting
-        warmth = min(tactics.warmth * random.lognormvariate(0, tactics.warmth_spread), 1)
+        warmth = min(cooling.warmth * random.lognormvariate(0, cooling.warmth_spread), 1)
         if len(self._lineages) < tactics.votes or random.random() < tactics.fresh_share:
             if self._guesses and self._lineages and random.random() < tactics.guessed_share:
                 wiring = read(self._guesses.pop(), self._layout)
                 return self._start(wiring, (yield from voting.draw(wiring.likely_voters()))), warmth
-            return self._start(blank(self._layout.n), (yield from voting.draw())), 1
+            return self._start(blank(self._layout.n), (yield from self._steering.draw_vote(voting))), 1
         least = self._lineages[0].best.energy
         lineage = min(
             self._lineages,
