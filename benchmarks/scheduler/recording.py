@@ -37,7 +37,9 @@ def _record(problem: Problem, max_delay: int | None) -> list[Recorded]:
     searcher, found, until = PlanSearcher(problem, 0), [], time.process_time() + SEARCH_SECONDS
     searcher.aim([limits := Limits(max_delay=max_delay)])
     while not found or (time.process_time() < until and not searcher.settled):
-        found += (one for one in searcher.run(0.05).found + searcher.flush().found if limits.admit(one.charges))
+        found += (
+            one for one in searcher.run(0.05).found + searcher.flush().found if limits.admit(one.charges)
+        )
     recorded = []
     for one in found[:1] + found[1:][-1:]:
         began, ranked = time.process_time(), problem.ranked(one.ranks)
@@ -63,7 +65,9 @@ def recording(file: Path, groups: int, cores: int | None) -> dict[tuple[str, int
     if not file.exists():
         with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(cores) as pool:
             asked = write_fleet(Path(folder), groups, 0)
-            wanted = {k: v for some in pool.map(_searches, *zip(*asked, strict=True)) for k, v in some.items()}
+            wanted = {
+                k: v for some in pool.map(_searches, *zip(*asked, strict=True)) for k, v in some.items()
+            }
             plans = pool.map(_record, wanted.values(), (delay for _, delay in wanted))
             file.write_bytes(pickle.dumps(dict(zip(wanted, plans, strict=True))))
     return pickle.loads(file.read_bytes())

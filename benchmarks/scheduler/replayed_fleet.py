@@ -45,7 +45,7 @@ from rbfoundry.worker.session import Session
 
 EACH_PROCESS = 170
 FOUND_AT = 0.2, 2.6
-"""The seconds of search after which its two plans are found. The second earns a search the usual time."""
+"""The seconds of search after which its plans are found. The last earns a search the usual time."""
 PRICE_SECONDS, LIVE_SECONDS = 0.1, 1.5
 _recorded: dict[tuple[str, int | None], list[Recorded]] = {}
 _proofs: dict[tuple[str, str, tuple[int, ...]], Recorded] = {}
@@ -69,8 +69,8 @@ class ReplayedSearch(WorkerPlanSearch):
 
     async def run(self) -> None:
         advice = self._told[0]
-        recorded = (one for limits in advice.targets for one in _recorded[advice.problem_id, limits.max_delay])
-        for due, one in zip(FOUND_AT, recorded, strict=False):
+        recorded = _recorded[advice.problem_id, advice.targets[0].max_delay] if advice.targets else []
+        for due, one in zip(FOUND_AT[-len(recorded) :], recorded, strict=False):
             while self._spent < due and not self._ended:
                 await asyncio.sleep(max(due - self._spent, 0.1))
                 self._count()
@@ -90,13 +90,19 @@ async def replay(order: JobOrder, session: Session, *_: object) -> JobReport:
             await session.query(c.IsProven(plan_digest(listed.key, job.source)))
             with process.pace.current().delegated():
                 await asyncio.sleep(one.seconds)
-            receipt = await session.write(plans.offer_of(session, job.source, listed, decode(one.evidence, Evidence)))
+            receipt = await session.write(
+                plans.offer_of(session, job.source, listed, decode(one.evidence, Evidence))
+            )
             return JobReport(order.handed, done=True, version=receipt.version)
         case PlansLiveJob():
             for digest in {plan.digest for plan in job.plans}:
                 await session.query(c.GetText(digest))
             await asyncio.sleep(LIVE_SECONDS)
-            await session.write(jobs._saving(job, session, api.LiveRun("confirmed", "stand-in", "", time.time(), {"findings": []})))
+            await session.write(
+                jobs._saving(
+                    job, session, api.LiveRun("confirmed", "stand-in", "", time.time(), {"findings": []})
+                )
+            )
         case _:
             await asyncio.sleep(LIVE_SECONDS)
     return JobReport(order.handed, done=True)
@@ -105,14 +111,18 @@ async def replay(order: JobOrder, session: Session, *_: object) -> JobReport:
 def stand_ins(numbers: range, layout: Layout, file: Path) -> None:
     _recorded.update(recording(file, 0, None))
     for (problem_id, _), some in _recorded.items():
-        _proofs.update({(problem_id, (find := decode(one.find, Find)).source, find.order): one for one in some})
+        _proofs.update(
+            {(problem_id, (find := decode(one.find, Find)).source, find.order): one for one in some}
+        )
     process.WorkerPlanSearch, jobs.do, process.gc = ReplayedSearch, replay, SimpleNamespace(collect=int)
     credentials = Credentials(layout.credentials, Role.WORKER)
 
     async def stand_in(number: int) -> None:
         await asyncio.sleep(0.02 * (number - numbers[0]))
         catalog, coordinator = CatalogClient(layout, credentials), CoordinatorClient(layout, credentials)
-        session = Session(await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8))), catalog, Counter())
+        session = Session(
+            await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8))), catalog, Counter()
+        )
         lead = Lead((await catalog.query(c.GetChanges(None, leading=False))).ledger)
         host = SimpleNamespace(address=f"127.0.0.1:{number}", shard=("", 0), drop=str)
         await process._Shift(session, lead, coordinator, host, Offload(), file.parent, Policy()).run()
@@ -166,7 +176,9 @@ def main(file: Path, workers: int, groups: int, cores: int | None) -> None:
         raise click.ClickException(f"the command exited with {fleet.returncode}")
     for name in "submitted", "finished":
         moments = sorted(getattr(request, name) - began for request in requests)
-        shown = (f"{share:.0%} at {moments[int(share * (len(moments) - 1))]:.1f}" for share in (0, 0.5, 0.95, 1))
+        shown = (
+            f"{share:.0%} at {moments[int(share * (len(moments) - 1))]:.1f}" for share in (0, 0.5, 0.95, 1)
+        )
         click.echo(f"{name}: {', '.join(shown)} s")
     click.echo(f"{times}\n{groups} groups on {workers} workers in {ended - began:.1f} s")
 

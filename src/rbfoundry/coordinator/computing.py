@@ -17,7 +17,7 @@ from rbfoundry import api
 from rbfoundry.system.pools import end_pool
 from rbfoundry.system.processes import end_with_parent, usable_cores
 
-MOST_PROCESSES = 4
+MOST_PROCESSES = 7
 MOST_KEPT = 256
 """Results, for questions that are asked again."""
 

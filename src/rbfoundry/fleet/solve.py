@@ -19,18 +19,15 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.client.leaving import Asked, cancelling
-from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.asking import ask_all
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.results import Result, budget_of
 from rbfoundry.language.resize import large_enough
 from rbfoundry.language.theorems import impossible_together, lower_bound
 
-MOST_OPEN = 256  # requests at a time: enough to fill a cluster, and far below an engineer's limit
 DEFAULT_SECONDS = 48.0
 """Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
 _SURVEY = 0.15  # the share of the time in which every shape is searched
-_SWEEP_SECONDS = 0.5
 _AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
 
@@ -87,7 +84,7 @@ def solve(
         on_progress(sum(len(members[replace(question, offered=UNSET)]) for question in left), delay)
 
     def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
-        return _ask(client, questions, seconds, progress, refusals)
+        return ask_all(client, questions, seconds, progress, refusals)
 
     offers = {one.problem(): client.request(name).offers for one, name in ask(offering.values(), 0).items()}
     ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
@@ -165,45 +162,3 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
 
 def _label(groups: list[Group]) -> str:
     return f"fleet: {groups[0].name[:100]}" + (f" and {len(groups) - 1:,} more" if len(groups) > 1 else "")
-
-
-def _ask(
-    client: Client,
-    questions: Iterable[api.Question],
-    seconds: float | None,
-    on_progress: Callable[[list[api.Question], str | None], None],
-    refusals: dict[str, str],
-) -> dict[api.Question, str]:
-    """Returns the id of a closed request for each. `refusals` gains those that it had to cancel, and why."""
-    # Small groups go first, since what is proven for them is carried to larger ones.
-    waiting = sorted(questions, key=lambda question: -question.n)
-    ids = {question: api.new_id() for question in waiting}
-    asking = {request_id: question for question, request_id in ids.items()}
-    delay = None
-    with cancelling(client) as pending:
-        while waiting or pending:
-            while waiting and len(pending) < MOST_OPEN:
-                request_id, question = ids[waiting[-1]], replace(waiting[-1], seconds=seconds)
-                pending[request_id] = Asked(question, is_acknowledged=False)
-                try:
-                    is_closed = client.submit(question, request_id).closed
-                except api.Overloaded:
-                    del pending[request_id]
-                    if pending:  # Each that ends makes room.
-                        break
-                    raise
-                waiting.pop()
-                pending[request_id] = Asked(question, is_acknowledged=True)
-                if is_closed:
-                    del pending[request_id]
-            on_progress([*waiting, *map(asking.__getitem__, pending)], delay)
-            delay = None
-            for index, request_id in enumerate(list(pending)):
-                try:
-                    request = client.request(request_id, 0 if index else _SWEEP_SECONDS)
-                except InputError as error:  # No worker can serve it. The other groups still need their news.
-                    request, refusals[request_id] = client.cancel(request_id), str(error)
-                delay = delay or request.delay
-                if request.closed:
-                    del pending[request_id]
-    return ids

@@ -1,0 +1,101 @@
+"""Sends many requests to a cluster, and waits until all have closed."""
+
+from collections.abc import Callable, Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from itertools import islice
+from threading import Thread
+
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.client import Client
+from rbfoundry.client.leaving import Asked, cancelling
+from rbfoundry.core.errors import InputError
+
+MOST_OPEN = 512
+"""Requests at a time: enough to fill a large cluster, and far below an engineer's limit."""
+NETWORKS_AT_ONCE = 12
+"""A coordinator computes for a tenth of a second before it saves each, in several processes."""
+_WAIT_SECONDS, _SWEPT = 0.5, 16
+
+
+def ask_all(
+    client: Client,
+    questions: Iterable[api.Question],
+    seconds: float | None,
+    on_progress: Callable[[list[api.Question], str | None], None],
+    refusals: dict[str, str],
+) -> dict[api.Question, str]:
+    """Returns the id of a closed request for each. `refusals` gains those that it had to cancel, and why."""
+    # Small sizes go first, since their protocols are resized for larger ones. Large networks take longest.
+    ordered = sorted(questions, key=lambda one: one.n if one.is_on_network else -one.n)
+    asked = {api.new_id(): question for question in ordered}
+    unsent = {name: replace(question, seconds=seconds) for name, question in asked.items()}
+    delay = None
+    with cancelling(client) as pending:
+        while unsent or pending:
+            _submit(client, unsent, pending)
+            on_progress([asked[name] for name in (*unsent, *pending)], delay)
+            delay = _sweep(client, pending, refusals)
+    return {question: name for name, question in asked.items()}
+
+
+def _submit(client: Client, unsent: dict[str, api.Question], pending: dict[str, Asked]) -> None:
+    """Send the last of `unsent`, for as long as there is room."""
+    calls, has_room = dict[Future[api.Request], tuple[str, api.Question]](), True
+    while True:
+        while has_room and unsent and len(pending) < MOST_OPEN and _may_overlap(calls.values()):
+            name, question = unsent.popitem()
+            pending[name] = Asked(question, is_acknowledged=False)
+            calls[_submitting(client, question, name)] = name, question
+        if not calls:
+            return
+        for call in wait(calls, return_when=FIRST_COMPLETED).done:
+            name, question = calls.pop(call)
+            if isinstance(refusal := call.exception(), api.Overloaded):
+                del pending[name]
+                if not pending:  # Otherwise each that ends makes room.
+                    raise refusal
+                unsent[name], has_room = question, False
+            elif call.result().closed:
+                del pending[name]
+            else:
+                pending[name] = Asked(question, is_acknowledged=True)
+
+
+def _may_overlap(under_way: Iterable[tuple[str, api.Question]]) -> bool:
+    kinds = [question.is_on_network for _, question in under_way]
+    return all(kinds) and len(kinds) < NETWORKS_AT_ONCE
+
+
+def _submitting(client: Client, question: api.Question, name: str) -> Future[api.Request]:
+    """A pool's thread would keep an interrupted command from exiting."""
+
+    def submit() -> None:
+        try:
+            call.set_result(client.submit(question, name))
+        except BaseException as error:
+            call.set_exception(error)
+
+    call = Future[api.Request]()
+    Thread(target=submit, daemon=True).start()
+    return call
+
+
+def _sweep(client: Client, pending: dict[str, Asked], refusals: dict[str, str]) -> str | None:
+    """Look at requests in turn, until a few have been found open. Returns why any of those is held up."""
+
+    def still_open(name: str, seconds: float) -> api.Request | None:
+        try:
+            request = client.request(name, seconds)
+        except InputError as error:  # No worker can serve it. The other groups still need their news.
+            request, refusals[name] = client.cancel(name), str(error)
+        if request.closed:
+            del pending[name]
+            return None
+        pending[name] = pending.pop(name)
+        return request
+
+    looks = (still_open(name, 0 if index else _WAIT_SECONDS) for index, name in enumerate(list(pending)))
+    delays = [request.delay for request in islice(filter(None, looks), _SWEPT)]
+    return next(filter(None, delays), None)
