@@ -24,7 +24,7 @@ def jobs_in(data: Path) -> str:
 
 
 class CpuTimes:
-    """Of the processes that last, less what those that are `running` have had. Call `read` before they end."""
+    """Of the processes that last, less what the `running` ones have had. Call `read` before they end."""
 
     def __init__(self, running: Iterable[psutil.Process] = ()) -> None:
         self._before = {process.pid: sum(process.cpu_times()[:2]) for process in running}

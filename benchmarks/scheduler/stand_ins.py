@@ -107,6 +107,7 @@ async def stand_in(number: int, layout: Layout, credentials: Credentials, epochs
                     raise click.ClickException(f"stand-in {number} lost its lease")
                 lead, seen, orders = Lead(lead.ledger, polled.epoch), polled.number, polled.orders or orders
                 policy = polled.policy.digest if polled.policy else policy
+                coordinator.workers = polled.workers or coordinator.workers
                 epochs[number], searching[number] = seen >> 32, orders.search is not None
 
 

@@ -67,14 +67,14 @@ class Catalog:
                 return encode(Vetted(message.stamp, wrap(message.verdicts, flaws, compress=True)))
             return b""
 
-    def is_costly(self, command: bytes) -> bool:
-        """Whether `vet` may have to list so many placements that it belongs in another process."""
+    def is_costly(self, command: bytes, is_busy: bool) -> bool:
+        """Whether `vet` belongs in another process. Any plan takes 10 ms, and many placements far more."""
         with suppress(InputError):
             match decode(command, _COMMANDS):
                 case c.OfferPlan(problem=problem):
-                    return admission.is_costly(problem)
+                    return is_busy or admission.is_costly(problem)
                 case c.SaveCheck(evidence=Evidence(verdict=verdict)) if verdict.plan:
-                    return admission.is_costly(verdict.plan.problem)
+                    return is_busy or admission.is_costly(verdict.plan.problem)
         return False
 
     def apply(self, store: Store, command: bytes, context: Context) -> bytes:

@@ -150,6 +150,9 @@ class PlanSearch(Search[PlanWaiter]):
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         self.record = current(self.record if self._is_known else state.record, generation)
+        if not self._is_known:  # If all that a search had found was lost unproven, it starts again.
+            aims = {name: aim for name, aim in self.record.aims.items() if self.front or aim.found_at is None}
+            self.record = replace(self.record, aims=aims)
         self._was_begun |= not self._is_known and state.record.effort.cpu_seconds > 0
         self._is_known = True
 
@@ -225,7 +228,7 @@ class PlanSearch(Search[PlanWaiter]):
             elif waiter.finds_until is None:
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
                 waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
-            is_owed = self._prove_for(waiter, now)
+            is_owed = self._prove_for(waiter, moment)
             if waiter.finds_until is not None:
                 waits = is_owed or waiter.pricing or waiter.installed or now < waiter.finds_until
                 waiter.phase = Phase.PROVING if waits else Phase.READY
@@ -235,7 +238,7 @@ class PlanSearch(Search[PlanWaiter]):
         ends = ((waiter.finds_until or 0.0) - now for waiter in self.waiters.values())
         return min((left for left in ends if left > 0), default=math.inf)
 
-    def _prove_for(self, waiter: PlanWaiter, now: float) -> bool:
+    def _prove_for(self, waiter: PlanWaiter, moment: Moment) -> bool:
         """Returns whether a candidate might yet improve its answer.
 
         A find that was too large for the search's own check may take days to prove. So the best checked one
@@ -253,8 +256,10 @@ class PlanSearch(Search[PlanWaiter]):
             if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(waiter.rank, proven))[1])
         ]
         since = self.record.effort - self._proved_at
-        is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= timing.SAVE_CPU
-        is_due = waiter.finds_until is not None or not proven or is_worth_saving
+        may_wait = moment.has_backlog and waiter.record.question.seconds is None and self._best_for(waiter)
+        least = timing.BACKLOG_SAVE_CPU if may_wait else timing.SAVE_CPU
+        is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= least
+        is_due = waiter.finds_until is not None or not (proven or may_wait) or is_worth_saving
         for checked in True, False:
             best = next((one for one in hopeful if one.checked or not checked), None)
             is_busy = any(one.job and one.checked == checked for one in self._candidates.values())

@@ -38,8 +38,6 @@ LISTED_A_SECOND = 4000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 LARGE = 500
 """With more workers and searches than this, a coordinator collects its garbage in small steps."""
-POLLS_A_SECOND = 2000
-"""Searching workers report their effort as often as this allows."""
 WEIGHTS_A_SECOND = 100
 """How many workers a second get new weights, at most."""
 
@@ -320,10 +318,7 @@ class Coordinator:
             self._workers_at.setdefault(peer, set()).add(worker)
         if replan:
             self._plan_soon()
-        hold = timing.HOLD if record.jobs else timing.IDLE_HOLD
-        if record.search is not None:
-            hold = min(hold, max(timing.SHORTEST_HOLD, len(scheduler.workers) / POLLS_A_SECOND))
-        held = self._polls.hold(worker, hold)
+        held = self._polls.hold(worker, scheduler.hold(record))
         if _has_news(record, poll):
             self._polls.release(worker)
         is_latest = await held

@@ -281,6 +281,11 @@ class Scheduler:
         self._planned, self.is_behind = True, self.is_behind or searches.has_news
         return reordered
 
+    def hold(self, worker: WorkerRecord) -> float:
+        """How long its poll may wait for news. A search gains workers only as their effort is reported."""
+        most = timing.HOLD if worker.jobs else timing.hold(timing.IDLE_HOLD, len(self.workers))
+        return min(most, timing.hold(timing.SHORTEST_HOLD, self._shares.total)) if worker.search else most
+
     @property
     def is_pressed(self) -> bool:
         """Whether things change so fast that plans should be frequent."""

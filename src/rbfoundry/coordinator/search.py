@@ -42,7 +42,8 @@ class Phase(IntEnum):
 class Moment(NamedTuple):
     """What a review goes by. `attempts` says which keys need a live run.
 
-    On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends.
+    On a `roomy` cluster, a search may last longer, and its winner is run a moment before it ends. One that
+    `has_backlog` is crowded, with more searches than any one request has.
     """
 
     clock: float
@@ -50,6 +51,7 @@ class Moment(NamedTuple):
     attempts: Mapping[str, int]
     workers: int
     roomy: bool
+    has_backlog: bool = False
 
 
 @dataclass(slots=True, eq=False)

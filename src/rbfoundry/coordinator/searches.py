@@ -21,6 +21,7 @@ from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import SUSPECT_LOSSES, Moment, Phase, Request, Search
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.slices import Steps
+from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport, SearchOrder, Work
@@ -229,7 +230,8 @@ class Searches:
 
     def moment(self, workers: int) -> Moment:
         roomy = ROOMY_WORKERS * (len(self._awaited) - 1) < workers
-        return Moment(self.clock, self._version, self._attempts, workers, roomy)
+        has_backlog = len(self._awaited) > MAX_NETWORK_NODES and not roomy
+        return Moment(self.clock, self._version, self._attempts, workers, roomy, has_backlog)
 
     def review(self, problem_id: ProblemId, moment: Moment) -> None:
         search = self.active[problem_id]

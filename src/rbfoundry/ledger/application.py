@@ -88,4 +88,6 @@ class Vetting(Protocol):
 class Weighing(Protocol):
     """An application that knows which commands would hold the interpreter's lock too long in `vet`."""
 
-    def is_costly(self, command: bytes) -> bool: ...
+    def is_costly(self, command: bytes, is_busy: bool) -> bool:
+        """A leader that `is_busy` gets many commands at once, so it can afford less for each."""
+        ...

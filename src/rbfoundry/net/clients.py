@@ -10,6 +10,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.commands import Command, Query, Revoke, SaveVerdicts, error_of, result_type
 from rbfoundry.catalog.records import decode, encode
 from rbfoundry.ledger.application import Rejected
+from rbfoundry.net import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
@@ -19,7 +20,7 @@ from rbfoundry.net.transport import Channel, Refused, Unreachable
 
 RETRY_SECONDS = 0.2
 HEDGE_SECONDS = 1.0
-"""Longer than a coordinator holds any call."""
+"""Longer than the coordinator of a small cluster holds any call."""
 
 _SCANS = c.GetAtlas, c.ListRequests, c.ListChecks, c.ListAlarms, c.ListHanded, c.ShowKey, c.PreviewWithdrawal
 
@@ -68,6 +69,8 @@ class CoordinatorClient:
     def __init__(self, layout: Layout, credentials: Credentials) -> None:
         self._channels = [Channel(address, credentials, Role.COORDINATOR) for address in layout.coordinators]
         self._current = 0
+        self.workers = 0
+        """How many the cluster has, which says how long a poll may be held."""
 
     def connect(self) -> None:
         self._channels[self._current].send(Hello())
@@ -93,7 +96,7 @@ class CoordinatorClient:
     async def call(self, message: ToCoordinator, reply_type: type[R] | Any, timeout: float) -> R:
         """Asks the last that answered, and the others too once it fails or is slow. Raises Unreachable."""
         calls = {self._start(self._current, message, reply_type, timeout): self._current}
-        patience, problem = HEDGE_SECONDS, "no answer"
+        patience, problem = max(HEDGE_SECONDS, 1.5 * timing.hold(0, self.workers)), "no answer"
         try:
             async with asyncio.timeout(timeout):
                 while True:

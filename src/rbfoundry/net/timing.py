@@ -22,6 +22,8 @@ STALL = 1.0
 # Workers
 SHORTEST_HOLD, HOLD, IDLE_HOLD = 0.1, 0.5, 0.8
 """How long a poll is held when there is no news: for a worker that searches, has a job, or is idle."""
+POLLS_A_SECOND, LONGEST_HOLD = 1000, 2.0
+"""On a large cluster, polls are held for longer, so that they take no more than a third of a core."""
 POLL = 5.0
 """A worker gives up on a poll after this."""
 LATE = 0.4
@@ -65,6 +67,8 @@ HEAD_START = 0.5
 """The best protocol so far is proved and run this long before a request's search ends."""
 SAVE, SAVE_CPU = 1.0, 4.0
 """How often a search's best candidates are proved while nobody needs them yet. Plans also go by CPU time."""
+BACKLOG_SAVE_CPU = 10.0
+"""Under a backlog, so that most default searches have only their last plan proved."""
 SLIGHT_GRACE, GAIN_GRACE = 1.0, 10.0
 """How much computing of a proof is awaited, where its end is not: for each 5% saved, and at most."""
 SLOW_PROOF = 0.25
@@ -90,12 +94,18 @@ FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
 """Idle workers run a search until it has gone this long without a gain, and then leave it for a rest. Each
 further round doubles the time without a gain, and is followed by four times the rest."""
 
+
+def hold(least: float, workers: int) -> float:
+    """For each of so many workers."""
+    return max(least, min(workers / POLLS_A_SECOND, LONGEST_HOLD))
+
+
 _RELATIONS = {
     "a standby misses two pulses before it takes over": 2 * PULSE + LOOK < TAKEOVER < WARY_TAKEOVER,
     "a stopped beacon is noticed before the quick takeover": MISSED + CONFIRMED <= QUICK_TAKEOVER < TAKEOVER,
-    "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD and IDLE_HOLD + OVERDUE_POLL < SILENT,
+    "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD <= LONGEST_HOLD < SILENT - OVERDUE_POLL,
     "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
-    "a worker can try a second poll within its lease": SILENT < POLL < LEASE - IDLE_HOLD,
+    "a worker can try a second poll within its lease": SILENT < POLL < LEASE - LONGEST_HOLD,
     "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
     "a search starts before its winner is run": HEAD_START <= TIGHT_STRETCH <= STRETCH <= CROWDED_STRETCH,
     "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,

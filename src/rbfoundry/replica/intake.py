@@ -32,6 +32,8 @@ SMALL_BYTES = 512
 """Vetting a command this small takes less time than handing it to a thread would."""
 BUSY_BYTES = 256 << 10
 """With more bulk than this waiting, a thread is too slow."""
+BUSY_URGENT_BYTES = 64 << 10
+"""The same for other commands. It is about five plans."""
 MAX_PROCESSES = 6
 
 _log = logging.getLogger(__name__)
@@ -83,11 +85,11 @@ class Intake:
         if self._vetting is None or len(command) <= SMALL_BYTES:
             return vet(self._vetting, command)
         vetting = self._vetting
-        if bulk:
-            is_heavy = self._pool is not None or self._waiting_bytes[True] > BUSY_BYTES
-        else:
+        is_heavy = self._pool is not None or self._waiting_bytes[True] > BUSY_BYTES
+        if not bulk:
+            is_busy = is_heavy or self._waiting_bytes[False] - len(command) > BUSY_URGENT_BYTES
             is_heavy = isinstance(vetting, Weighing) and await off_the_loop(
-                partial(vetting.is_costly, command)
+                partial(vetting.is_costly, command, is_busy)
             )
         if is_heavy:
             pool = self._pool

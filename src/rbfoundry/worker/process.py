@@ -206,7 +206,7 @@ class _Shift:
                 return
             self._lead = replace(self._lead, epoch=polled.epoch)
             self.policy = polled.policy or self.policy
-            self._session.writers = polled.workers or self._session.writers
+            self._session.writers = self._coordinator.workers = polled.workers or self._session.writers
             if polled.replica is not None and polled.replica != self._replica:
                 self._replica = polled.replica  # Or a proof would be the first to find a leader frozen.
                 self._session.catalog.ledger.aim(polled.replica)
