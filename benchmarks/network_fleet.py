@@ -100,13 +100,23 @@ def flaws(answer: dict, problem: Problem, max_delay: int | None) -> list[str]:
     return [found for plan in answer["plans"] if (found := flaw(plan, problem, max_delay))]
 
 
+def mean_bound(problem: Problem) -> float:
+    return fmean(floors(origin).price for origin in problem.origins())
+
+
 @click.command(help=__doc__)
 @click.option("--groups", default=400, show_default=True)
 @click.option("--workers", type=int, help="Of the cluster, and for the check.  [default: all cores]")
 @click.option("--seed", default=0, show_default=True, help="Another seed has other one-offs.")
 @click.option("--time", "effort", type=float, help="Search for this long, in place of the usual effort.")
 @click.option("--rollout", is_flag=True, help="Then time a rollout, and a run that must change nothing.")
-def main(groups: int, workers: int | None, seed: int, effort: float | None, rollout: bool) -> None:
+@click.option(
+    "--cluster", help="A running cluster with an empty ledger. Set RBFOUNDRY_TOKEN and RBFOUNDRY_CA."
+)
+def main(
+    groups: int, workers: int | None, seed: int, effort: float | None, rollout: bool, cluster: str | None
+) -> None:
+    own = ["--data=ledger", *[f"--workers={workers}"] * bool(workers)]
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         asked = write_fleet(folder, groups, seed)
@@ -119,16 +129,12 @@ def main(groups: int, workers: int | None, seed: int, effort: float | None, roll
                 "fleet",
                 "fleet.csv",
                 "--json",
-                "--data=ledger",
+                *([f"--cluster={cluster}"] if cluster else own),
                 *options,
             ]
             began = time.monotonic()
             with (folder / "printed").open("w") as output:
-                memory = watch(
-                    subprocess.Popen(
-                        command + [f"--workers={workers}"] * bool(workers), cwd=folder, stdout=output
-                    )
-                )
+                memory = watch(subprocess.Popen(command, cwd=folder, stdout=output))
             return json.loads((folder / "printed").read_text()), time.monotonic() - began, memory
 
         printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
@@ -145,10 +151,15 @@ def main(groups: int, workers: int | None, seed: int, effort: float | None, roll
     with ProcessPoolExecutor(workers or os.cpu_count()) as pool:
         if wrong := [one for some in pool.map(flaws, answers, *zip(*asked, strict=True)) for one in some]:
             raise click.ClickException("; ".join(wrong))
+        bounds = list(pool.map(mean_bound, (problem for problem, _ in asked)))
     searches = len({origin.digest for problem, _ in asked for origin in problem.origins()})
-    for kind, some in ("common designs", answers[::2]), ("one-offs", answers[1::2]):
-        prices = [fmean(plan["price"] for plan in one["plans"]) for one in some if one["plans"]]
-        click.echo(f"Geometric mean of the prices of {len(prices)} {kind}: {geometric_mean(prices):.1f}")
+    for first, kind in enumerate(("common designs", "one-offs")):
+        served = [at for at in range(first, groups, 2) if answers[at]["plans"]]
+        price = geometric_mean(fmean(plan["price"] for plan in answers[at]["plans"]) for at in served)
+        over = price / geometric_mean(bounds[at] for at in served)
+        click.echo(
+            f"Geometric mean price of {len(served)} {kind}: {price:.1f}, {over:.3f} times the lower bound"
+        )
     click.echo(
         f"{len(confirmed)} of {groups} groups confirmed in {seconds:.0f} s, by {searches} searches. "
         f"All {sum(len(one['plans']) for one in answers)} plans were proved again. "

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import LiveJob, PlansLiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
@@ -98,6 +98,39 @@ def test_a_request_that_has_stood_in_line_is_still_searched_for_its_cpu_time():
     assert 1.5 < min(spent.values()) <= max(spent.values()) < timing.PLAN_STRETCH
     for number, network in enumerate(networks.values()):
         assert world.prices(f"r{number}") == everywhere(price(GOOD, network=network))
+
+
+def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
+    world = Networked(1)
+    networks = fleet(world, 20)
+    for text in DEAR, GOOD:
+        world.run(1)
+        world.find_plan(text)
+    while not world.request("r0").closed:
+        world.run(TICK)
+    assert [job.source for job in world.finished(PlanJob)] == [GOOD]
+    assert world.prices("r0") == everywhere(price(GOOD)) and len(networks) == 20
+
+
+def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_again():
+    world = Networked(1)
+    fleet(world, 20)
+    world.find_plan(GOOD)
+    world.run(2.5)
+    world.fail_over()
+    for text in DEAR, GOOD:
+        world.find_plan(text)
+        world.run(2.25)
+        assert text == GOOD or world.scheduler.searches.requests["r0"].phase is Phase.SEARCHING
+    world.run(timing.PLAN_STRETCH)
+    assert world.prices("r0") == everywhere(price(GOOD))
+
+
+def test_a_new_search_on_a_large_cluster_reports_its_effort_as_soon_as_on_a_small_one():
+    world = Networked(300)
+    world.search("r")
+    holds = {(bool(one.search), world.scheduler.hold(one)) for one in world.scheduler.workers.values()}
+    assert holds == {(True, timing.SHORTEST_HOLD), (False, timing.IDLE_HOLD)}
 
 
 def test_no_origin_is_given_up_with_less_cpu_time_than_it_would_get_alone():

@@ -88,6 +88,28 @@ def test_processes_take_over_when_bulk_is_heavy_and_may_die_or_hang(monkeypatch,
     uvloop.run(main())
 
 
+class Weighed(Measuring):
+    def is_costly(self, command: bytes, is_busy: bool) -> bool:
+        return is_busy
+
+
+def test_commands_that_are_costly_in_numbers_go_to_processes_only_when_many_come():
+    leader = leading(AsyncMock(side_effect=lambda command: Outcome(command.findings)))
+
+    async def vetted_here(intake, count: int) -> int:
+        calls = [wire.Submit(b"", 0, 0, bytes(12_000), False)] * count
+        outcomes = await asyncio.gather(*(intake.submit(leader, call, "worker") for call in calls))
+        return sum(int(outcome.answer.split()[1]) == os.getpid() for outcome in outcomes)
+
+    async def main():
+        intake = Intake(Weighed())
+        counts = await vetted_here(intake, 3), await vetted_here(intake, 40)
+        intake.close()
+        assert counts[0] == 3 and counts[1] < 10
+
+    uvloop.run(main())
+
+
 def test_a_leader_that_cannot_start_a_thread_vets_all_the_same(monkeypatch):
     def refuse(thread):
         raise RuntimeError("can't start new thread")

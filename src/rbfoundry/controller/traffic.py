@@ -3,7 +3,7 @@
 It describes a settled group without faults. Sites are the unit, since that is how links are billed.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import combinations, pairwise
 from typing import NamedTuple
@@ -66,11 +66,14 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
         for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
             idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
             alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat))
+    sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
+    frames, sizes = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for plan in plans:
-        for (sender, receiver), votes in traffic(parse(plan.source, problem.adversary)).items():
-            size = votes * vote + (vote_with_alarm - vote) * (receiver != 0)
-            sites = link(plan.ranks[sender], plan.ranks[receiver])
-            alarm[sites] = alarm[sites].plus(votes / len(plans), size / len(plans))
+        for (sender, receiver), votes in sent[plan.source].items():
+            frames[ends := (plan.ranks[sender], plan.ranks[receiver])] += votes
+            sizes[ends] += votes * vote + (vote_with_alarm - vote) * (receiver != 0)
+    for ends, votes in frames.items():
+        alarm[link(*ends)] = alarm[link(*ends)].plus(votes / len(plans), sizes[ends] / len(plans))
     return [LinkBytes(sites, alarm[sites], idle[sites]) for sites in sorted(idle)]
 
 

@@ -14,7 +14,7 @@ from rbfoundry.core.errors import InputError
 
 MOST_OPEN = 512
 """Requests at a time: enough to fill a large cluster, and far below an engineer's limit."""
-NETWORKS_AT_ONCE = 12
+NETWORKS_AT_ONCE = 24
 """A coordinator computes for a tenth of a second before it saves each, in several processes."""
 _WAIT_SECONDS, _SWEPT = 0.5, 16
 
