@@ -20,9 +20,11 @@ def command(socket: str, as_json: bool) -> None:
     The exit code is 0 if every member is up and there is no warning, and 1 otherwise.
     """
     health = NodeClient(socket, timeout=_PATIENCE_SECONDS).health()
+    is_healthy = not health.warnings and set(health.members.values()) == {"up"}
     if as_json:
         print_json(health)
     else:
+        click.secho("HEALTHY" if is_healthy else "NEEDS ATTENTION", bold=True)
         paragraph(
             f"Member {health.member}, epoch {health.epoch}. Faults left: {health.faults_left}. "
             f"Unconfirmed broadcasts: {health.unconfirmed:,}.\n"
@@ -32,4 +34,4 @@ def command(socket: str, as_json: bool) -> None:
         for title, texts in ("Warnings", health.warnings), ("Latest alarms", health.alarms):
             if texts:
                 bullets(title, texts)
-    sys.exit(bool(health.warnings) or set(health.members.values()) != {"up"})
+    sys.exit(not is_healthy)
