@@ -79,7 +79,7 @@ def main(command: str, groups: int, proposals: bool) -> None:
         if proposals:
             time_proposals(command, folder)
         if groups:
-            changes = fleet(EXAMPLE, folder, "--time", "0")[:groups]
+            changes = fleet(EXAMPLE, folder, "--time", "0", "--offline")[:groups]
             deliveries = sum(exchange(change["folder"], folder / "states") for change in changes)
             click.echo(f"{len(changes)} groups started from their folders, and made {deliveries} deliveries")
     confirmed = sum(bool(group["protocol"]) and group["protocol"]["live"] == "confirmed" for group in answers)

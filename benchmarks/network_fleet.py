@@ -140,7 +140,7 @@ def main(
         printed, seconds, peaks = fleet(*[f"--time={effort}"] * bool(effort))
         click.echo(jobs_in(folder))
         for _ in range(2 * rollout):
-            again, its_seconds, *_ = fleet("--rollout=rollout")
+            again, its_seconds, *_ = fleet("--rollout=rollout", "--offline")
             click.echo(
                 f"Rollout in {its_seconds:.0f} s: {dict(Counter(one['state'] for one in again['rollout']))}"
             )

@@ -223,7 +223,8 @@ class Rollout:
         continuing = [one.before for one in coming.values() if isinstance(one.before, Certified)]
         all_up = {one.roster.name for one in coming.values() if one.needs_all_up}
         against = self._objections(continuing, self._status_key, all_up) if continuing else {}
-        self._trust.cache_clear()
+        if not self.signer.stands_for:  # A dry run signs nothing, and its apply asks again.
+            self._trust.cache_clear()
         held = {
             group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
             for group, epoch in coming.items()
