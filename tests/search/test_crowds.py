@@ -8,7 +8,11 @@ import pytest
 from rbfoundry.check import check
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
-from rbfoundry.search.crowds.archive import Archive
+from rbfoundry.search.crowds.archive import Archive, Lineage
+from rbfoundry.search.dials import Dials
+from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.weights import UNTRAINED
 from rbfoundry.search.crowds.circuit import Circuit
 from rbfoundry.search.crowds.convert import to_circuit, to_protocol
 from rbfoundry.search.crowds.explorer import Explorer
@@ -32,7 +36,12 @@ REQUESTS = [
 
 def finds(goal, count, seed=1):
     found = []
-    explorer = Explorer(goal, TABLE, Random(seed), lambda one, messages, _: found.append((one, messages)))
+    explorer = Explorer(
+        goal,
+        Dials(goal, Guide("", seed, UNTRAINED), TABLE, Tactics(), seed),
+        Random(seed),
+        lambda one, messages, _: found.append((one, messages)),
+    )
     while len(found) < count:
         explorer.step()
     return found
@@ -127,10 +136,10 @@ def test_a_slow_circuit_is_hurried_to_two_steps_in_the_smallest_group_that_allow
 
 def test_an_archive_forgets_a_refuted_circuit_and_starts_again_when_it_stalls():
     (found, messages), archive = finds(goal_for(7, "byzantine:1", 0), 1)[0], Archive(7)
-    archive.add(found, messages)
+    archive.add(found, messages, Lineage())
     archive.remove(found)
     assert not archive
-    archive.add(found, messages)
+    archive.add(found, messages, Lineage())
     for remains in (True, True, False):
         archive.age(60, patience=100)
         assert bool(archive) == remains

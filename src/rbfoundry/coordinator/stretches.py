@@ -17,7 +17,7 @@ from rbfoundry.net import timing
 NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
 FAR = 0.15
-"""One that is this far below is out of reach even of a search that still gains, once that is no longer young."""
+"""One that is this far below is out of reach even of a search that still gains, unless that is young."""
 LEEWAY = 1.5
 """An origin is owed twice the CPU time of its last gain, within this factor of the usual."""
 STALLED = 4

@@ -25,8 +25,9 @@ from rbfoundry.search.tidy import polish
 HOLD_SECONDS = 0.15
 """The longest that an improvement waits if checks are quick. It is in seconds of search."""
 FAILURE_SECONDS = 60.0
-"""One failure is saved in this long. With its trace it takes about 3.5 KB, which is 60 bytes a second."""
+"""One failure is saved in this long, and one for each note. With its trace it takes about 3.5 KB."""
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
+_FAILURE_SHARE = 0.03  # the most of a search's time that goes to checking failures
 _CHECK_SECONDS = 0.25
 _SLOW_SECONDS, _REST = 0.05, 4  # after a check that slow, the search has so many times as long to itself
 _CHECK_STATES = 1_000_000
@@ -50,10 +51,11 @@ class Referee:
         self.front, self.harvest = Front(goal), Harvest()
         self.clock = 0.0
         self.is_sampling = True
+        self.has_note = False  # It waits for a failure, which carries it to the ledger.
         self._held: list[Candidate] = []
         self._oversized: dict[str, tuple[int, int]] = {}  # they bar only their own cost, as they may fail
         self._rejected: set[str] = set()
-        self._failure_due = self._rested = 0.0
+        self._failure_due = self._rested = self._examined = 0.0
 
     def reject(self, source: str) -> None:
         self._rejected.add(source)
@@ -93,12 +95,16 @@ class Referee:
 
     @property
     def wants_a_failure(self) -> bool:
-        return self.is_sampling and self.clock >= self._failure_due
+        return self.is_sampling and (self.has_note or self.clock >= self._failure_due)
 
-    def examine(self, protocol: Protocol) -> None:
+    def examine(self, near_miss: Callable[[], Protocol | None]) -> None:
         """Has the checker find the counterexample to a candidate that a walk refuted, so that it is saved."""
+        began = time.thread_time()
+        if not self.wants_a_failure or self.clock < self._examined or not (protocol := near_miss()):
+            return
         with suppress(InputError):  # It is past a limit of the language.
             self._verdicts(canonical(protocol), _SHORT_CHECK_STATES)
+        self._examined = self.clock + (time.thread_time() - began) / _FAILURE_SHARE
         self._postpone_failures()
 
     def _judge(self, candidate: Candidate) -> bool:
@@ -144,6 +150,7 @@ class Referee:
             if verdicts[-1].outcome is Outcome.FAILED and self.wants_a_failure:
                 self.harvest.checked.append(Checked(key, model, form.text, verdicts[-1]))
                 self._postpone_failures()
+                self.has_note = False
             if verdicts[-1].outcome is not Outcome.VERIFIED:
                 break
         return verdicts

@@ -5,29 +5,33 @@ seed, a slower circuit that was made fast enough, or a circuit of the archive af
 """
 
 import math
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 from random import Random
 
-from rbfoundry.search.crowds.archive import Archive
+from rbfoundry.search.crowds.archive import Archive, Lineage
 from rbfoundry.search.crowds.circuit import MOST_NODES, Circuit
-from rbfoundry.search.crowds.tactics import Table, Tactics, draw, during
+from rbfoundry.search.crowds.tactics import Tactics, draw, during
 from rbfoundry.search.crowds.walk import Snapshot, Walk, degree_of
+from rbfoundry.search.dials import Dials
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.shares import Shares
 
 SLICE = 5_000
 """The most work in one native call, which is about a millisecond."""
 _LEAST_HOPE = 0.3
+_EXTRA_NODES = (0, 1, 1, 2, 3)  # of a climb near the request's size; a descent soon retires a few senders
+_MOST_ROOM = (3, 4, 5)  # and its most nodes for each fault, beyond the smallest group
 
 OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
 """It is given where a descent ended, its messages in the request's group, and what to call if it is wrong."""
 
 
 class Explorer:
-    def __init__(self, goal: Goal, table: Table, random: Random, on_find: OnFind | None = None) -> None:
-        self._goal, self._table, self._random, self._on_find = goal, table, random, on_find
+    def __init__(self, goal: Goal, dials: Dials, random: Random, on_find: OnFind | None = None) -> None:
+        self._goal, self._dials, self._random, self._on_find = goal, dials, random, on_find
         self._faults, self._degree = max(model.f for model in goal.models), degree_of(goal.models)
         self._smallest = goal.smallest_group(goal.max_steps)
         self._walk, self._climber, self._hurrier = (
@@ -36,6 +40,7 @@ class Explorer:
         )
         self.archive, self.seeds = Archive(goal.n), deque[Callable[[], Circuit | None]](maxlen=4)
         self._shares = Shares[Callable[[Tactics], Iterator[None]]]()
+        self._lineage, self._seconds = Lineage(), 0.0  # of the excursion under way
         self._steps = self._run()
 
     @property
@@ -44,8 +49,9 @@ class Explorer:
 
     def step(self) -> int:
         """Returns its work."""
-        before = self.work
+        before, self._resumed = self.work, time.thread_time()
         next(self._steps)
+        self._seconds += time.thread_time() - self._resumed
         return self.work - before
 
     def take_near_miss(self) -> Circuit | None:
@@ -54,7 +60,7 @@ class Explorer:
 
     def draw_tactics(self) -> Tactics:
         """A young search keeps to short proofs, so that the checker's time stays in proportion to its own."""
-        tactics = draw(self._table, self._degree, self._random)
+        tactics = draw(self._dials.table, self._degree, self._random)
         states = tactics["proof_states"] * ((self.work + 4 * SLICE) / 1e6) ** tactics["proof_growth"]
         states *= 1 + tactics["proof_crasher"] * max(model.crashes for model in self._goal.models)
         return tactics | {"proof_states": min(states, tactics["most_proof_states"])}
@@ -66,14 +72,8 @@ class Explorer:
 
     def _run(self) -> Iterator[None]:
         while True:
-            tactics, before = self.draw_tactics(), self.work
-            if (
-                self.archive
-                and self._random.random() * (self.archive.work + tactics["youth"]) > tactics["youth"]
-            ):
-                tactics = during("mature", tactics)
-            elif self._random.random() * (self.work + tactics["infancy"]) < tactics["infancy"]:
-                tactics = during("coarse", tactics)
+            (tactics, turns), before, fewest = self._excursion_tactics(), self.work, self.archive.fewest
+            self._lineage, self._seconds = Lineage(), 0.0
             excursion = self._shares.choose(
                 {
                     self._from_seed: tactics["share.seeds"] * bool(self.seeds),
@@ -84,13 +84,29 @@ class Explorer:
                 }
             )
             yield from excursion(tactics)
+            if excursion == self._from_archive:
+                seconds = self._seconds + time.thread_time() - self._resumed
+                self._dials.note_excursion(turns, seconds, has_gained=self.archive.fewest < fewest)
             self._shares.charge(self.work - before + 1)
             self.archive.age(self.work - before, tactics["restart"])
             yield
 
+    def _excursion_tactics(self) -> tuple[Tactics, list[int]]:
+        """The policy leaves coarse ones alone, since it knows nothing of how short an answer is."""
+        tactics, random = self.draw_tactics(), self._random
+        if self.archive and random.random() * (self.archive.work + tactics["youth"]) > tactics["youth"]:
+            tactics = during("mature", tactics)
+        elif random.random() * (self.work + tactics["infancy"]) < tactics["infancy"]:
+            return during("coarse", tactics), []
+        return self._dials.for_excursion(tactics)
+
     def _draw_size(self, tactics: Tactics) -> int:
         """Protocols differ in kind from one size to the next. Until there is an answer, the size must fit."""
-        largest = MOST_NODES if self.archive.fewest < math.inf else self._goal.n
+        random, is_answered = self._random, self.archive.fewest < math.inf
+        if is_answered and tactics["own_size"] > 0 and random.random() < tactics["own_size"]:
+            roomiest = self._smallest + random.choice(_MOST_ROOM) * self._faults
+            return min(self._goal.n + random.choice(_EXTRA_NODES), roomiest, MOST_NODES)
+        largest = MOST_NODES if is_answered else self._goal.n
         return min(self._smallest + round(tactics["climb_room"] * self._faults), largest)
 
     def _from_slower(self, tactics: Tactics) -> Iterator[None]:
@@ -124,7 +140,7 @@ class Explorer:
 
     def _from_archive(self, tactics: Tactics) -> Iterator[None]:
         (entry, bar), walk = self.archive.draw(tactics, self._random), self._walk
-        entry.visits += 1
+        self._lineage = entry.lineage
         if not self._start(entry.snapshot, tactics):
             return
         height = walk.panel.best.messages + 1 + int(self._random.random() * tactics["kick"])
@@ -175,6 +191,6 @@ class Explorer:
 
     def _keep_best(self) -> None:
         if self._walk.has_best and (best := self._walk.best).senders <= self._goal.n + self._faults:
-            self.archive.add(best, messages := best.messages - self._surplus())
+            self.archive.add(best, messages := best.messages - self._surplus(), self._lineage)
             if self._on_find and best.senders <= self._goal.n:
                 self._on_find(best, messages, partial(self.archive.remove, best))

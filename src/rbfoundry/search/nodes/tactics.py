@@ -122,7 +122,7 @@ class Tactics(Struct, frozen=True):
     audit_states: float = 30
     late_price: float = 3.1
     late_rise: float = 0.01
-    trust: float = 1
+    trust: float = 1  # in the learned value
 
     # An excursion drifts at a higher cost, and then descends until it stalls.
     repair: float = 9_700  # for a start to become right
@@ -329,7 +329,14 @@ def for_roaming(tactics: Tactics, *, following: bool) -> Tactics:
     values = tactics.values
     if following:  # Such signals need few relays of their own, so a bonus for them would only be farmed.
         values = replace(values, relays=0, relay_count=0, sends_and_relays=0, pure_echoes=0)
-    return replace(tactics, values=values, heat=tactics.visit_heat, trust=tactics.visit_trust, calm=_NEVER, full_calm=_NEVER)
+    return replace(
+        tactics,
+        values=values,
+        heat=tactics.visit_heat,
+        trust=tactics.visit_trust,
+        calm=_NEVER,
+        full_calm=_NEVER,
+    )
 
 
 def tactics_for(models: Sequence[Model]) -> Tactics:

@@ -1,5 +1,6 @@
 """The native walk, for one size of net. It releases the GIL, and returns after the work that it is given."""
 
+import struct
 from functools import lru_cache, partial
 from itertools import accumulate, combinations
 from math import comb
@@ -219,8 +220,20 @@ class Walk:
         right net right, since every correct node is then bound to deliver.
         """
         native = _native_tactics(tactics, self.group.degree, self._tactics.steps)
+        native.motif_prices = self._tactics.motif_prices
         self._tactics[0] = native[0]
         self._tactics.sighting, self._tactics.all_follow = True, following
+
+    def price_motifs(self, prices: bytes) -> None:
+        """A native float for each motif of native/value.h, or nothing."""
+        self._prices = ffi.from_buffer(f"float[{lib.MOTIFS}]", prices) if prices else ffi.NULL
+        self._tactics.motif_prices = self._prices
+
+    def anchor_motifs(self) -> tuple[int, bytes]:
+        """The messages of the newest anchor, and its motifs as 16-bit numbers."""
+        motifs, messages = ffi.new("uint16_t[]", lib.MOST_MOTIFS), ffi.new("int *")
+        count = lib.walk_motifs(self._walk, motifs, messages)
+        return messages[0], struct.pack(f"<{count}H", *motifs[0:count])
 
     def prove(self, *, brief: bool = False) -> None:
         """Begins a proof of the net, which the next run carries on."""

@@ -42,7 +42,7 @@ struct Walk {
     int messages, depth;
     float price, penalty; /* penalty: the weight of the scenarios that beat the net */
     Slots suspects;       /* of the nodes whose edits have raised the penalty, since it was last 0 */
-    float value; /* the learned one, which only an edit that passes the pool is judged by */
+    float value;          /* the learned one, which only an edit that passes the pool is judged by */
     float late_price;
     int late, trial_late; /* as `count_late` has them: of the net, and of the edit on trial */
     int64_t clock, probed, proof_began, proof_ended, rested, anchored, gained,

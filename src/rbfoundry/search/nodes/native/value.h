@@ -1,4 +1,16 @@
-/* The motifs of a net. Its learned value is the sum of their weights. */
+/* The motifs of a net. Its learned value is the sum of their prices.
+
+   A motif is a kind of part, such as a gate, with four small numbers that describe one. The numbers are
+   relative to the faults, so a motif means the same in a group of any size. Its number is a hash. */
+
+static inline uint16_t motif(uint32_t kind, uint32_t a, uint32_t b, uint32_t c, uint32_t d) {
+    uint32_t sum = kind * 0x9e3779b1u + a * 0x85ebca6bu + b * 0xc2b2ae35u + c * 0x27d4eb2fu + d * 0x165667b1u;
+    return (sum ^ sum >> 15) * 0x2c1b3c6du / (UINT32_MAX / MOTIFS + 1);
+}
+
+static inline int clamped(int number, int least, int most) {
+    return number < least ? least : number > most ? most : number;
+}
 
 enum { ORIGIN_ROLE, SENDER_ROLE, LISTENER_ROLE, LISTENERS_ROLE };
 enum { BROADCAST_SORT, ECHO_SORT, RELAYED_ECHO_SORT, SENT_SORT, MIXED_SORT, RELAYED_SORT, SORTS };
@@ -7,7 +19,8 @@ enum { LAST_ROUND = 5 };
 typedef struct {
     Slots of_sort[SORTS], by_round[LAST_ROUND + 1]; /* the gates that have fired by then, without faults */
     uint8_t sort[SLOTS], round[SLOTS];
-    uint8_t acting[SLOTS], roomy[SLOTS]; /* a signal's readers that send on it, and that hear over the least */
+    uint8_t acting[SLOTS],
+        roomy[SLOTS]; /* a signal's readers that send on it, and that hear over the least */
 } Survey;
 
 static inline void survey_gates(const Net *net, Survey *survey) {
@@ -119,10 +132,10 @@ static inline int list_motifs(const Net *net, uint16_t *motifs) {
 }
 
 static float value_of(const Net *net) {
-    const float *weights = net->tactics->motif_weights;
+    const float *prices = net->tactics->motif_prices;
     uint16_t motifs[MOST_MOTIFS];
     float value = 0;
-    for (int count = weights ? list_motifs(net, motifs) : 0; count--;)
-        value += weights[motifs[count]];
+    for (int count = prices ? list_motifs(net, motifs) : 0; count--;)
+        value += prices[motifs[count]];
     return value * net->tactics->trust;
 }

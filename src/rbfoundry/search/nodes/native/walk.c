@@ -19,11 +19,10 @@
 #include "link_moves.h"
 
 #include "editing.h"
-#include "motif.h"
 #include "outline.h"
 #include "pool.h"
-#include "value.h"
 #include "refute.h"
+#include "value.h"
 
 #include "clocks.h"
 
@@ -112,7 +111,7 @@ static void drop_anchor(Walk *walk) {
     if (!walk->depth || (walk->depth < ANCHORS - 1 && top->messages + spacing <= top[-1].messages))
         walk->depth++, top++;
     memcpy(top->gate, walk->net.gate, sizeof top->gate);
-    walk->progress->anchored = top->messages = walk->messages;
+    top->messages = walk->messages;
 }
 
 /* To the newest anchor that has not been refuted since, or else the first. */
@@ -122,7 +121,7 @@ static void go_back(Walk *walk) {
         reassess(walk);
         if (!walk->depth || survives(walk, 2 * walk->net.tactics->mutants)) break;
     }
-    walk->anchored = walk->clock, walk->unprobed = false, walk->progress->anchored = walk->messages;
+    walk->anchored = walk->clock, walk->unprobed = false;
 }
 
 /* Searches one placement for an attack. One that has any moves to the front, since it is likely to have more.
@@ -208,7 +207,7 @@ void walk_run(Walk *walk, int work) {
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST)
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
-    progress->sighted = 0;
+    progress->sighted = 0, walk->value = value_of(net);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
         bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
         if (walk->proving != NOT_PROVING) {
@@ -248,10 +247,10 @@ int walk_delay(const Walk *walk) {
     return slowest_run(&walk->net, walk->order).delay;
 }
 
-/* Of these gates, or with NULL of the newest anchor. Returns how many there are. */
-int walk_motifs(const Walk *walk, const Gate *gates, uint16_t *motifs) {
+/* Of the newest anchor. Returns how many there are. */
+int walk_motifs(const Walk *walk, uint16_t *motifs, int *messages) {
     Net net = walk->net;
-    set_gates(&net, gates ? gates : walk->anchors[walk->depth].gate);
+    set_gates(&net, walk->anchors[walk->depth].gate), *messages = messages_of(&net);
     return list_motifs(&net, motifs);
 }
 

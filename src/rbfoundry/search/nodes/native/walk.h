@@ -6,8 +6,8 @@
 enum { SLOTS = 64, TERMS = 6, MOST_NODES = 21, MOST_STEPS = 12, MOST_COUNT = 16 };
 enum { MOVE_KINDS = 29, GATE_TRAITS = 16, ODDS_TABLE = 256, SIGHTINGS = 8 };
 enum { MOTIFS = 4096, MOST_MOTIFS = 1500 }; /* that there are, and that a net can have */
-enum { LATE = 100000000 }; /* counts as this many messages more, where nets are ranked */
-enum { NEVER = 16000 };    /* ticks; twice this fits in 16 bits */
+enum { LATE = 100000000 };                  /* counts as this many messages more, where nets are ranked */
+enum { NEVER = 16000 };                     /* ticks; twice this fits in 16 bits */
 
 /* One or two tests, "count of these signals". A second count of 0 means that there is one, and the second set
    then holds those of its signals that are doubled: they count twice. */
@@ -96,8 +96,8 @@ typedef struct {
     float fan_value[3][MOST_NODES];   /* by readers: of the broadcast, of a signal that reads it, of others */
     float heard_value[2][SLOTS];      /* by messages heard: at the origin, and at others */
     float sender_value, double_value; /* for a node that sends; for a second message on one link */
-    const float *motif_weights; /* or NULL. See value.h */
-    float trust; /* the messages that a learned value of 1 counts as */
+    const float *motif_prices;        /* or NULL. See value.h */
+    float trust;                      /* the messages that a learned value of 1 counts as */
 } Tactics;
 
 /* A net that no scenario beats. `messages` is 0 if there is none. */
@@ -115,7 +115,6 @@ typedef struct {
     int sighted;
     Gate refuted[SLOTS]; /* the last net that passed the pool and then failed */
     int fewest, lowest;  /* the least rank in this descent of a proved net, and of an anchor; or 0 */
-    int anchored; /* the messages of the newest anchor */
     bool concluding; /* Python sets it, to have the anchors proved in full, newest first, until one passes */
     int64_t moves, replays, accepted, probes, probe_hits, proofs, refutations, states;
 } Progress;
@@ -127,5 +126,5 @@ void walk_free(Walk *walk);
 void walk_start(Walk *walk, const Gate *gates);
 void walk_prove(Walk *walk, bool brief);
 int walk_delay(const Walk *walk);
-int walk_motifs(const Walk *walk, const Gate *gates, uint16_t *motifs);
+int walk_motifs(const Walk *walk, uint16_t *motifs, int *messages);
 void walk_run(Walk *walk, int work);
