@@ -84,9 +84,9 @@ class Cooling(Struct, frozen=True):
     warmth_spread: float = 0.4
 
     # A trained policy seldom tries an edit with lower odds of being accepted, or an audit of finding a flaw.
-    near_edit_odds: float = 0.15
-    far_edit_odds: float = 0.06
-    audit_odds: float = 0.02
+    near_edit_odds: float = 0.04
+    far_edit_odds: float = 0.015
+    audit_odds: float = 0.01
 
     # native/annealer.h explains these.
     weight: float = 0.35

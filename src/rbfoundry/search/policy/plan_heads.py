@@ -29,7 +29,7 @@ SEARCH_DIALS = _dials(
 
 EDITS = Head(
     "plan-edits",
-    17 * TRAIT_VALUES,
+    13 * TRAIT_VALUES,
     Fit.ODDS,
     contexts=3,
     round_size=16_000,
@@ -49,7 +49,7 @@ AUDITS = Head(
 )
 MOTIFS = Head(
     "plan-motifs",
-    4 * TRAIT_VALUES,
+    8 * TRAIT_VALUES,
     Fit.GAIN,
     contexts=3,
     centred=True,
@@ -57,7 +57,7 @@ MOTIFS = Head(
     round_size=400,
     damping=1500,
     step=3,
-    keep=0.97,
+    keep=0.99,
     limit=4,
     about="which patterns of messages lead to cheap plans",
 )

@@ -1,4 +1,4 @@
-/* What the learned policy sees of an edit, a placement and a wiring. No feature names a node or a size.
+/* What the learned policy sees of an edit and of a placement. No feature names a node or a size.
 
    A feature is a value of a trait, and a score is the sum of the weights of a few features. */
 
@@ -9,8 +9,6 @@ typedef struct {
     Slots remedies[TRACES]; /* for the last runs that beat its loss, the signals that could stand in for it */
     uint8_t starving;       /* a bit for each: whether the run left out the message's receiver */
     uint8_t traces, next_trace;
-    uint8_t refusals; /* since it came or went */
-    int changed;      /* the number of edits that had been accepted by then */
 } History;
 
 /* What came of one edit when it was last tried. */
@@ -32,7 +30,6 @@ typedef struct {
     unsigned culprits;                         /* the faulty nodes of the last audit that found a flaw */
     uint64_t hash;                             /* of the edit on trial */
     unsigned losers, old_senders, new_senders; /* and the nodes whose messages it changes */
-    float worth[NODES];                        /* of each node's motifs */
     Dice dice;                                 /* only for choosing samples */
 } Adviser;
 
@@ -74,38 +71,14 @@ static inline int sort_of_message(const Circuit *circuit, int node, int slot) {
     return 4 * sort_of(circuit, slot) + 2 * (circuit->near[node] >> slot & 1) + (circuit->voters >> node & 1);
 }
 
-static inline void show_node(const Circuit *circuit, const Wiring *wiring, int node, Sample *motifs) {
-    Slots heard = wiring->heard[node] & ~own(node), far = heard & ~circuit->near[node];
-    Slots votes = slots_of(circuit->voters) & of_kind(AUTHENTIC);
-    int is_voter = circuit->voters >> node & 1, writers = size_of(owners(heard));
-    int missed = size_of(votes & ~wiring->heard[node]), counted = size_of(votes & heard);
-    int role = 8 * is_voter + (votes && missed < 3 ? 7 - missed : capped(counted, 4));
-    motifs->size = 0;
-    EACH (slot, heard)
-        show(motifs, MOTIF_MESSAGE, 2 * sort_of_message(circuit, node, slot) + (circuit->near[node] & 1));
-    show(motifs, MOTIF_FAR, 8 * role + capped(size_of(far & ~votes), 7));
-    show(motifs, MOTIF_DOUBLES, 8 * role + capped(size_of(heard) - writers, 7));
-    show(motifs, MOTIF_KINDS,
-         8 * role + !(heard & of_kind(HEARD)) + 2 * !(heard & of_kind(UNIQUE)) +
-             4 * !(heard & of_kind(FINAL)));
-}
-
-static inline float worth_of(const Circuit *circuit, const Wiring *wiring, int node, const float *weights) {
-    Sample motifs;
-    show_node(circuit, wiring, node, &motifs);
-    return score(&motifs, weights);
-}
-
 /* `room` is 0 if the edit must mend a flaw, 1 if it may make none, and 2 or 3 if it may. */
 static inline void show_loss(const Adviser *adviser, const Circuit *circuit, int node, int slot, Slots added,
-                             int now, int room, Sample *sample) {
+                             int room, Sample *sample) {
     const History *history = &adviser->history[node][slot];
     int amends = !added ? 0 : added & own(slot / KINDS) ? 1 : 2, unmet[2] = {0, 0};
     for (int trace = 0; trace < history->traces; trace++)
         unmet[history->starving >> trace & 1] += !(added & history->remedies[trace]);
     show(sample, LOSS_SORT, 3 * sort_of_message(circuit, node, slot) + amends);
-    show(sample, LOSS_REFUSALS, 12 * magnitude(history->refusals, 8) + 4 * amends + room);
-    show(sample, LOSS_AGE, 3 * magnitude(now - history->changed, 13) + amends);
     show(sample, LOSS_TRACES, 25 * room + 5 * unmet[0] + unmet[1]);
     show(sample, LOSS_REMEDIES, 12 * (history->traces - unmet[0] - unmet[1]) + 4 * amends + room);
     if (!added) return;
@@ -115,16 +88,13 @@ static inline void show_loss(const Adviser *adviser, const Circuit *circuit, int
 }
 
 static inline void show_gain(const Adviser *adviser, const Circuit *circuit, int node, int slot, Slots kept,
-                             bool replaces, int now, int room, Sample *sample) {
-    const History *history = &adviser->history[node][slot];
+                             bool replaces, int room, Sample *sample) {
     const Flaw *flaw = &adviser->flaw;
     int novelty = 2 * (circuit->version.sent >> slot & 1) + !(kept & own(slot / KINDS));
     int fate = (flaw->starved >> node & 1) + 2 * (flaw->witnesses >> node & 1);
     int use = (flaw->sent >> slot & 1) + 2 * (flaw->unsent >> slot & 1);
     show(sample, GAIN_SORT, 2 * sort_of_message(circuit, node, slot) + replaces);
     show(sample, GAIN_NOVELTY, 8 * sort_of(circuit, slot) + 2 * novelty + replaces);
-    show(sample, GAIN_REFUSALS, 8 * magnitude(history->refusals, 8) + 4 * replaces + room);
-    show(sample, GAIN_AGE, 8 * magnitude(now - history->changed, 13) + 4 * replaces + room);
     if (!room) show(sample, GAIN_FLAW, 8 * fate + 2 * use + replaces);
 }
 
@@ -140,9 +110,9 @@ static bool show_edit(Adviser *adviser, const Editor *e, const Progress *progres
     EACH (node, e->edited) {
         Slots old = progress->now.heard[node], new = e->wiring.heard[node];
         EACH (slot, old & ~new)
-            show_loss(adviser, e->circuit, node, slot, new & ~old, now, room, sample);
+            show_loss(adviser, e->circuit, node, slot, new & ~old, room, sample);
         EACH (slot, new & ~old)
-            show_gain(adviser, e->circuit, node, slot, old & new, old & ~new, now, room, sample);
+            show_gain(adviser, e->circuit, node, slot, old & new, old & ~new, room, sample);
         poorer += size_of(new)<size_of(old), richer += size_of(new)> size_of(old);
         fewer_writers += size_of(owners(new)) < size_of(owners(old));
         far |= (old ^ new) & ~e->circuit->near[node], lost |= old & ~new, gained |= new & ~old;
@@ -177,8 +147,7 @@ static void recall_edit(Adviser *adviser, const Editor *e, const Progress *progr
     EACH (node, e->edited)
         EACH (slot, progress->now.heard[node] ^ e->wiring.heard[node]) {
             History *history = &adviser->history[node][slot];
-            history->refusals += history->refusals < UINT8_MAX;
-            if (accepted) *history = (History){.changed = progress->accepted};
+            if (accepted) *history = (History){0};
             if (!flaw) continue;
             int trace = history->next_trace++ % TRACES, is_starved = flaw->starved >> node & 1;
             history->remedies[trace] = is_starved ? flaw->sent : flaw->unsent;

@@ -16,6 +16,7 @@
 
 #include "advice.h"
 #include "flaws.h"
+#include "motifs.h"
 
 #include "pool.h"
 
@@ -209,6 +210,17 @@ static bool survives(Annealer *a, float limit) {
     return a->circuit.version = before, false;
 }
 
+WIDE static float gain_in_worth(Annealer *a) {
+    const Wiring *old = &a->progress->now, *new = &a->editor.wiring;
+    Tally empty = {a->tactics->motif_weights};
+    Slots changed = 0;
+    EACH (node, a->editor.edited)
+        changed |= old->heard[node] ^ new->heard[node];
+    a->progress->work += ADVICE_WORK;
+    return tally_motifs(empty, &a->circuit, new, a->editor.edited, changed) -
+           tally_motifs(empty, &a->circuit, old, a->editor.edited, changed);
+}
+
 static bool try_edit(Annealer *a) {
     const Tactics *tactics = a->tactics;
     Progress *progress = a->progress;
@@ -216,20 +228,14 @@ static bool try_edit(Annealer *a) {
     Flaw *flaw = &a->adviser.flaw;
     bool is_focused = a->progress->flaws && roll_chance(&a->dice, tactics->focus) && draw_flaw(a, flaw);
     if (!edit(&a->editor, tactics, is_focused ? flaw : NULL)) return false;
-    unsigned edited = a->editor.edited, valued = tactics->motif_weights ? edited : 0;
+    unsigned edited = a->editor.edited;
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
                   tactics->heat * logf(roll_unit(&a->dice));
-    float worth[NODES];
-    EACH (node, valued) {
-        worth[node] = worth_of(&a->circuit, new, node, tactics->motif_weights);
-        limit += tactics->heat * (worth[node] - a->adviser.worth[node]);
-    }
-    if (limit < (is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight)) ||
-        !survives(a, limit))
-        return false;
-    EACH (node, valued)
-        a->adviser.worth[node] = worth[node];
+    float least = is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight);
+    if (tactics->motif_weights && limit + MOST_WORTH * tactics->heat >= least)
+        limit += tactics->heat * fminf(gain_in_worth(a), MOST_WORTH);
+    if (limit < least || !survives(a, limit)) return false;
     copy_nodes(old, new, edited);
     progress->price += dearer, progress->accepted++;
     adopt(a), examine(a);
@@ -255,8 +261,6 @@ WIDE static void reweigh(Annealer *a) {
 void annealer_run(Annealer *a, int work) {
     Progress *progress = a->progress;
     add_up_penalty(a);
-    for (int node = 0; a->tactics->motif_weights && node < a->network->n; node++)
-        a->adviser.worth[node] = worth_of(&a->circuit, &progress->now, node, a->tactics->motif_weights);
     for (int64_t end = progress->work + work; progress->work < end; progress->work += EDIT_WORK) {
         if (!try_edit(a)) copy_nodes(&a->editor.wiring, &progress->now, a->editor.edited);
         progress->edits++;
@@ -281,10 +285,8 @@ bool annealer_start(Annealer *a, const Wiring *wiring, const Forgery *forgeries,
 }
 
 void annealer_count_motifs(const Annealer *a, float *counts) {
-    Sample motifs;
-    for (int node = 0; node < a->network->n; node++)
-        for (show_node(&a->circuit, &a->progress->now, node, &motifs); motifs.size--;)
-            counts[motifs.feature[motifs.size]]++;
+    tally_motifs((Tally){.counts = counts}, &a->circuit, &a->progress->now, owners(a->circuit.all),
+                 a->circuit.all);
 }
 
 const Condition *annealer_condition(const Annealer *a, int slot) {
