@@ -24,7 +24,7 @@ from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.messages import Policy, Publish
-from rbfoundry.net.telemetry import Sample
+from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.training import Training, short_digest
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.system.durable import write_file
@@ -117,12 +117,13 @@ class LearnerProcess:
         self._layout, self._folder = layout, folder
         self._student = load_student(folder / "checkpoint", training)
         self._thread = ThreadPoolExecutor(1)
-        self._end, self._exported = 0, b""
+        self._end, self._exported, self._has_read = 0, b"", False
 
     async def run(self) -> None:
         credentials = Credentials(self._layout.credentials, Role.LEARNER)
         catalog = CatalogClient(self._layout, credentials)
         await self._read(catalog, wait=0.0)  # Publish nothing before the ledger has vouched for the lineage.
+        self._has_read = True
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._publish(CoordinatorClient(self._layout, credentials)))
             while True:
@@ -175,6 +176,7 @@ class LearnerProcess:
             self._exported = tables
 
     def samples(self) -> Iterator[Sample]:
+        yield Sample(READY, READY_MEANS, self._has_read)
         yield Sample(
             "learner_position", "How far into the ledger's verdicts it has read", self._student.position
         )

@@ -34,12 +34,14 @@ from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, listen_as
-from rbfoundry.net.telemetry import Sample, serve_metrics
+from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life, NeedsOwnRoom
+from rbfoundry.replica.moves import load_moves, save_moves
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -64,10 +66,12 @@ class _Replica:
         self._number = number
         self._folder = folder
         self.intake = Intake(application)
-        self.relay = Relay(addresses, credentials)
+        self._directory = Directory(addresses, self._save_moves)
+        self._directory.learn(load_moves(folder))
+        self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
-        self._surroundings = addresses, credentials, application
+        self._surroundings = self._directory, credentials, application
         self._life: Life | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
@@ -153,6 +157,13 @@ class _Replica:
                     self._replaced = f"another process has taken its place as replica {self._number}"
                     _log.error("replica %d: %s. Stop one of the two", self._number, self._replaced)
 
+    async def follow_moves(self) -> None:
+        others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
+        await asyncio.gather(*(self._directory.follow(itertools.repeat(channel)) for channel in others))
+
+    def _save_moves(self) -> None:
+        save_moves(self._folder, self._directory.moves)
+
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
         try:
@@ -175,8 +186,12 @@ class _Replica:
         self._problem, self._problem_at = problem, time.monotonic()
 
     def _status(self) -> ReplicaStatus:
+        peers, started = tuple(str(channel.address) for channel in self.relay.channels), self.starts.started
         if self._superseded:
-            return ReplicaStatus(self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION)
+            status = ReplicaStatus(
+                self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION
+            )
+            return replace(status, peers=peers, started=started)
         problems = [self._replaced] if self._replaced else []
         if self._life is None and self._problem:
             problems.append(f"{self._problem}. It rejoins once the disk works")
@@ -193,7 +208,8 @@ class _Replica:
             status,
             problem="; ".join(filter(None, (status.problem, *problems))) or None,
             restarts=self.starts.recent,
-            started=self.starts.started,
+            started=started,
+            peers=peers,
             saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),
@@ -202,6 +218,7 @@ class _Replica:
     def samples(self) -> list[Sample]:
         status = self._status()
         return [
+            Sample(READY, READY_MEANS, status.recovered and status.follows is not None),
             Sample("replica_leads", "1 at the leader.", status.state == "leader"),
             Sample("replica_recovered", "1 once the replica counts toward a quorum.", status.recovered),
             Sample("replica_view", "Rises with each election.", status.view),
@@ -209,6 +226,9 @@ class _Replica:
             Sample("replica_committed", "The last entry known to be saved.", status.commit),
             Sample("replica_applied", "The last entry applied.", status.applied),
             Sample("replica_disk_free_bytes", "Free space on the replica's disk.", status.free_bytes),
+            Sample(
+                "replica_disk_reserve_bytes", "With less free, it takes no verdicts.", status.bulk_reserve
+            ),
             Sample(
                 "replica_disk_problem",
                 "1 after a disk error, or with a disk set aside.",
@@ -251,6 +271,10 @@ class _Replica:
             case wire.Attest() | wire.Invite():
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
+            case wire.ShareMoves():
+                if peer.role in (Role.REPLICA, Role.OPERATOR):
+                    self._directory.learn(request.known)
+                return self._directory.tell(request)
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
@@ -301,7 +325,8 @@ def run_replica(
 
     async def main() -> None:
         await server.start(listener or listen_as(addresses[number - 1]))
-        living, watching = asyncio.create_task(replica.live()), asyncio.create_task(replica.watch_place())
+        living = asyncio.create_task(replica.live())
+        watches = [asyncio.create_task(watch) for watch in (replica.watch_place(), replica.follow_moves())]
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
         with (
@@ -311,7 +336,8 @@ def run_replica(
             contextlib.suppress(asyncio.CancelledError),
         ):
             await living
-        watching.cancel()
+        for watch in watches:
+            watch.cancel()
         replica.starts.close()
 
     allow_many_files()
