@@ -15,7 +15,8 @@ def training_notes(number: int, policy: Policy) -> list[bytes]:
     searcher, notes = PlanSearcher(problem, number, policy=policy), []
     searcher.aim([limits])
     searcher.take_notes(NOTE_PERIOD)
-    end = time.process_time() + TRAINING_SECONDS[request % len(TRAINING_SECONDS)]
+    is_easy = not any(problem.adversary.liar_sets) or len(problem.adversary.placements) < 25
+    end = time.process_time() + TRAINING_SECONDS[request % len(TRAINING_SECONDS)] / (1 + is_easy)
     while not searcher.settled:
         notes += (latest := searcher.run(0).notes)
         if latest and time.process_time() > end:

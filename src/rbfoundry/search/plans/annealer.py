@@ -6,11 +6,10 @@ is sent on whatever gives its sender that knowledge. native/annealer.h lists the
 
 import math
 from collections.abc import Callable, Generator, Iterator, Sequence
-from functools import cached_property, reduce
+from functools import reduce
 from itertools import accumulate
 from operator import or_
 from random import Random
-from statistics import geometric_mean
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,6 +22,7 @@ from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import BROADCAST, WIDTH, Gate, Net, Quorum, Term, delivery, slots
 from rbfoundry.search.plans._native import ffi, lib
+from rbfoundry.search.plans.links import network_fields, usual_price
 from rbfoundry.search.plans.tactics import Cooling
 from rbfoundry.search.plans.terms import Product, products, table_of
 from rbfoundry.search.plans.voting import Vote
@@ -57,7 +57,7 @@ class Annealer:
     """Its pool of scenarios lasts from one run to the next. One run must end before another begins."""
 
     def __init__(self, layout: Layout, most_sends: int, cooling: Cooling, random: Random) -> None:
-        self._layout, self._random = layout, random
+        self._layout, self._unit, self._random = layout, usual_price(layout), random
         self._network, self._arrays = _network(layout, most_sends)
         self._tactics, self._progress = ffi.new("Tactics *"), ffi.new("Progress *")
         self.slices = 0  # of the last run
@@ -174,19 +174,6 @@ class Annealer:
         table = int.from_bytes(ffi.buffer(condition.table), "little")
         return condition.reads, table & (1 << (1 << condition.reads.bit_count())) - 1
 
-    @cached_property
-    def _unit(self) -> float:
-        """The price of a usual message from another site."""
-        layout = self._layout
-        far = [
-            sorted(
-                layout.prices[node][other]
-                for other in ranks(linked & ~layout.near[node] or linked ^ 1 << node)
-            )
-            for node, linked in enumerate(layout.linked)
-        ]
-        return geometric_mean(price for prices in far for price in prices[: len(prices) // 2 + 1])
-
     def _load(self, annealed: Annealed) -> bool:
         forgeries = annealed.vote.forgeries
         honest = sum(not liars & ORIGIN for liars, _ in forgeries)
@@ -249,23 +236,10 @@ def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
         subsets(family_of((nodes for nodes in faulty if not nodes >> node & 1), n), n) << (node << n)
         for node in range(n)
     )
-    arrays = {
-        "enough": ffi.from_buffer("uint8_t[]", layout.enough_writers),
+    fields = network_fields(ffi, layout, most_sends) | {
         "can_fail": ffi.from_buffer("uint8_t[]", can_fail.to_bytes((n << n) // 8 + 1, "little")),
         "placements": ffi.new("Placement[]", placements),
-        "silent_sets": ffi.new("uint16_t[]", layout.silent_sets),
-    }
-    fields = {
-        "n": n,
-        "limit": layout.limit or 0,
-        "most_sends": min(most_sends, n * KINDS),
-        "sure_of_itself": layout.sure_of_itself,
-        "price": layout.prices,
-        "delay": layout.ticks,
-        "linked": layout.linked,
-        "near": layout.near,
         "hostile": sum(one.faulty & ORIGIN for one in placements),
         "placement_count": len(placements),
-        "silent_set_count": len(layout.silent_sets),
     }
-    return ffi.new("Network *", fields | arrays), arrays
+    return ffi.new("Network *", fields), fields

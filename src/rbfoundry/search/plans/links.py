@@ -3,10 +3,18 @@
 from statistics import geometric_mean
 from typing import Any
 
+from rbfoundry.core.families import cheapest
 from rbfoundry.core.protocol import ranks
+from rbfoundry.language.obstacles import obstacles
 from rbfoundry.search.nodes.layout import Layout
 
+DENSE_WRITERS = 6  # the faults are dense if each node needs as many
 _MOST_SENDS = 1 << 16  # a higher limit is as good as none
+
+
+def fewest_writers(layout: Layout) -> float:
+    """That Theorem N3 allows the last node, whatever its links."""
+    return cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]
 
 
 def usual_price(layout: Layout) -> float:

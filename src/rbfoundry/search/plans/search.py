@@ -6,8 +6,6 @@ from collections.abc import Generator, Iterator
 from functools import partial
 from random import Random
 
-from rbfoundry.core.families import cheapest
-from rbfoundry.language.obstacles import obstacles
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
@@ -17,13 +15,13 @@ from rbfoundry.search.plans.annealing import Annealing
 from rbfoundry.search.plans.building import Builder, Built
 from rbfoundry.search.plans.committees.search import Committees
 from rbfoundry.search.plans.line import PlanLine
+from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
 from rbfoundry.search.plans.referee import Candidate, PlanReferee
 from rbfoundry.search.plans.steering import Steering
 from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
 _STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
-_DENSE_WRITERS = 6  # the faults are dense if each node needs as many
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -48,7 +46,7 @@ class PlanSearch:
         self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
         self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._committee_due = 0.0
-        self._writers = _fewest_writers(layout)
+        self._writers = fewest_writers(layout)
         self._walk_steps = self._run()
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
         self._idle = 0  # the annealer's slices since it, or another worker, last gained
@@ -89,7 +87,7 @@ class PlanSearch:
     def _committee_share(self) -> float:
         """Under dense faults they are the quickest way to a first plan, and usually to the best."""
         tactics, own = self._tactics, self._committees.cheapest
-        is_dense, is_thin = self._writers >= _DENSE_WRITERS, self._writers < _DENSE_WRITERS - 1
+        is_dense, is_thin = self._writers >= DENSE_WRITERS, self._writers < DENSE_WRITERS - 1
         if not self._layout.covering.liars or (is_thin and self._has_plan):
             return 0
         if is_dense and self._committees.is_in_first_run:
@@ -192,8 +190,3 @@ class PlanSearch:
     def _drop(self, line: PlanLine) -> None:
         line.dropped = True
         self._lines = [other for other in self._lines if other is not line]
-
-
-def _fewest_writers(layout: Layout) -> float:
-    """That Theorem N3 allows the last node, whatever its links."""
-    return cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]

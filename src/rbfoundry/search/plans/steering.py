@@ -36,6 +36,7 @@ from rbfoundry.search.policy.plan_heads import (
 
 _CHANCES = ("_share", "again", "focus", "restraint", "hope")
 _MOST_TURN = 8
+_SPARSE_WRITERS = 3  # as one liar needs
 _MOST_FORGERIES = 2000  # of all the votes that are drawn for one start
 _FIRST_AGE, _AGES = 1 / 16, 8  # CPU seconds: a search is scored each time that its age has doubled
 _NO_PLAN = 12  # counts as this many times the lower bound
@@ -51,7 +52,7 @@ class Steering:
         self, guide: Guide, problem: Problem, layout: Layout, tactics: PlanTactics, random: Random
     ) -> None:
         self._guide, self._random, self._bound = guide, random, floors(problem).price
-        self._context = _context(problem, layout)
+        self._context = _context(layout)
         self._votes = VoteFeatures(layout, self._bound)
         self._search_turns = self._draw_turns(SEARCHES)
         self.tactics = self._turned(tactics, SEARCHES, SEARCH_DIALS, self._search_turns)
@@ -164,18 +165,14 @@ def _scaled(constants: Constants, path: str, factor: float) -> Constants:
     return replace(constants, **{name: value})
 
 
-def _context(problem: Problem, layout: Layout) -> Sequence[float]:
-    """Each but the first is about 0 for a usual request, and seldom beyond 1."""
-    adversary = problem.adversary
-    liars = max(
-        sum(term.most for term in model.terms if term.kind == "byzantine") for model in adversary.models
-    )
-    writers = floors(problem).messages / (problem.n - 1)
+def _context(layout: Layout) -> Sequence[float]:
+    """Each but the first is about 0 for a usual request, and at most 1."""
+    writers, lies = fewest_writers(layout), layout.covering.liars > 0
     return (
         1,
-        (liars == 0) - 0.25,
-        min(math.log(len(adversary.placements) / 80) / 2.5, 1),
-        min((writers - 4) / 3, 1),
-        max((problem.n - 11) / 6, -1),
+        not lies,
+        lies and writers <= _SPARSE_WRITERS,
+        lies and writers >= DENSE_WRITERS,
+        max((layout.n - 11) / 6, -1),
         (layout.limit is not None) - 0.5,
     )

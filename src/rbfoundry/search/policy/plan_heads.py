@@ -21,10 +21,11 @@ RUN_DIALS = _dials(
     (0.45, "odds.change_signal odds.trade_readers odds.reverse_message odds.forward"),
 )
 SEARCH_DIALS = _dials(
-    (0.5, "first_slices anneals_first failures fresh_share revote_share"),
-    (0.7, "annealed_share idle_share failing_share patience built_share stuck_share hasty_share thinning"),
-    (0.5, "drift stall repair"),
-    (0.3, "unit walk.heat walk.weight"),
+    (0.5, "first_slices anneals_first ballots failures fresh_share revote_share"),
+    (0.7, "annealed_share idle_share failing_share patience built_share stuck_share thinning"),
+    (0.7, "dense_share sparse_share committee.fresh_share committee.relaying_share"),
+    (0.4, "drift stall committee.first_slices committee.repeat"),
+    (0.25, "unit walk.heat committee.first_heat committee.last_heat committee.toll"),
 )
 
 EDITS = Head(
@@ -51,7 +52,7 @@ MOTIFS = Head(
     "plan-motifs",
     8 * TRAIT_VALUES,
     Fit.GAIN,
-    contexts=3,
+    contexts=4,
     centred=True,
     least_spread=0.1,
     round_size=400,
@@ -80,8 +81,8 @@ RUNS = Head(
     contexts=6,
     centred=True,
     least_spread=0.1,
-    round_size=1200,
-    damping=800,
+    round_size=1000,
+    damping=500,
     step=6,
     keep=0.99,
     limit=6,
@@ -95,7 +96,7 @@ SEARCHES = Head(
     centred=True,
     least_spread=0.1,
     round_size=600,
-    damping=400,
+    damping=300,
     step=4,
     keep=0.99,
     limit=6,

@@ -9,6 +9,8 @@
 
 #include "annealer.h"
 #include "dice.h"
+#include "slots.h"
+
 #include "rules.h"
 
 #include "edits.h"

@@ -1,51 +1,8 @@
 /* Works out when each signal of a wiring is sent: on all that no forgery can make its node hear. So every
    wiring has integrity and consistency, and only validity and totality are left to search for. */
 
-typedef uint64_t Slots;
-
-enum { MOST_STEPS = 126, BROADCAST = 1 };
-static const Slots FIRST_SLOTS = 0x1111111111111111, LOCKED = 0x3333333333333333;
-
-#define EACH(member, set)                                                                                    \
-    for (uint64_t rest_ = (set), member; rest_ && (member = __builtin_ctzll(rest_), 1); rest_ &= rest_ - 1)
-
-static inline int size_of(uint64_t set) {
-    return __builtin_popcountll(set);
-}
-static inline Slots one(int slot) {
-    return (Slots)1 << slot;
-}
-static inline Slots own(int node) {
-    return (Slots)15 << KINDS * node;
-}
-static inline Slots of_kind(int kind) {
-    return FIRST_SLOTS << kind;
-}
-static inline Slots slots_of(uint64_t nodes) {
-    nodes = (nodes | nodes << 24) & 0x000000ff000000ff;
-    nodes = (nodes | nodes << 12) & 0x000f000f000f000f;
-    nodes = (nodes | nodes << 6) & 0x0303030303030303;
-    return ((nodes | nodes << 3) & FIRST_SLOTS) * 15;
-}
-
-/* The bits of `set` that `mask` picks out, packed together. */
-static inline uint64_t packed(uint64_t set, uint64_t mask) {
-    uint64_t bits = 0, place = 0;
-#ifdef __x86_64__
-    if (__builtin_expect(__builtin_cpu_supports("bmi2") != 0, 1)) {
-        __asm__ volatile("pext %2, %1, %0" : "=r"(bits) : "r"(set), "r"(mask));
-        return bits;
-    }
-#endif
-    EACH (bit, mask)
-        bits |= (set >> bit & 1) << place++;
-    return bits;
-}
-
-static inline unsigned owners(Slots slots) {
-    slots |= slots >> 2;
-    return packed(slots | slots >> 1, FIRST_SLOTS);
-}
+enum { MOST_STEPS = 126 };
+static const Slots LOCKED = 0x3333333333333333;
 
 static inline bool listed(const Network *network, const uint8_t *table, int node, unsigned nodes) {
     unsigned bit = node << network->n | nodes;
