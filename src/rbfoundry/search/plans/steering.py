@@ -17,6 +17,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.annealer import Advice, Annealed, Annealer
+from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.search.plans.vote_features import VoteFeatures
 from rbfoundry.search.plans.voting import Vote, Voting
