@@ -9,15 +9,15 @@ from rbfoundry.check import check
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.search.crowds.archive import Archive, Lineage
-from rbfoundry.search.dials import Dials
-from rbfoundry.search.nodes.tactics import Tactics
-from rbfoundry.search.policy.guide import Guide
-from rbfoundry.search.policy.weights import UNTRAINED
 from rbfoundry.search.crowds.circuit import Circuit
 from rbfoundry.search.crowds.convert import to_circuit, to_protocol
 from rbfoundry.search.crowds.explorer import Explorer
 from rbfoundry.search.crowds.tactics import TABLE, draw, during
 from rbfoundry.search.crowds.walk import Walk, degree_of, ring_of
+from rbfoundry.search.dials import Dials
+from rbfoundry.search.nodes.tactics import Tactics
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.weights import UNTRAINED
 from rbfoundry.search.shares import Shares
 from testbed.known import source
 from tests.search.support import goal_for
