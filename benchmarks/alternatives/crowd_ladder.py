@@ -14,7 +14,11 @@ from rbfoundry.core.model import Model
 from rbfoundry.search.crowds.circuit import Circuit
 from rbfoundry.search.crowds.explorer import Explorer
 from rbfoundry.search.crowds.tactics import TABLE, Tactics
+from rbfoundry.search.dials import Dials
 from rbfoundry.search.goal import Goal
+from rbfoundry.search.nodes.tactics import tactics_for
+from rbfoundry.search.policy.guide import Guide
+from rbfoundry.search.policy.weights import UNTRAINED
 
 
 def scaled(circuit: Circuit, ratio: float, random: Random) -> Circuit:
@@ -38,9 +42,13 @@ def scaled(circuit: Circuit, ratio: float, random: Random) -> Circuit:
     return Circuit(sizes, gates)
 
 
+def tuned(goal: Goal) -> Dials:
+    return Dials(goal, Guide("", 0, UNTRAINED), TABLE, tactics_for(goal.models), 0)
+
+
 class Ladder(Explorer):
     def __init__(self, n: int, liars: int, random: Random) -> None:
-        super().__init__(Goal(n, (Model(n, liars),)), TABLE, random)
+        super().__init__(goal := Goal(n, (Model(n, liars),)), tuned(goal), random)
         self._ratio = liars / (liars - 1)
         self._below = Ladder(1 + round((n - 1) / self._ratio), liars - 1, random) if liars > 2 else None
 
@@ -69,5 +77,5 @@ def cheapest(explorer: Explorer) -> float:
 if __name__ == "__main__":
     n, liars = map(int, sys.argv[1:])
     goal = Goal(n, (Model(n, liars),))
-    print("plain ", sorted(cheapest(Explorer(goal, TABLE, Random())) for _ in range(6)))
+    print("plain ", sorted(cheapest(Explorer(goal, tuned(goal), Random())) for _ in range(6)))
     print("ladder", sorted(cheapest(Ladder(n, liars, Random())) for _ in range(6)))

@@ -33,6 +33,7 @@ def gather(searcher, enough, generations=20_000):
         total.checked += harvest.checked
         total.found += harvest.found
         total.oversized += harvest.oversized
+        total.notes += harvest.notes
         total.screened += harvest.screened
         if enough(total):
             break

@@ -29,7 +29,7 @@ from rbfoundry.search.policy.weights import Policy
 
 _MOMENTS = (0.35, 0.7, 1.4, 2.8, 5.6)  # the CPU seconds at which a search's cost is noted
 _YOUNG_ROUNDS, _LATER_TRIALS = 22, 0.25  # after so many rounds, only this share of searches try random turns
-_CONTROL_SECONDS = 0.2  # an excursion that takes this long is sure to be noted, as a control for the gains
+_CONTROL_SECONDS = 0.15  # an excursion that takes this long is sure to be noted, as a control for the gains
 _EARLY_SECONDS = 0.2  # before this, any excursion gains
 _NODES = "nodes."
 
@@ -63,7 +63,7 @@ class Dials:
         guide, turns = self._guide, self._turns
         if is_new and self._tries(SEARCHES):
             self._turns = self._random.choices((-1, 1), k=SEARCHES.features)
-        elif not guide.period or self._moment == len(_MOMENTS):
+        elif not (guide.period and guide.policy.tables) or self._moment == len(_MOMENTS):
             self._turns = []
         if guide.policy is self._policy and turns == self._turns:
             return

@@ -12,7 +12,7 @@ from rbfoundry.search.policy.notes import Sample, fixed
 from rbfoundry.search.policy.threshold_heads import NETS
 from rbfoundry.search.policy.weights import Policy
 
-_SAMPLES = 4  # of one descent
+_SAMPLES = 8  # of one descent
 
 Stop = tuple[int, bytes]
 """The messages and the motifs of a net that a descent passed through."""
