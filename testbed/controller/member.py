@@ -57,6 +57,7 @@ class Member:
         life = facts.Life(timeline.now, first_start=first_start, kept_until=self._kept_until)
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, life, gives_position)
+        self._record_certificate(self.machine.epoch[0])
         self.program.read()
         self._network.join(self)
         self.wake()
@@ -217,12 +218,18 @@ class Member:
         self._record_signatures()
         self._record_words()
         epoch = epoch or machine.epoch
+        self._record_certificate(epoch[0])
         entered = self.program.facts.entered
         if epoch[0] and epoch not in entered:
             entered[epoch] = self._timeline.now
             self._world.note(f"{self.label} enters epoch {epoch[0]}.{epoch[1]}")
         machine.synced()
         self._perform(machine, epoch[0])
+
+    def _record_certificate(self, number):
+        ran = self.program.facts.ran
+        if not ran or ran[-1][1] != number:
+            ran.append((self._timeline.now, number))
 
     def _take_signatures(self):
         signed, self.key.signed = self.key.signed, []

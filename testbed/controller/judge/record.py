@@ -111,6 +111,7 @@ class Program:
     sent: list[Sent] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
+    ran: list[tuple[float, int]] = field(default_factory=list)  # certificates, each with since when
 
     def losses(self):
         return [life for life in self.lives if life.kept_until is not None]

@@ -148,11 +148,18 @@ def _is_misled(record, program, event):
     return any(terms.closed_before and record.is_overrun(terms) for terms in entered)
 
 
-def _is_missed(record, member, line):
-    account = _Account(record, member)
-    return (
-        line not in account.got and account.reports(member) and account.may_miss(record.batches[line.batch])
+def _was_lost_already(record, member, sent):
+    """Whether a lost folder had it sign at a place that was old or closed by then, and it has said so."""
+    program, account, batch = (
+        record.programs[member],
+        _Account(record, member),
+        record.batches[sent.line.batch],
     )
+    if not program.losses() or sent.line in account.got or not account.reports(member):
+        return False
+    lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
+    closings = (terms.closed_before for terms in record.certificates.values() if terms.at <= batch.at)
+    return batch.place < _old_before(record, lost).get(batch.lane, ()) or batch.place[0] < max(closings)
 
 
 def all_are_answered(record, correct):
@@ -164,7 +171,7 @@ def all_are_answered(record, correct):
         program = record.programs[member]
         for each in program.sent:
             if each.life == len(program.lives) - 1 and not each.refused and each.confirmed_at is None:
-                if each.line and program.losses() and _is_missed(record, member, each.line):
+                if each.line and _was_lost_already(record, member, each):
                     continue
                 lacking = "confirmed" if each.line else "accepted"
                 raise Violation("answered", f"{member} has not {lacking} {each.payload[:30]}")

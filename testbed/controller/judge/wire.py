@@ -110,8 +110,15 @@ def _covered(record):
     return covered
 
 
+def _running(program, at):
+    """The certificate that a member ran at that time. In a commit that changes it, it may pass several."""
+    numbers = [number for since, number in program.ran if since < at][-1:]
+    numbers += [number for since, number in program.ran if since == at]
+    return range(min(numbers), max(numbers) + 1)
+
+
 def confirmed_by_a_quorum(record):
-    """`confirmed` follows `accepted`, and comes only once a quorum has vouched for the line."""
+    """`confirmed` follows `accepted`, and takes the vouches of a quorum of the origin's present epoch."""
     covered = _covered(record)
     for member, program in record.honest():
         for each in {
@@ -122,8 +129,8 @@ def confirmed_by_a_quorum(record):
             batch = record.batches[each.line.batch]
             vouchers = {peer for peer, at in covered[batch.hash].items() if at <= each.confirmed_at}
             vouchers |= record.liars | {member}
-            latest = max(epoch[0] for epoch, at in program.entered.items() if at <= each.confirmed_at)
-            possible = (record.certificates[number] for number in range(batch.place[0], latest + 1))
+            numbers = _running(program, each.confirmed_at)
+            possible = (record.certificates[number] for number in numbers if number >= batch.place[0])
             if not any(terms.faults.is_quorum(terms.roster, vouchers) for terms in possible):
                 raise Violation("confirmed", f"{member} confirmed {batch} with only {sorted(vouchers)}")
 

@@ -48,6 +48,7 @@ class Story:
         for member in roster:
             program = self.record.programs.setdefault(member, Program(member, [Life(now, first_start=True)]))
             program.entered[number, 0] = now
+            program.ran.append((now, number))
 
     def restart(self, member, **life):
         self.record.programs[member].lives.append(Life(self.tick(), **life))

@@ -87,6 +87,39 @@ def test_nobody_delivers_a_fork_if_all_have_skipped_its_place():
     assert accounted(world, "f", "g") == 100
 
 
+def a_lagging_member_gets_a_fork():
+    """b and c skip 8 of a liar's 12 lines. a was away, and gets a fork of the first before the 12."""
+    world = short("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    world.change()
+    world.cut("a")
+    chain, fork = liar.chain(12, None, (1, 0)), liar.sign(None, (1, 0))
+    hidden = {each.ref.hash: world.tap.bodies.pop(each.ref.hash) for each in chain[:8]}
+    liar.name("bc", chain[-1])
+    world.run(30)
+    world.tap.bodies |= hidden
+    liar.manners.vouches = ()
+    world.mend("a", "d")
+    world.run(1)
+    liar.name("a", fork)
+    world.run(1)
+    world.rest()
+    world.run(60)
+    return world, payloads(world, fork, *chain)
+
+
+def test_a_fork_that_only_a_lagging_member_delivers_follows_a_missed_at_the_others():
+    world, lines = a_lagging_member_gets_a_fork()
+    assert world.got("a") == lines
+    assert all(world.missed(label) and world.got(label) == lines[-4:] for label in "bc")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
+def test_a_fork_that_only_a_lagging_member_delivers_is_counted():
+    world, lines = a_lagging_member_gets_a_fork()
+    assert all(accounted(world, label, "d") >= len(lines) for label in "bc")
+
+
 def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones():
     world = short("liar-4")
     world.stop("c")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Vote
 from tests.controller.simulation.story import Story
 
@@ -374,6 +375,35 @@ def one_dead_head_of_a_correct_origin_is_no_flood(s):
 def a_line_is_never_confirmed(s):
     s.give("abc", s.sign("a"))
     s.a.sent[0].confirmed_at = None
+
+
+@ends_in(None)
+def a_lost_folder_signs_at_an_old_place_and_reports_that(s):
+    s.give("bc", *(lost := s.chain("a", 4)))
+    s.restart("a", kept_until=-1)
+    s.sign("a", voters="a")
+    s.a.sent[-1].confirmed_at = None
+    for member in "abc":
+        s.miss(member, "a", 3)
+    s.give("a", *lost[2:])
+
+
+@ends_in("answered")
+def a_line_grows_old_unconfirmed_long_after_a_lost_folder(s):
+    s.restart("a", kept_until=-1)
+    s.give("bc", *(batches := s.chain("a", 4)))
+    s.a.sent[0].confirmed_at = None
+    s.miss("a", "a", 2)
+    s.give("a", *batches[2:])
+
+
+@ends_in("confirmed")
+def a_line_is_confirmed_by_a_quorum_of_an_epoch_that_its_origin_never_ran(s):
+    s.give("abc", batch := s.sign("a"))
+    s.certify("abc", faults=Faults(((0, 2),)))
+    del s.a.entered[2, 0], s.a.ran[-1]
+    s.certify("abc")
+    s.record.vouches[batch.hash], s.a.sent[0].confirmed_at = {}, s.tick()
 
 
 @ends_in("confirmed")
