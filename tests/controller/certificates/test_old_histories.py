@@ -11,9 +11,10 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.upgrade import folder as upgrading
 from rbfoundry.controller.upgrade.folder import upgrade_folder
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
-from tests.controller.certificates.test_upgrade import alone, history, unpack
+from tests.controller.certificates.test_upgrade import alone, every_release, history, unpack
 from tests.controller.runtime.rig import Rig, until
 
 
@@ -93,3 +94,22 @@ async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member(
             Replayed if each.payload in had else Delivery for each in new(name)
         ]
     assert {type(each) for name in "abc" for each in new(name)} == {Delivery, Replayed}
+
+
+@every_release
+async def test_a_broadcast_that_is_sent_again_keeps_its_time_and_its_rank(release, monkeypatch):
+    def read_backwards(*arguments, read=upgrading._read):
+        """A folder lists them by lane, which need not be the order in which they were accepted."""
+        found = read(*arguments)
+        return found._replace(unconfirmed=found.unconfirmed[::-1])
+
+    monkeypatch.setattr(upgrading, "_read", read_backwards)
+    unpack(release)
+    upgrade_folder(Path("a"), "a", resend=True)
+    async with alone("a", "a") as node:
+        await history(node)
+        events, _ = await history(node, last=b"later")
+    old, resent = events[:-4], sorted(events[-4:-1], key=lambda event: event.version)
+    recorded_at = max(getattr(event, "time", 0) for event in old)
+    assert all(abs(event.time - recorded_at) < 60 for event in resent)
+    assert [event.payload[:5] for event in resent] == [b"uncon", b"large", b"ALARM"]

@@ -50,6 +50,7 @@ class _Unsent(NamedTuple):
     payload: bytes
     urgent: bool
     former: bytes = b""
+    time_ns: int | None = None  # when it was first accepted
 
 
 class _Unconfirmed(NamedTuple):
@@ -70,10 +71,12 @@ class _Queue:
         self.late: Ref | None = None  # the same, in an epoch that had ended
 
 
-def leave_unsent(store: Store, payload: bytes, urgent: bool, former: bytes = b"") -> None:
+def leave_unsent(
+    store: Store, payload: bytes, urgent: bool, former: bytes = b"", time_ns: int | None = None
+) -> None:
     """The origin will sign this at its next start, once, and before anything new."""
     count = rows.read_note(store, "unsent", int, 0)
-    store.put(rows.UNSENT + count.to_bytes(8), pack(_Unsent(payload, urgent, former)))
+    store.put(rows.UNSENT + count.to_bytes(8), pack(_Unsent(payload, urgent, former, time_ns)))
     rows.write_note(store, "unsent", count + 1)
 
 
@@ -88,8 +91,8 @@ class Origin:
             for key, data in context.store.scan(prefix):
                 self._add(queue, rows.read_ref(key), msgspec.msgpack.decode(data, type=_Unconfirmed))
         for key, data in context.store.scan(rows.UNSENT):
-            payload, urgent, former = msgspec.msgpack.decode(data, type=_Unsent)
-            line = _Waiting(0, payload, *self._stamp(None), 0, False, rows.UNSENT + key, former=former)
+            payload, urgent, former, time_ns = msgspec.msgpack.decode(data, type=_Unsent)
+            line = _Waiting(0, payload, *self._stamp(time_ns), 0, False, rows.UNSENT + key, former=former)
             self._enqueue(line, urgent)
 
     @property

@@ -125,8 +125,8 @@ def _write(history: History, draft: Path) -> Converted:
                 disk.commit()
                 size = 0
         log.finish(position_of(history, history.handled))
-        for payload, urgent, tag in history.unconfirmed:
-            leave_unsent(disk, payload, urgent, tag[:TAG_BYTES])
+        for payload, urgent, tag in sorted(history.unconfirmed, key=lambda each: each[2]):
+            leave_unsent(disk, payload, urgent, tag[:TAG_BYTES], int.from_bytes(tag[:8]))
         disk.commit()
         disk.sync()
     Disk(draft).close()  # A start moves all that the other files hold into the database.
