@@ -96,6 +96,17 @@ def test_liars_cannot_make_an_epoch_look_begun():
     assert (status.epoch, status.rollout_epoch, status.margin) == (1, 2, 0)
 
 
+@pytest.mark.parametrize("faults", [("crash:3", "byzantine:1"), ("byzantine:1", "crash:3")])
+def test_a_liar_cannot_raise_the_margin_by_claiming_an_epoch_that_allows_more_faults(faults):
+    operator, running = Operator(), faults.index("byzantine:1") + 1
+    for fault in faults:
+        operator.certify("abcd", [fault])
+    for down in "", "c", "bc":
+        truths = {name: answer(operator, name, down, running) for name in "abcd" if name not in down}
+        lie = {"d": answer(operator, "d", down, 3 - running)}
+        assert judged(operator, down, **truths | lie).margin <= judged(operator, down, **truths).margin
+
+
 def test_a_member_in_an_earlier_epoch_is_a_fault():
     operator = operator_of(epochs=2)
     status = judged(operator, a=answer(operator, "a", epoch=1))

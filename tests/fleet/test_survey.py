@@ -68,11 +68,12 @@ async def test_the_key_can_change_nothing(tmp_path):
         await node.confirmed(await node.broadcast(b"alarm"))
 
 
-def test_a_flood_gets_a_bounded_number_of_handshakes_and_none_of_the_monitors(monkeypatch):
-    def channel(host):
-        transport = SimpleNamespace(get_extra_info=lambda _: (host, 1), close=lambda: None)
-        return SimpleNamespace(transport=transport, send=lambda frame: None)
+def channel(host, key=KEY.public):
+    transport = SimpleNamespace(get_extra_info=lambda _: (host, 1), close=lambda: None)
+    return SimpleNamespace(transport=transport, send=lambda frame: None, peer_key=key)
 
+
+def test_a_flood_gets_a_bounded_number_of_handshakes_and_none_of_the_monitors(monkeypatch):
     monkeypatch.setattr(time, "monotonic", lambda: 1000 + step / 1000)
     queries, served = Queries(), 0
     queries.answer(channel("monitor"), None)
@@ -80,6 +81,21 @@ def test_a_flood_gets_a_bounded_number_of_handshakes_and_none_of_the_monitors(mo
         served += queries.has_room(channel(f"stranger {step}"))
         assert step % 100 or queries.has_room(channel("monitor"))
     assert 200 <= served <= 240
+
+
+@pytest.mark.parametrize("hosts", [1, 100])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_thief_of_the_key_cannot_lock_the_monitor_out(monkeypatch, hosts, is_revoked):
+    monkeypatch.setattr(time, "monotonic", lambda: 1000 + step / 1000)
+    queries, served = Queries(), 0
+    monitor = channel("monitor", b"successor" if is_revoked else KEY.public)
+    thieves = [channel(f"thief {number}") for number in range(hosts)]
+    for caller in [*thieves, monitor] if is_revoked else [monitor, *thieves]:
+        queries.answer(caller, None)
+    for step in range(10_000):
+        served += queries.has_room(thieves[step % hosts])
+        assert step % 100 or queries.has_room(monitor)
+    assert served <= 240 * (1 if is_revoked else 16)
 
 
 @asynccontextmanager

@@ -28,23 +28,26 @@ class Report(msgspec.Struct, frozen=True):
 
 
 class Queries:
-    """Bounds their cost. Hosts that have shown the key have an allowance that no stranger can use up."""
+    """Bounds their cost. Each host that has shown the key has an allowance that no other can use up."""
 
     def __init__(self) -> None:
-        self._known: list[str] = []
-        self._paid_until = {False: 0.0, True: 0.0}
+        self._key = b""
+        self._paid_until: dict[str | None, float] = {None: 0.0}  # by host; None stands for all others
 
     def has_room(self, channel: Channel) -> bool:
         """Takes one from the allowance. It is asked before any signature is made or checked."""
-        now, is_known = time.monotonic(), _host_of(channel) in self._known
-        paid_until = max(self._paid_until[is_known], now) + 1 / _RATE
+        now, host = time.monotonic(), _host_of(channel)
+        payer = host if host in self._paid_until else None
+        paid_until = max(self._paid_until[payer], now) + 1 / _RATE
         if has_room := paid_until <= now + _BURST / _RATE:
-            self._paid_until[is_known] = paid_until
+            self._paid_until[payer] = paid_until
         return has_room
 
     def answer(self, channel: Channel, report: Report) -> None:
-        if (host := _host_of(channel)) not in self._known:
-            self._known = [*self._known, host][-_KNOWN_HOSTS:]
+        if channel.peer_key != self._key:  # The earlier one has been revoked.
+            self._key, self._paid_until = channel.peer_key, {None: self._paid_until[None]}
+        if len(self._paid_until) <= _KNOWN_HOSTS:  # Later ones must not push the first out.
+            self._paid_until.setdefault(_host_of(channel), 0.0)
         channel.send(msgspec.msgpack.encode(report))
         if channel.transport is not None:
             channel.transport.close()

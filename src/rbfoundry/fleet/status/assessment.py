@@ -61,7 +61,13 @@ def by_urgency(groups: Iterable[GroupStatus]) -> list[GroupStatus]:
 
 
 def assess(survey: Survey) -> GroupStatus:
-    certificate, latest = _running(survey), survey.chain.latest
+    """If the answers leave open which epoch the group runs, the one with the least margin counts."""
+    statuses = (_assess_in(survey, certificate) for certificate in _possible_epochs(survey))
+    return min(statuses, key=lambda status: status.margin or 0)
+
+
+def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
+    latest = survey.chain.latest
     quorums, reports, names = Quorums(certificate), _reports(survey, certificate), certificate.names
     well = mask(at for at, report in reports.items() if report.members.get(names[at]) == "up")
     disputes = {
@@ -127,12 +133,28 @@ def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:
     }
 
 
-def _running(survey: Survey) -> Certificate:
-    """The latest that an honest set runs. Failing that, the one that most members do."""
-    claims = [(one, members) for one in survey.chain if (members := mask(_reports(survey, one)))]
-    if believed := [one for one, members in claims if Quorums(one).is_honest(members)]:
-        return believed[-1]
-    return max(claims, key=lambda claim: claim[1].bit_count())[0] if claims else survey.chain.latest
+def _possible_epochs(survey: Survey) -> list[Certificate]:
+    """The earliest that a member runs and that is not over, and any that as many or an honest set run."""
+    claims = [
+        (one, members)
+        for one in survey.chain
+        if (members := mask(_reports(survey, one))) and not _is_over(survey, one)
+    ]
+    return [
+        one
+        for one, members in reversed(claims)
+        if members.bit_count() >= claims[0][1].bit_count() or Quorums(one).is_honest(members)
+    ] or [survey.chain.latest]
+
+
+def _is_over(survey: Survey, certificate: Certificate) -> bool:
+    """By its own model, since a later one may allow fewer liars."""
+    past = (
+        certificate.names.index(name)
+        for name, answer in survey.answers.items()
+        if answer.report and answer.report.epoch > certificate.number and name in certificate.names
+    )
+    return Quorums(certificate).is_honest(mask(past))
 
 
 def _most_favourable(certificate: Certificate, quorums: Quorums, up: int, disputes: Disputes) -> int:
