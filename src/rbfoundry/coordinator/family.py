@@ -28,7 +28,6 @@ from rbfoundry.catalog.records import (
 from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.coordinator.threshold_search import (
-    SHORT_LINES,
     Carrying,
     Kin,
     Needs,
@@ -170,7 +169,7 @@ class Family:
         jobs: list[AnyJob] = [one.job for one in search.carrying if one.digests is None]
         for one in search.candidates.to_prove(search.roomy, search.needs.sole):
             job_id = search.proof_id(one)
-            quick = one.checked and one.entry.lines <= SHORT_LINES
+            quick = one.checked or one.carried
             grown = one.entry.grown
             jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.carried, quick, one.note))
         return [*jobs, *search.needs.live.values()]

@@ -82,6 +82,11 @@ class PlanWaiter(Waiter):
         return Limits(None, *self.limits[1:])
 
     @property
+    def share(self) -> float:
+        """Of its request's origins."""
+        return len(self.origins) / len(self.record.origins.each) if self.record.origins else 1.0
+
+    @property
     def wants_speed(self) -> bool:
         return self.record.question.prefer == "fastest"
 
@@ -222,8 +227,9 @@ class PlanSearch(Search[PlanWaiter]):
         now = moment.clock
         self._prune(moment.version)
         self._has_begun |= self.running
+        groups = sum(waiter.share for waiter in self.waiters.values())
         for waiter in self.waiters.values():
-            if self._needs_search(waiter, moment):
+            if self._needs_search(waiter, moment, groups):
                 waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
             elif waiter.finds_until is None:
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
@@ -342,7 +348,7 @@ class PlanSearch(Search[PlanWaiter]):
                 for source, order in islice((plan for cost, plan in other.best if within.admit(cost)), 1):
                     yield source, tuple(nodes.index(theirs[place]) for place in order)
 
-    def _needs_search(self, waiter: PlanWaiter, moment: Moment) -> bool:
+    def _needs_search(self, waiter: PlanWaiter, moment: Moment, groups: float) -> bool:
         question, request = waiter.record.question, waiter.request
         met = any(waiter.limits.admit(charges) for charges, _ in self.best)
         if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
@@ -354,9 +360,8 @@ class PlanSearch(Search[PlanWaiter]):
         aim = self._with_gain(name, earlier, cost)
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
-            aim = replace(
-                aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, len(request.searches), waited)
-            )
+            gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)
+            aim = replace(aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, groups, gap, waited))
         elif question.seconds is None and aim.seconds >= timing.PATIENCE:
             lacking = sum(
                 isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches

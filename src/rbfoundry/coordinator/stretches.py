@@ -16,10 +16,10 @@ from rbfoundry.net import timing
 
 NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
-LEEWAY = 1.5
-"""An origin is owed twice the CPU time of its last gain, within this factor of the usual."""
+MOST_GROUPS = 16
+"""More groups that wait for one search earn it no more time."""
 STALLED = 4
-"""Its search may end early once it has had this many times the CPU time of its last gain."""
+"""An origin's search may end early once it has had this many times the CPU time of its last gain."""
 
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
@@ -54,12 +54,17 @@ def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Ai
     )
 
 
-def is_ripe(aim: Aim, nodes: int, problems: int, waited: float) -> bool:
-    """Whether an origin with a plan has had enough. Its request has `waited`, and has so many `problems`."""
+def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float) -> bool:
+    """Whether a search that has a plan has had enough, for a request that has `waited`.
+
+    Its origins make up so many `groups`, or such a part of one, and a `gap` of the plan's price is above the
+    lower bound. It is owed more for each of these, since they say what a cheaper plan could save.
+    """
     size = min(1, nodes / timing.PLAN_NODES) ** 2
     stretch = max(timing.STRETCH, timing.PLAN_STRETCH * size)
-    usual = min(stretch, timing.PLAN_CPU * size / problems)
-    owed = min(max(2 * aim.gained_at, usual / LEEWAY), usual * LEEWAY)
+    most = timing.MOST_PLAN_CPU * math.sqrt(min(max(1, groups), MOST_GROUPS))
+    owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.STRETCH_CPU), most)
+    owed *= min(1, nodes / timing.PLAN_CPU_NODES) ** 2
     if aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH or aim.cpu_seconds < owed:
         return False
     is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size)

@@ -75,9 +75,12 @@ SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_STRETCH, PLAN_CPU, STALLED_CPU, PLAN_NODES = 5.25, 48.0, 60.0, 9
-"""How long a request on a network is searched, the CPU time that its origins usually share under a backlog,
-and the least after which one origin's search may end early. With fewer nodes, all go by their square."""
+PLAN_STRETCH, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
+"""How long a request on a network is searched, and the least CPU time after which one origin's search may end
+early. With fewer nodes, both go by their square."""
+PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
+"""The factor in the CPU time that an origin's search is owed, and the most that one group earns it.
+With fewer nodes, both go by their square."""
 PLAN_GRACE = 60.0
 """Beyond the slight grace, a plan's proof is awaited for this long times the share that it would save."""
 FLUSH = 0.4

@@ -184,7 +184,7 @@ class Prover:
         self._worker, self._host, self._coordinator = worker, host, coordinator
 
     async def quick_evidence(self, source: str, model: Model, note: bytes) -> Evidence | None:
-        """For a text that the search has passed within one of its own steps. None if it takes longer."""
+        """For a short text that is likely to pass. None if it fails, or takes longer."""
 
         def compute() -> Evidence | None:
             verdict = check(parse(source, model), model, seconds=QUICK_SECONDS)
