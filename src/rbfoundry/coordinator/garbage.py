@@ -11,7 +11,7 @@ import mmap
 from collections.abc import Callable
 from pathlib import Path
 
-SWEEP_SECONDS = 0.025
+SWEEP_SECONDS = 0.01
 LEAST_LIMIT_BYTES, GROWTH = 400 << 20, 1.25
 
 
@@ -19,13 +19,15 @@ async def sweep(is_busy: Callable[[], bool]) -> None:
     """While it is not busy, Python's own schedule will do."""
     limit = LEAST_LIMIT_BYTES
     while True:
-        await asyncio.sleep(10 * SWEEP_SECONDS)
+        await asyncio.sleep(25 * SWEEP_SECONDS)
         while is_busy():
+            gc.disable()  # A burst of new objects would start a search of all.
             gc.collect(1)
             if _resident_bytes() > limit:
                 gc.collect()
                 limit = max(LEAST_LIMIT_BYTES, int(_resident_bytes() * GROWTH))
             await asyncio.sleep(SWEEP_SECONDS)
+        gc.enable()
 
 
 def _resident_bytes() -> int:

@@ -18,7 +18,7 @@ from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, Take
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.beacon import Beacon
 from rbfoundry.coordinator.garbage import sweep
-from rbfoundry.coordinator.holding import Holding
+from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
@@ -76,6 +76,8 @@ class Coordinator:
         self._won: Leader | None = None
         self._fit = 0
         self._polls, self._watchers = Holding(), Holding()
+        self._entering = asyncio.Semaphore(4 * MOST_IN_A_TURN)
+        """Spreads polls that come together, as all do at a takeover, over several turns of the loop."""
         self._peer_of: dict[str, Peer] = {}
         self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
@@ -276,6 +278,8 @@ class Coordinator:
             return self._is_leading
         await self._informed.wait()
         if isinstance(message, m.Poll):
+            await self._entering.acquire()
+            asyncio.get_running_loop().call_soon(self._entering.release)
             self._hear_of(message.lead)
             if self._is_fit(message):
                 self._succession.polled(message.stamp.worker, time.monotonic())
