@@ -28,6 +28,12 @@ async def test_a_lost_process_costs_one_try_and_bad_input_none():
         await computing.run("bad", api.Question(faults=("crash:1",), network="[sites").problem)
 
 
+async def test_only_a_lone_brief_call_does_without_a_process():
+    computing = Computing()
+    pids = await asyncio.gather(*(computing.run(call, os.getpid, is_brief=True) for call in range(2)))
+    assert [pid == os.getpid() for pid in pids] == [True, False]
+
+
 async def test_a_flood_of_networks_from_one_engineer_does_not_go_before_anothers(monkeypatch):
     computing, begun = Computing(), []
 

@@ -14,7 +14,7 @@ from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Phase
-from rbfoundry.coordinator.shares import Claim, Shares
+from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from tests.catalog.bench import committee
@@ -237,6 +237,14 @@ def test_plans_of_one_step_a_stage_keep_the_indexes_right_and_answer_everything(
     for _ in range(3 * round(timing.PATIENCE)):
         world.run(1 if world.scheduler.searches.requests else 0)
     assert not world.scheduler.searches.requests
+
+
+def test_workers_leave_one_search_for_another_no_faster_than_the_coordinator_can_afford():
+    shares = Shares()
+    for second, (name, used) in enumerate([("old", 500.0), ("new", 100.0), ("new", 100.0)]):
+        shares.put(name, Claim(name, frozenset([name]), used))
+        list(shares.balance(2000, second))
+        assert (shares.total, shares.given["new"]) == (2000, second * SWAPS_A_SECOND)
 
 
 def test_a_worker_keeps_a_search_that_the_new_coordinator_has_yet_to_load():

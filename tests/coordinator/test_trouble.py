@@ -1,6 +1,7 @@
 """Trouble in the cluster costs time. It never becomes an answer, and no job is left for ever."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import changes
@@ -8,6 +9,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Aim, AuditJob, CheckJob, LiveJob, ProveJob, ResizeJob, text_digest
 from rbfoundry.coordinator import retries
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidates
+from rbfoundry.coordinator.search import SUSPECT_LOSSES
 from rbfoundry.core.model import Model
 from rbfoundry.language.resize import resized
 from rbfoundry.net import timing
@@ -327,3 +329,17 @@ def test_a_text_that_is_beaten_at_its_own_size_is_resized_too():
     world.run(0)
     assert [one.source for one in world.request("best").answer.protocols] == [chatty]
     assert world.costs("r") == [(30, 2)]
+
+
+def test_a_search_that_always_fails_says_why_and_keeps_only_one_worker():
+    world = World(4)
+    world.submit("r")
+    world.run(0)
+    for _ in range(SUSPECT_LOSSES):
+        poll = replace(world.poll("w0"), errors={"byzantine:1/07": "ImportError: it is stale"})
+        world.scheduler.heard(poll, world.now)
+    world.run(0)
+    seen, why = world.overview(), "the search of byzantine:1/07 has failed with ImportError: it is stale"
+    assert (seen.warnings, seen.delays, world.sizes()) == ((why,), {"byzantine:1/07": why}, {7: 1})
+    world.run(timing.LEASE + 1)
+    assert (world.overview().warnings, world.sizes()) == ((), {7: 4})

@@ -245,3 +245,19 @@ def test_a_find_that_was_rejected_before_it_was_made_bars_no_other():
         return search._searcher._referee.front.points
 
     assert not asyncio.run(run())
+
+
+async def test_a_search_that_raises_is_reported_and_not_started_again_at_once(monkeypatch):
+    async def fail(_):
+        raise ValueError("it is broken")
+
+    monkeypatch.setattr(process.WorkerSearch, "run", fail)
+    monkeypatch.setattr(process, "RETRY_SEARCH_SECONDS", 600)
+    worker, started = shift(Catalog()), []
+    worker._tasks = SimpleNamespace(create_task=lambda work: started.append(asyncio.create_task(work)))
+    worker._orders = Orders(SearchOrder(1, Problem.of_size(7, ["crash:1"]), None, 0, Advice()))
+    for errors in {"crash:1/07": "ValueError: it is broken"}, {}:
+        worker._direct_searches()
+        await asyncio.sleep(0)
+        assert (worker._heartbeat().errors, len(started)) == (errors, 1)
+    started[0].cancel()

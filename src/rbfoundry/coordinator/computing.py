@@ -9,6 +9,7 @@ import os
 from collections import deque
 from collections.abc import Callable, Hashable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -33,15 +34,19 @@ class Computing:
         self._kept: deque[Hashable] = deque()
         self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
-    async def run(self, call: Hashable, compute: Callable[[], R], engineer: str = "") -> R:
+    async def run(
+        self, call: Hashable, compute: Callable[[], R], engineer: str = "", is_brief: bool = False
+    ) -> R:
         """Raises Unavailable if a process is lost. The next try has new ones.
 
         A client hangs up after some seconds and sends the same `call` again, which waits for the same work.
+        A process takes 0.3 s to start, so until there is one, a lone call that `is_brief` runs on a thread.
         """
         if call not in self._calls:
             if len(self._calls) - len(self._kept) >= api.MAX_OPEN_REQUESTS_EACH:
                 raise api.Unavailable("the coordinator has too many networks to work on")
-            self._calls[call] = asyncio.ensure_future(self._in_turn(compute, engineer))
+            is_here = is_brief and self._pool is None and len(self._calls) == len(self._kept)
+            self._calls[call] = asyncio.ensure_future(self._in_turn(compute, engineer, is_here))
             self._calls[call].add_done_callback(partial(self._forget, call))
         result: R = await asyncio.shield(self._calls[call])
         return result
@@ -54,8 +59,11 @@ class Computing:
             if len(self._kept) > MOST_KEPT:
                 del self._calls[self._kept.popleft()]
 
-    async def _in_turn(self, compute: Callable[[], R], engineer: str) -> R:
+    async def _in_turn(self, compute: Callable[[], R], engineer: str, is_here: bool) -> R:
         """An engineer's further calls wait outside the processes' queue, so another's goes ahead of them."""
+        if is_here:
+            with suppress(RuntimeError):  # No thread could be started.
+                return await asyncio.to_thread(compute)
         async with self._turns.setdefault(engineer, asyncio.Semaphore(MOST_PROCESSES)):
             return await self._compute(compute)
 

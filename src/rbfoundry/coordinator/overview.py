@@ -16,7 +16,7 @@ from rbfoundry.coordinator.search import SUSPECT_LOSSES, Phase, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.tasks import Tasks
 from rbfoundry.coordinator.workers import WorkerRecord
-from rbfoundry.core.problem import is_on_network
+from rbfoundry.core.problem import ProblemId, is_on_network
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Overview
 
@@ -51,10 +51,16 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     warnings += [
         f"{search.losses} workers in a row died searching {_subject(search)}, so it gets only one"
         for search in staffed.values()
-        if search.losses >= SUSPECT_LOSSES
+        if search.losses >= SUSPECT_LOSSES and not search.error
     ]
+    failing = {
+        search.id: f"the search of {_subject(search)} has failed with {search.error}"
+        for search in searches.active.values()
+        if now < search.failed_at + timing.LEASE
+    }
+    warnings += islice(failing.values(), MOST_WARNINGS)
     staff = {name: search.workers for name, search in staffed.items() if search.workers}
-    closing, held_up = yield from _of_requests(scheduler, delays, staff)
+    closing, held_up = yield from _of_requests(scheduler, delays, failing, staff)
     shown = yield from tasks.listed()
     audits = (job.id for job in tasks.jobs.values() if isinstance(job, AuditJob) and not is_background(job))
     asked, improved = {*backlog.stored, *backlog.owners, *audits}, len(staffed.keys() - searches.needed)
@@ -77,11 +83,11 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
 
 
 def _of_requests(
-    scheduler: Scheduler, delays: dict[str, str], staff: dict[str, int]
+    scheduler: Scheduler, delays: dict[str, str], failing: dict[ProblemId, str], staff: dict[str, int]
 ) -> Steps[tuple[list[str], dict[str, str]]]:
     """Those that need no more search, and why any are held up. Adds requests on networks to `staff`."""
     backlog, closing, held_up = scheduler.backlog, list[str](), dict[str, str]()
-    by_source = {
+    by_source = failing | {
         source: f"{_named(job_id)} is held up: {why}"
         for job_id, why in delays.items()
         if job_id in backlog.owners

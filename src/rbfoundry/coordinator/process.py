@@ -95,7 +95,7 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
-                tasks.create_task(sweep(lambda: self._size() > LARGE))
+                tasks.create_task(sweep(lambda: max(self._size(), self._fit) > LARGE))
         finally:
             server.close()
             self.catalog.ledger.close()

@@ -45,6 +45,8 @@ from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll
 
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
+NEWS_SLICES = 4
+"""All that a plan decides rests on the reviews of news, so they get more of it than any other stage."""
 _SERIAL_BITS = 32
 
 T = TypeVar("T")
@@ -140,6 +142,10 @@ class Scheduler:
             news |= self.searches.heard(worker.name, problem_id, work)
             if problem_id == worker.search and now - worker.since >= timing.STALL:
                 self.searches.active[problem_id].losses = 0
+        for search in filter(None, map(self.searches.active.get, poll.errors)):
+            search.error, search.failed_at = poll.errors[search.id], now
+            search.losses += 1
+            self.searches.stir(search)
         for job_id, report in poll.jobs.items():
             news |= self._hear_of_job(worker, job_id, report)
         is_same = earlier and (earlier.holding, earlier.shard[0]) == (poll.holding, poll.shard[0])
@@ -255,7 +261,8 @@ class Scheduler:
             self.is_behind = True
 
         moment = searches.moment(len(workers.usable))
-        for problem_id in chain(some(searches.with_news()), some(searches.due())):
+        with_news = (some(searches.with_news()) for _ in range(NEWS_SLICES))
+        for problem_id in chain(*with_news, some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
         searching = bool(searches.needed)
@@ -368,7 +375,7 @@ class Scheduler:
 
     def _is_early(self, worker: WorkerRecord) -> bool:
         """Whether it should go on as it is for a moment, until this new coordinator has loaded its search."""
-        if self._now >= self._began + timing.WARY_TAKEOVER or (worker.poll and worker.poll.jobs):
+        if self._now >= self._began + timing.SILENT or (worker.poll and worker.poll.jobs):
             return False
         own = filter(None, map(self.searches.active.get, worker.holding[-1:]))
         return any(waiter.phase is Phase.LOADING for search in own for waiter in search.waiters.values())

@@ -22,7 +22,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find, JobReport, PlanAdvice, SearchOrder, Work
 
 SUSPECT_LOSSES = 8
-"""A search that has lost this many workers in a row may be what kills them."""
+"""A search that has lost this many workers in a row, or failed on them, may be the cause."""
 ADVICE_A_SECOND = 1000
 """How many workers of one problem are told of its new finds, at most."""
 
@@ -97,6 +97,8 @@ class Search(ABC, Generic[W]):
         self.record, self.unsaved = SearchRecord(), False
         self.waiters: dict[str, W] = {}
         self.workers = self.streams = self.losses = 0
+        self.error, self.failed_at = "", -math.inf
+        """The last error that ended it on a worker."""
         self.running = False
         """Whether its clock runs."""
         self.advised_at = self.stirred_at = self._settled_at = -math.inf

@@ -9,6 +9,7 @@ import logging
 import math
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -18,6 +19,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
+from rbfoundry.catalog.verdicts.admission import is_costly
 from rbfoundry.catalog.verdicts.disputes import MAX_LISTED
 from rbfoundry.coordinator import status
 from rbfoundry.coordinator.cancels import Cancels
@@ -38,6 +40,7 @@ from rbfoundry.system import timeouts
 R = TypeVar("R")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
 PEEK_SECONDS = 0.5
+SMALL_NETWORK_BYTES = 4096
 ALARMS_A_SCAN = 10
 
 _log = logging.getLogger(__name__)
@@ -116,7 +119,8 @@ class Service:
         question.require_askable()
         if question.is_on_network:
             compute = partial(submission, request_id, engineer.name, question)
-            command = await self._computing.run(question, compute, engineer.name)
+            is_brief = not self._coordinator.counts.open_requests and _is_small(question)
+            command = await self._computing.run(question, compute, engineer.name, is_brief)
             command = replace(command, id=request_id, engineer=engineer.name)  # It may have been another's.
         else:
             reason = impossible_together(question.models(), question.most_messages, question.max_steps)
@@ -327,6 +331,14 @@ class Service:
 def _with_next(alarm: api.Alarm) -> api.Alarm:
     is_full = alarm.key is not None and len(alarm.requests) == MAX_LISTED
     return replace(alarm, next=alarm.requests[-1] if is_full else None)
+
+
+def _is_small(question: api.Question) -> bool:
+    text = question.network or ""
+    with suppress(InputError):
+        is_short = len(text) + sum(map(len, question.faults)) <= SMALL_NETWORK_BYTES
+        return is_short and not is_costly(Problem(question.n, question.faults, text))
+    return False
 
 
 def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestion) -> CheckJob:

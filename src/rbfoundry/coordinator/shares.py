@@ -35,6 +35,8 @@ MEMORY_SECONDS, REFRESH_SECONDS = 4.0, 0.05
 """How far back an engineer's recent share of the workers looks, and how often it is worked out."""
 MOST_REFRESHED = 256
 """Engineers at a time."""
+SWAPS_A_SECOND = 300.0
+"""The most workers that leave one search for another. Each costs the coordinator a millisecond."""
 TURN_SECONDS = 10.0
 """The CPU time for which a search that stands in line keeps its first worker, before it goes to the back."""
 LINE_SECONDS = 0.25
@@ -103,7 +105,7 @@ class Shares:
         self._to_refresh, self._to_sort = KeyedQueue[str](), KeyedQueue[str]()
         self._spread: set[ProblemId] = set()
         """The young searches that have several workers."""
-        self._even_share, self._now = 2, 0.0
+        self._even_share, self._now, self._swaps = 2, 0.0, SWAPS_A_SECOND
 
     def put(self, problem_id: ProblemId, claim: Claim | None) -> None:
         if (earlier := self.claims.get(problem_id)) == claim:
@@ -145,6 +147,7 @@ class Shares:
 
     def balance(self, workers: int, now: float) -> Iterator[None]:
         """Share that many workers, a step at a time. A later call goes on where this one was left."""
+        self._swaps = min(self._swaps + (now - self._now) * SWAPS_A_SECOND, SWAPS_A_SECOND)
         self._now, earlier = now, self._even_share
         self._even_share = max(2, workers // max(1, min(self.young, len(self._claiming))))
         if earlier != self._even_share:
@@ -166,19 +169,23 @@ class Shares:
             self._take(self._to_take.first)
         elif self.total < workers and self._to_give:
             self._give(self._to_give.first)
+        elif self._swaps < 1:
+            return False
         elif self._to_give and self._to_take and self._to_give.lowest < -self._to_take.lowest:
-            name = self._to_give.first
-            self._take(self._to_take.first)
-            self._give(name)
+            self._swap(self._to_take.first, self._to_give.first)
         elif self._to_sort:
             own = self._engineers[name := self._to_sort.first]
             self._to_sort.discard(name)
             if own.to_give and own.to_take and own.to_give.lowest[0] < -own.to_take.lowest[0]:
-                self._take(name)
-                self._give(name)
+                self._swap(name, name)
         else:
             return False
         return True
+
+    def _swap(self, loser: str, gainer: str) -> None:
+        self._swaps -= 1
+        self._take(loser)
+        self._give(gainer)
 
     def _give(self, name: str) -> None:
         self._move(engineer := self._engineers[name], engineer.to_give.first, 1)

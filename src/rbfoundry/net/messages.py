@@ -163,7 +163,8 @@ class Poll(Message, frozen=True, tag="Poll3"):
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
     that it holds, and its bytes. A worker that is `deaf` has long had no answer, and asks only for one.
-    One that is `draining` finishes its jobs and its shard, and takes no more work.
+    One that is `draining` finishes its jobs and its shard, and takes no more work. `errors` are those
+    that have ended its searches since the last poll.
     """
 
     stamp: Stamp
@@ -179,6 +180,7 @@ class Poll(Message, frozen=True, tag="Poll3"):
     lead: Lead = Lead()
     deaf: bool = False
     draining: bool = False
+    errors: dict[ProblemId, str] = {}
 
 
 class Policy(Struct, array_like=True, frozen=True):

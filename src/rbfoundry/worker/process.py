@@ -42,6 +42,7 @@ from rbfoundry.worker.shards.host import ShardHost
 DRAIN_FILE = "drain"
 """While its folder holds a file of this name, a worker takes no more work."""
 MAX_PAUSED_SEARCHES = 12
+RETRY_SEARCH_SECONDS = 1.0
 SHORTEST_LEASE_SECONDS = 1.0
 """A worker that the coordinator turns away at once does not ask the ledger again any sooner."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -157,6 +158,7 @@ class _Shift:
         self._lead, self._epoch = lead, 0
         """The newest epoch that it knows of, and that of the coordinator that has heard of its finds."""
         self._searches: dict[ProblemId, Searching[Any]] = {}
+        self._errors: dict[ProblemId, str] = {}
         self._jobs: dict[str, _Job] = {}
         self._failed_at, self._answered_at = -math.inf, time.monotonic()
         self._news = asyncio.Event()
@@ -222,6 +224,7 @@ class _Shift:
                 raise _Retired
 
     def _heartbeat(self) -> Poll:
+        errors, self._errors = self._errors, {}
         return Poll(
             self._session.stamp,
             BUILDS,
@@ -238,6 +241,7 @@ class _Shift:
             shard=self._host.shard,
             stalled=self._trouble(),
             lead=self._lead,
+            errors=errors,
             deaf=time.monotonic() - self._answered_at > timing.SILENT,
             draining=self._is_draining(),
         )
@@ -275,12 +279,15 @@ class _Shift:
             self._searches[order.problem_id] = current
 
     async def _search(self, problem_id: ProblemId, search: Searching[Any]) -> None:
-        """The search is not trusted: a bug in it costs this attempt, and the next order starts another."""
+        """The search is not trusted: a bug in it costs this attempt, and a later order starts another."""
         try:
             await search.run()
         except Exception as error:
             _log.exception("a search failed")
             self._failed_at = time.monotonic() if setback_of(error) == "unable" else self._failed_at
+            self._errors[problem_id] = f"{type(error).__name__}: {error}"[:300]
+            self._news.set()
+            await asyncio.sleep(RETRY_SEARCH_SECONDS)
             if self._searches.get(problem_id) is search:
                 del self._searches[problem_id]
         search.forget()
