@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 from typing import NamedTuple
 from typing import Protocol as Interface
@@ -162,6 +162,11 @@ class Bundle(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
 
 def runnable(source: str, models: Sequence[Model]) -> Protocol:
     """Parse `source`, refusing a text that is floodable or that means different things under `models`."""
+    return _runnable(source, tuple(models))
+
+
+@lru_cache(maxsize=256)  # A fleet's groups share a few dozen texts.
+def _runnable(source: str, models: tuple[Model, ...]) -> Protocol:
     protocol = parse(source, models[0])
     for model in models:
         if parse(source, model).rules != protocol.rules:

@@ -1,7 +1,7 @@
 """The secrets that an operator has at hand when it signs a certificate, and its record of what it signed."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -35,6 +35,13 @@ class Record:
         if not (path := self._path(certificate)).exists():
             return None
         return Chain(read_json(path, tuple[Certificate, ...], "a record of signed certificates"))
+
+    def extending(self, chain: Chain) -> Chain:
+        """`chain` with any later certificates that are on record. An equal record is not verified again."""
+        with suppress(OSError):
+            if self._path(chain.latest).read_bytes() == msgspec.json.encode(tuple(chain)):
+                return chain
+        return chain.extended(self.chain_of(chain.latest) or ())
 
     @contextmanager
     def adding(self, chain: Chain, *, discard: bool = False) -> Iterator[None]:

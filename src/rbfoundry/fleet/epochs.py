@@ -156,7 +156,7 @@ def continued(group: Roster, signer: Signer) -> Roster:
     """The group with every epoch that the key has signed for it."""
     if not isinstance(group, Group):
         return group
-    chain = group.chain.extended(signer.record.chain_of(group.certificate) or ())
+    chain = signer.record.extending(group.chain)
     return group if chain is group.chain else Group.of(chain)
 
 

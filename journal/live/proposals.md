@@ -1,0 +1,55 @@
+# Propose, then apply
+
+## The problem
+
+A rollout of 389 groups worked, but nobody could review it. `--dry-run --rollout` showed how the inventory was read and no change, and a real run signed at once. Nothing recorded who had done so.
+In 0.5.0 the only way to new keys was `--renew`, which also swapped the protocol, and no command put an earlier protocol back.
+
+Terraform's word for the saved dry run is "plan". Here that already means one origin's protocol, so it is a proposal.
+
+## What a proposal holds
+
+Only the last of these was built, so the others have no figures.
+
+| Option | Why it lost or won |
+|---|---|
+| The finished certificates and keys, which an apply only signs and copies | The file would hold members' secret keys and could not be passed to a reviewer. Its readable part could also differ from the part that is signed. |
+| Only the command's options, run again | A protocol that the cluster finds after the review would be signed unseen, or would make every apply refuse. |
+| The orders and the ledger's answers, from which an apply decides again and compares | One piece of code decides in the dry run, the apply and the direct run. Whatever has moved shows as a step that differs, so there is no list of preconditions to keep complete. |
+
+The example fleet's proposal has 1.1 MB. The first comparison looped over the proposal's steps. A test that deleted a step, added an order for its group and
+made the id anew got that group signed unseen. The apply now demands one step for each group.
+
+A dry run needs no signing key, yet must make the same checks on the next certificate. A throwaway key signs the latest certificate anew as a chain's first, and the ordinary code goes on from there.
+A dry run also takes the ledger's word for proofs, and only the apply proves again.
+
+An epoch's record names its proposal, and is written before the epoch with the certificate's digest. So a second apply can tell its own epochs from another run's, and a record without its epoch matches nothing.
+A test kills the apply before each call that changes the disk. The signing key's public half used to be written before the key, and a kill between the two left a `--key` that could never be made. The order is now the other way round.
+On the example fleet, an apply of 243 epochs was killed twelve times, each time beside a second apply and after a coordinator or a replica had been killed. The thirteenth run finished it, and each group had the proposed epoch and bundle.
+
+## Renewing keys
+
+The first idea was one epoch with new keys for all. A member with a new key counts as removed, so nobody would stay to hand over the history, and `check_change` refuses that.
+It allows n - 2f - 1 at once, but those members are down until they are restarted, and more than f would leave no quorum. So a step replaces f keys, and 16 members with two faults take eight steps.
+A rotation in which the old key vouches for the new could take one epoch, but needs new rules in the controller.
+
+Repeating `--renew-keys all` cannot be the way to go on, since small groups finish first and would begin again. `--continue-keys` only goes on.
+
+A group on a network gets new plans when others are 5% cheaper, which would undo a roll-back in the very next run. An epoch that was put back is therefore pinned in its record.
+
+## Time
+
+The target is a dry run of the example fleet in 5 s from a warm ledger. These times include starting and stopping a local cluster, and use `--offline`. The 32 cores were shared with other work, and no idle machine was measured.
+The second column has single runs with four workers. The third is from `python -m benchmarks.fleet --proposals`.
+
+| Command | Lightly loaded | Load average of 43 to 49 |
+|---|---|---|
+| Dry run, 389 new groups | 2.7 s | 3.9 to 4.2 s |
+| Dry run, no change | 2.7 s | 3.5 to 5.8 s |
+| Dry run, new keys in all 389 groups | 5.5 s | 7.1 to 14.9 s |
+| Apply of 389 epochs | 16.5 s | 18 to 23 s |
+
+So a dry run that changes every group missed the target. Its profile is flat: requests to the ledger, verifying each group's chain, parsing its protocol, and reading 3,300 key files.
+The first version, which the second column timed, signed and verified whole chains anew. It now does so for the latest certificate alone.
+After the third column, a dry run stopped asking the ledger twice for each key, which was 0.6 s of a profiled 11.7 s. Parsing each text once, and not verifying a key's record that equals the folder's chain, then took the command's own CPU time
+from 4.7, 5.2 and 5.5 s to 4.1, 4.8 and 4.9 s, at six epochs a group and a load average of 60. In the profile each of those two was 0.7 s.
