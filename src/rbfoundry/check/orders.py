@@ -22,6 +22,7 @@ class Order(IntFlag):
     INFLUENCE = lib.INFLUENCE_FIRST
     DOWNSTREAM = lib.DOWNSTREAM_FIRST
     SWEEP = lib.SWEEP_FIRST
+    RELAYS = lib.RELAYS_FIRST  # within a sweep
 
 
 ORDERS = (Order.PLAIN, Order.RIVALRY, Order.INFLUENCE, Order.INFLUENCE | Order.HELP, Order.DOWNSTREAM)
@@ -31,6 +32,8 @@ SWEEP_BEAM = 2  # the placements of one branch take about as long as each other
 QUICK_SWEEP = 12_000  # states; no other order could save much on that, once it has been sampled
 MANY_RULES = 100  # with more, samples of the other orders often miss nearly all of their states
 FAIR_SWEEP = 100_000  # states; a sweep that takes no longer is then chosen without those samples
+MANY_ROLES = 10
+UNEVEN_SWEEP = 2_000_000  # the same for a plan with so many roles
 FEW_STATES = 2000  # a branch that is estimated at fewer keeps the plain order
 FIRST_BEAM = 16  # states followed at each depth; such an estimate is often wrong by a factor of 3
 STATES_PER_BEAM = 200  # a beam goes about 30 deep, so wider ones cost about 15% of the search
@@ -46,19 +49,18 @@ def everywhere(order: Order) -> Orders:
     return (order,) * int(lib.BRANCHES)
 
 
-def best_orders(space: Any, rules: int, deadline: Deadline = NEVER, horizon: int = MOST_STATES) -> Orders:
+def best_orders(
+    space: Any, rules: int, deadline: Deadline = NEVER, horizon: int = MOST_STATES, *, is_uneven: bool = False
+) -> Orders:
     """Leaves the kernel's space in some other order. Raises TimeUpError.
 
-    Sweeps are slow to sample, and are not followed past the time of `horizon` states.
+    Sweeps are slow to sample, and are not followed past the time of `horizon` states. A plan `is_uneven` if
+    it has many roles. Only a sweep is then quick, and samples of the other orders miss nearly all their states.
     """
     widest = min(MAX_BEAM_RULES // max(rules, 1), lib.MAX_BEAM)
+    fair = min(UNEVEN_SWEEP, horizon) if is_uneven else FAIR_SWEEP * (rules > MANY_RULES)
     branches = (_Branch(space, number, deadline) for number in range(lib.BRANCHES))
-    return tuple(
-        SWEEPING
-        if rules > MANY_RULES and branch.sweeps_within(SWEEP_BEAM, FAIR_SWEEP)
-        else _best_order(branch, widest, horizon)
-        for branch in branches
-    )
+    return tuple(_best_sweep(branch, fair) or _best_order(branch, widest, horizon) for branch in branches)
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +82,18 @@ class _Branch:
     def sweeps_within(self, beam: int, states: int) -> bool:
         """Whether sweeping takes less time than this many states would."""
         return self.estimate(SWEEPING, beam, states) < states
+
+
+def _best_sweep(branch: _Branch, states: int) -> Order | None:
+    """None if neither way of sweeping takes less time than this many states would."""
+    if not states:
+        return None
+    if branch.sweeps_within(SWEEP_BEAM, QUICK_SWEEP):
+        return SWEEPING
+    usual = branch.estimate(SWEEPING, 2 * SWEEP_BEAM, states)
+    if branch.estimate(SWEEPING | Order.RELAYS, 2 * SWEEP_BEAM, usual) < usual:
+        return SWEEPING | Order.RELAYS
+    return SWEEPING if usual < states else None
 
 
 def _best_order(branch: _Branch, widest: int, horizon: int) -> Order:

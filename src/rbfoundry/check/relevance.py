@@ -77,10 +77,32 @@ def upstream_first(rules: Sequence[Rule], types: int) -> list[Rule]:
                 sources[rule.type] |= sources[test.type]
         if sources == before:
             break
-    depths = [kinds.bit_count() for kinds in sources]
+    depths, rounds = [kinds.bit_count() for kinds in sources], _first_rounds(sending, types)
 
-    def place(rule: Rule) -> tuple[int, int]:
-        sends = types + 1 if rule.action is Action.DELIVER else depths[rule.type]
-        return sends, max([0] + [depths[test.type] for test in rule.tests])
+    def place(rule: Rule) -> tuple[int, ...]:
+        reads = max([0] + [depths[test.type] for test in rule.tests])
+        if rule.action is Action.DELIVER:
+            return len(rules) + 1, reads
+        counts = sum(test.count for test in rule.tests)
+        return rounds.get(rule, len(rules)), depths[rule.type], reads, rule.action is Action.RELAY, counts
 
     return sorted(rules, key=place)
+
+
+def _first_rounds(rules: Sequence[Rule], types: int) -> dict[Rule, int]:
+    """When each rule first holds in a run without faults, if every message went to every node."""
+    rounds: dict[Rule, int] = {}
+    sent = [0] * types
+    for number in range(len(rules)):
+        firing = [
+            rule
+            for rule in rules
+            if rule not in rounds
+            and all((sent[kind] & senders).bit_count() >= count for kind, count, senders in rule.tests)
+        ]
+        if not firing:
+            break
+        for rule in firing:
+            rounds[rule] = number
+            sent[rule.type] |= rule.at
+    return rounds

@@ -7,7 +7,7 @@ depend only on the protocol, the model and the reductions, so every process that
 from typing import Any
 
 from rbfoundry.check._native import ffi, lib
-from rbfoundry.check.orders import MOST_STATES, Order, Orders, best_orders
+from rbfoundry.check.orders import MANY_ROLES, MOST_STATES, Order, Orders, best_orders
 from rbfoundry.check.placements import TooLargeError, listed_placements, placements
 from rbfoundry.check.relevance import merged, relevant, upstream_first
 from rbfoundry.core.accounts import THRESHOLD_WEIGHTS, Reduction, class_weights
@@ -77,7 +77,8 @@ class Space:
             )
         self.orders: Orders = ()
         if reduce is Reduction.FULL:
-            self.orders = orders or best_orders(native, len(self.rules), deadline, horizon)
+            is_uneven = isinstance(model, Adversary) and len(classes) >= MANY_ROLES and not protocol.uses_next
+            self.orders = orders or best_orders(native, len(self.rules), deadline, horizon, is_uneven=is_uneven)
             for branch, order in zip(range(lib.BRANCHES), self.orders, strict=True):
                 lib.space_set_order(native, branch, order)
 

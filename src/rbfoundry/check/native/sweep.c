@@ -124,8 +124,8 @@ INLINE void transpose(Lanes rows[64]) {
 }
 
 /* Puts first the wires that can fire in the earliest round, and among those the ones that most senders hear.
- */
-INLINE void rank_wires(const Circuit *circuit, int *order) {
+   The `deferred` wires come after all the others. */
+INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
     Counts counts;
     Lanes sent[MAX_WIRES] = {0}, holding[MAX_WIRES + 1];
     int lateness[MAX_WIRES] = {0};
@@ -142,6 +142,7 @@ INLINE void rank_wires(const Circuit *circuit, int *order) {
         }
     }
     for (int wire = 0, place; wire < circuit->wires; wire++) {
+        lateness[wire] += deferred >> wire & 1 ? 4 * MAX_NODES * MAX_WIRES : 0;
         EACH (node, circuit->live)
             lateness[wire] -= circuit->gate[node].own && circuit->gate[node].hears >> wire & 1;
         for (place = wire; place && lateness[order[place - 1]] > lateness[wire]; place--)
@@ -198,7 +199,7 @@ WIDE static bool swept_clean(const Space *space, const Choices *choices, uint64_
     Wires waiting[2][MAX_WAITING], answers[2][LANES], decided[2] = {0, 0};
     int order[MAX_WIRES];
     if (!build_circuit(space, choices, &circuit, decided) || !circuit.wires) return false;
-    rank_wires(&circuit, order);
+    rank_wires(&circuit, space->order[branch_of(choices)] & RELAYS_FIRST ? circuit.sends : 0, order);
     *swept += STATES_PER_BATCH; /* for all of this so far */
     /* The first batch is filled with every way to answer the first few questions. */
     size_t count = 1;
