@@ -41,12 +41,18 @@ typedef struct {
     Nodes tried; /* those whose helps are tried one by one */
     Gate gate[MAX_NODES];
     Wires of_type[MAX_TYPES], sends, helped, same_lock[MAX_WIRES];
+    Wires weighty; /* those that do more than forward; only the order of the questions depends on it */
 } Circuit;
 
 typedef Lanes Counts[MAX_COUNTERS][MAX_NODES + 2]; /* for each k, the lanes in which at least k have come */
 
 static inline Wires one_wire(int wire) {
     return (Wires)1 << wire;
+}
+
+/* Whether any one message sets the rule off, and the origin's is not among them. */
+static bool only_forwards(const Rule *rule) {
+    return rule->tests == 1 && rule->test[0].count == 1 && !(rule->test[0].senders & ORIGIN);
 }
 
 static bool add_term(Gate *gate, const Rule *rule, int wire) {
@@ -97,7 +103,7 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
     if (size_of(space->everyone & ~choices->correct) > 15) return false;
     int effect_of[MAX_WIRES];
     circuit->wires = 0;
-    circuit->sends = circuit->helped = circuit->tried = 0;
+    circuit->sends = circuit->weighty = circuit->helped = circuit->tried = 0;
     circuit->live = space->everyone & ~choices->faulty.liars;
     memset(circuit->of_type, 0, sizeof circuit->of_type);
     for (Gate *gate = circuit->gate; gate < circuit->gate + space->n; gate++)
@@ -109,6 +115,7 @@ static bool build_circuit(const Space *space, const Choices *choices, Circuit *c
             EACH_WIRE (known, gate->own)
                 if (effect_of[known] == rule->effect) wire = (int)known;
             if (!add_term(gate, rule, wire)) return false;
+            if (wire < MAX_WIRES && !only_forwards(rule)) circuit->weighty |= one_wire(wire);
             if (rule->action == DELIVER || wire < circuit->wires) continue;
             if (circuit->wires++ == MAX_WIRES) return false;
             effect_of[wire] = rule->effect;

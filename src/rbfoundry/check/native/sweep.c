@@ -124,7 +124,7 @@ INLINE void transpose(Lanes rows[64]) {
 }
 
 /* Puts first the wires that can fire in the earliest round, and among those the ones that most senders hear.
-   The `deferred` wires come after all the others. */
+   The `deferred` wires come after those, and last the ones that only forward. */
 INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
     Counts counts;
     Lanes sent[MAX_WIRES] = {0}, holding[MAX_WIRES + 1];
@@ -142,7 +142,7 @@ INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
         }
     }
     for (int wire = 0, place; wire < circuit->wires; wire++) {
-        lateness[wire] += deferred >> wire & 1 ? 4 * MAX_NODES * MAX_WIRES : 0;
+        lateness[wire] += (circuit->weighty >> wire & 1 ? (int)(deferred >> wire & 1) : 2) * 4 * MAX_NODES * MAX_WIRES;
         EACH (node, circuit->live)
             lateness[wire] -= circuit->gate[node].own && circuit->gate[node].hears >> wire & 1;
         for (place = wire; place && lateness[order[place - 1]] > lateness[wire]; place--)
@@ -152,11 +152,12 @@ INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
 }
 
 /* Marks the wire to ask about next in each of the lanes `alive`, and leaves in it those that have none. A
-   node's second wire of one type adds few messages, if any, so it goes last. */
+   node's second wire of one type adds few messages, if any, so it waits for a second pass, as does one that only forwards. */
 INLINE void pick_questions(const Circuit *circuit, const Batch *batch, const int *order, Lanes *alive,
                            Lanes *asked) {
     EACH (seconds_too, BOTH)
         for (const int *wire = order; wire < order + circuit->wires; wire++) {
+            if (!seconds_too && !(circuit->weighty >> *wire & 1)) continue;
             Wires rivals = seconds_too ? one_wire(*wire) : circuit->same_lock[*wire];
             Lanes open = *alive & batch->most.sent[*wire] & ~ANY_OF(batch->least.sent, rivals);
             if (circuit->helped >> *wire & 1) open &= batch->contested[*wire];

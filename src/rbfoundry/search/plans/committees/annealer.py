@@ -113,7 +113,8 @@ class CommitteeAnnealer:
         for node in ranks(self.committee.members):
             gates[WIDTH * node + lib.UNIQUE] = terms(node, lib.UNIQUE, relay=True)
         for node in ranks(self.committee.voters):
-            relayed = gates[WIDTH * node + lib.UNIQUE] * self.committee.relays_votes
+            knowing = Quorum(1, 1 << WIDTH * node + lib.UNIQUE)
+            relayed = (Term((knowing,), relay=True),) * self.committee.relays_votes
             gates[WIDTH * node + lib.VOTE] = terms(node, lib.VOTE, relay=False) + relayed
         if self._layout.sure_of_itself:
             gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
