@@ -27,7 +27,7 @@ from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans._native import lib
 
 _UNITS_SHARE = 0.9
-_MOST_FORGERIES: int = 64 * lib.FORGERY_WORDS
+_MOST_FORGERIES: int = 64 * lib.FORGERY_WORDS  # the annealer over wirings refuses more
 
 
 class Forgery(NamedTuple):
@@ -40,10 +40,6 @@ class Forgery(NamedTuple):
 class Vote(NamedTuple):
     voters: int
     forgeries: tuple[Forgery, ...]  # those in which the origin does not lie come first
-
-    @property
-    def is_complete(self) -> bool:
-        return len(self.forgeries) <= _MOST_FORGERIES
 
 
 class Voting:
@@ -112,10 +108,10 @@ class Voting:
         """
         order = [*first, *(node for node in self.by_distance() if node not in (*first, *last)), *last]
         by_units = self._random.random() < _UNITS_SHARE if by_units is None else by_units
-        return (yield from self.among(self.fewest(order), by_units=by_units))
+        return (yield from self.among(self.fewest(order), by_units=by_units, most=_MOST_FORGERIES))
 
-    def among(self, order: Sequence[int], *, by_units: bool) -> Generator[None, None, Vote]:
-        """The vote of just these nodes, of which the first break ties."""
+    def among(self, order: Sequence[int], *, by_units: bool, most: float = math.inf) -> Generator[None, None, Vote]:
+        """The vote of these nodes, of which the first break ties. It is cut short past `most` forgeries."""
         voters, singles = mask(order), [1 << node for node in order]
         units = list(dict.fromkeys(self._fellows[node] & voters for node in order))
         by_units = (
@@ -132,7 +128,7 @@ class Voting:
         forgeries = [Forgery(liars) for liars in self._honest]
         for index, liars in enumerate(self._false):
             forgeries += [Forgery(liars, voters & ~liars & ~votes) for votes in losing(voters & ~liars)]
-            if len(forgeries) > _MOST_FORGERIES:  # The annealer will refuse it.
+            if len(forgeries) > most:
                 break
             if index % 4 == 3:
                 yield

@@ -116,7 +116,7 @@ class Committees:
     ) -> Generator[None, None, CommitteeAnnealer | None]:
         """From the first wiring that is right and on time, or else from one that is only a little late."""
         yield
-        if not (vote.is_complete and self._fits(committee)):
+        if not self._fits(committee):
             return None
         annealer = CommitteeAnnealer(self._layout, self._most_sends, committee, vote, self._random)
         late, limit = [], self._layout.limit or math.inf
