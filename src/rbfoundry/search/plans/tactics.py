@@ -128,6 +128,7 @@ class CommitteeTactics(Struct, frozen=True):
     repeat: float = 2.5  # times as long
     tolerance: float = 0.05  # a committee that is dearer than the best by this share gets 1/e as many runs
     relaying_share: float = 0.6  # of the repeats, with relayed votes
+    mending: float = 3  # slices that gain little, after which a start that lacks links is given up
     most_late: float = 1.2  # times the limit on delay, for a start
 
     first_heat: float = 1.2

@@ -18,6 +18,7 @@ from rbfoundry.search.plans.voting import Vote
 _SLICE = 250_000  # of work, which takes about five milliseconds
 _NO_PRICE = 1 << 30
 _ROUNDS = 3  # in a slice, if there is a limit on delay
+_GAIN = 0.7  # of a lack
 _QUENCH = 0.05  # of a run
 _MOST_WEIGHT = 20  # units
 
@@ -63,9 +64,22 @@ class CommitteeAnnealer:
         """Of the present wiring, in ticks. One that is over the limit may be longer still."""
         return int(lib.annealer_delay(self._native))
 
-    def start(self, wiring: Wiring) -> bool:
-        """False if no counts make it right."""
-        return bool(lib.annealer_start(self._native, ffi.new("Wiring *", wiring)))
+    @property
+    def lack(self) -> int:
+        """How far the present wiring is from one that some counts make right."""
+        return int(self._progress.lack)
+
+    def start(self, wiring: Wiring) -> None:
+        lib.annealer_start(self._native, ffi.new("Wiring *", wiring))
+
+    def mend(self, patience: float) -> Iterator[None]:
+        """Edits the wiring until it has no lack, or so many slices have gained little."""
+        progress, idle = self._progress, 0
+        mark = progress.lack
+        while progress.lack and idle < patience:
+            lib.annealer_mend(self._native, _SLICE)
+            mark, idle = (progress.lack, 0) if progress.lack < _GAIN * mark else (mark, idle + 1)
+            yield
 
     def run(self, slices: int, tactics: CommitteeTactics) -> Iterator[None]:
         """Cools the wiring, and yields after each slice. It may take half as many again to keep a limit."""

@@ -16,6 +16,7 @@ KINDS: int = lib.KINDS
 _MESSAGES_A_PAIR = 1.3  # from one member to another, in a usual plan
 _GAP = 0.04  # the share that each missing link among the members adds to a guess
 _REPEAT = 1.2  # by which a guess grows when one that equals it has been tried
+_MOST_GUESS = 1e15
 _NOISE = 0.06  # of a guess
 
 
@@ -33,7 +34,8 @@ class Chooser:
         self._missing = (direct == 0) & ~np.eye(layout.n, dtype=bool)
         self._prices = np.where(self._missing, direct.max(1, keepdims=True), direct)
         self._sets = np.array(random.sample(candidates, len(candidates)), np.int64)
-        self._guesses = self._guess().round()
+        self._guesses, self._gaps = self._guess()
+        self.shun_gaps()
 
     def members(self, like: int = 0) -> int | None:
         """Cheap ones, which differ from `like` in a node or two if that is given. None if all are used."""
@@ -44,16 +46,24 @@ class Chooser:
         choice = min(range(len(guesses)), key=lambda i: guesses[i] * self._random.lognormvariate(0, _NOISE))
         members = int(self._sets[places[first[choice]]])
         self._guesses[self._guesses == guesses[choice]] *= _REPEAT
-        self._guesses, self._sets = self._guesses[self._sets != members], self._sets[self._sets != members]
+        rest = self._sets != members
+        self._sets, self._guesses, self._gaps = self._sets[rest], self._guesses[rest], self._gaps[rest]
         return members
+
+    def shun_gaps(self) -> None:
+        """Sets that lack links among their members count as dearer from now on."""
+        self._guesses = np.minimum(self._guesses * (1 + _GAP * self._gaps), _MOST_GUESS).round()
 
     def by_distance(self, nodes: int, members: int) -> list[int]:
         """These nodes, roughly from the nearest to the members."""
         distances = self._prices[:, ranks(members | ORIGIN)].sum(1)
         return sorted(ranks(nodes), key=lambda node: distances[node] * self._random.lognormvariate(0, 0.3))
 
-    def _guess(self) -> NDArray[np.float64]:
-        """The members all write to each other. Each other node needs what its own site cannot supply."""
+    def _guess(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Each set's price, and its missing links.
+
+        The members all write to each other. Each other node needs what its own site cannot supply.
+        """
         layout, prices = self._layout, self._prices
         inside = (self._sets[:, None] >> np.arange(layout.n) & 1).astype(bool)
         total = (inside * (prices[0] + _MESSAGES_A_PAIR * np.einsum("ci,ij->cj", inside, prices))).sum(1)
@@ -65,26 +75,33 @@ class Chooser:
             heard = inside[:, far] & (inside[:, far].cumsum(1) <= wanted)
             from_members, from_any = (heard * prices[node, far]).sum(1), prices[node, far[:wanted]].sum()
             total += ~inside[:, node] * (from_members + from_any) / 2
-        return np.asarray(total * (1 + _GAP * gaps))
+        return total, gaps
 
 
 def dense_wirings(layout: Layout, committee: Committee, random: Random) -> Iterator[Wiring]:
-    """At first only the members hear each other, and the rest are told. Then all hear more."""
-    for is_rich, is_bridged in ((False, True), (True, True), (True, False)):
+    """At first only the members hear each other, and the rest are told. Then all hear more.
+
+    An origin that tells of its delivery must first hear of others', so it may need more links than it has.
+    """
+    everyone, seen = (1 << layout.n) - 1, []
+    others, hearers = everyone - ORIGIN, everyone - ORIGIN * layout.sure_of_itself
+    for is_rich, tellers, is_bridged in [(0, others, 1), (1, others, 0), (1, others, 1), (1, everyone, 1)]:
         wiring = Wiring([0] * layout.n, list(range(lib.SLOTS)))
-        for node in range(layout.sure_of_itself, layout.n):
-            others, is_member = layout.linked[node] & ~(1 << node), committee.members >> node & 1
+        for node in ranks(hearers | tellers):
+            linked, is_member = layout.linked[node] & ~(1 << node), committee.members >> node & 1
             senders = {
                 lib.VOTE: ORIGIN | committee.voters * is_member,
                 lib.UNIQUE: committee.members * (is_rich or is_member),
-                lib.FINAL: ~ORIGIN * (is_rich or not is_member),
+                lib.FINAL: tellers * (is_rich or not is_member),
             }
             wiring.heard[node] = mask(
-                KINDS * other + kind for kind, nodes in senders.items() for other in ranks(others & nodes)
+                KINDS * other + kind for kind, nodes in senders.items() for other in ranks(linked & nodes)
             )
         if is_bridged:
             _bridge(wiring, layout, committee, random)
-        yield wiring
+        if wiring not in seen:
+            seen.append(wiring)
+            yield wiring
 
 
 def _bridge(wiring: Wiring, layout: Layout, committee: Committee, random: Random) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from random import Random
 
-from rbfoundry.core.protocol import ORIGIN, mask
+from rbfoundry.core.protocol import ORIGIN, mask, ranks
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net
@@ -92,9 +92,12 @@ class Committees:
         vote = yield from self._voting.among(voters, by_units=False)
         spare = chooser.by_distance((1 << self._layout.n) - 1 & ~members & ~ORIGIN, members)
         committees = [Committee(members | mask(spare[:more]), vote.voters) for more in (0, 1, 3)]
-        for committee in dict.fromkeys([*committees, Committee(members, vote.voters, relays_votes=True)]):
-            if annealer := (yield from self._start(committee, vote)):
+        committees.append(Committee(members, vote.voters, relays_votes=True))
+        most_late = self._random.choice([1, self._tactics.most_late])
+        for committee in dict.fromkeys(committees):
+            if annealer := (yield from self._start(committee, vote, most_late)):
                 return _Tried(committee, vote), annealer
+        chooser.shun_gaps()
         return None
 
     def _start_again(self) -> Generator[None, None, _Start]:
@@ -103,32 +106,36 @@ class Committees:
             self._tried,
             key=lambda one: math.log(one.idle + 1) + one.price / self.cheapest / self._tactics.tolerance,
         )
-        relaying = tried.committee._replace(relays_votes=True)
+        relaying, most_late = tried.committee._replace(relays_votes=True), self._tactics.most_late
         if tried.wiring and self._fits(relaying) and self._random.random() < self._tactics.relaying_share:
-            annealer = yield from self._start(relaying, tried.vote, tried.wiring)
+            annealer = yield from self._start(relaying, tried.vote, most_late, tried.wiring)
         else:
-            annealer = yield from self._start(relaying._replace(relays_votes=False), tried.vote)
+            annealer = yield from self._start(relaying._replace(relays_votes=False), tried.vote, most_late)
         tried.idle += not annealer
         return (tried, annealer) if annealer else None
 
     def _start(
-        self, committee: Committee, vote: Vote, wiring: Wiring | None = None
+        self, committee: Committee, vote: Vote, most_late: float, wiring: Wiring | None = None
     ) -> Generator[None, None, CommitteeAnnealer | None]:
-        """From the first wiring that is right and on time, or else from one that is only a little late."""
+        """From the first wiring that is right and on time, or else from the nearest, once it is mended."""
         yield
         if not self._fits(committee):
             return None
         annealer = CommitteeAnnealer(self._layout, self._most_sends, committee, vote, self._random)
-        late, limit = [], self._layout.limit or math.inf
+        flawed, limit = [], self._layout.limit or math.inf
         for start in [wiring] if wiring else dense_wirings(self._layout, committee, self._random):
             yield
-            if annealer.start(start):
-                if limit == math.inf or (delay := annealer.delay) <= limit:
-                    return annealer
-                late.append((delay, start))
-        if late and min(late)[0] <= self._tactics.most_late * limit and annealer.start(min(late)[1]):
-            return annealer
-        return None
+            annealer.start(start)
+            if not annealer.lack and (limit == math.inf or annealer.delay <= limit):
+                return annealer
+            flawed.append((annealer.lack, annealer.lack or annealer.delay, start))
+        annealer.start(min(flawed)[-1])
+        if self._lacks_links(committee):
+            yield from annealer.mend(self._tactics.mending)
+        return None if annealer.lack or annealer.delay > most_late * limit else annealer
+
+    def _lacks_links(self, committee: Committee) -> bool:
+        return any((committee.members | ORIGIN) & ~self._layout.linked[node] for node in ranks(committee.members))
 
     def _fits(self, committee: Committee) -> bool:
         return self._cases(committee) <= (_MOST_RELAYED_CASES if committee.relays_votes else _MOST_CASES)

@@ -1,6 +1,7 @@
 /* Anneals the wiring of one committee. An edit is kept only if the plan stays right, so only the limits on
    delay and on sends are ever broken. A unit of work is about one term on one block of cases. */
 
+#include <limits.h>
 #include <math.h>
 #include <stdbool.h>
 #include <stdint.h>
@@ -18,6 +19,7 @@
 
 enum { LATE_SHARES = 16, MOST_LATENESS = 8 }; /* parts of the limit; and the most of them for one node */
 enum { EDIT_WORK = 6, RESHAPE_ODDS = 16 };    /* one edit in so many tries every part of a gate */
+enum { LEVEL_ODDS = 8 }; /* and one in so many need not lessen a lack */
 
 static inline int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
     int price = 0;
@@ -25,6 +27,13 @@ static inline int price_at(const Network *network, const Wiring *wiring, unsigne
         EACH (slot, wiring->heard[node])
             price += network->price[node][slot / KINDS];
     return price;
+}
+
+static inline int messages_at(const Wiring *wiring, unsigned nodes) {
+    int messages = 0;
+    EACH (node, nodes)
+        messages += size_of(wiring->heard[node]);
+    return messages;
 }
 
 static inline int sends_of(const Wiring *wiring, int sender) {
@@ -45,7 +54,7 @@ static inline int excess_sends(const Network *network, const Wiring *wiring) {
 WIDE static int excess_delay(Annealer *a) {
     const Network *network = a->network;
     if (!network->limit) return 0;
-    Times delivered[NODES];
+    Times delivered[NODES] = {0};
     time_plan(network, a->committee, &a->trial, a->clocks, delivered, &a->progress->work);
     int excess = 0;
     for (int node = 0; node < network->n; node++) {
@@ -65,7 +74,7 @@ WIDE static int excess_delay(Annealer *a) {
 WIDE static int time_some(Annealer *a) {
     const Network *network = a->network;
     uint16_t sets[CLOCKS];
-    Times delivered[NODES];
+    Times delivered[NODES] = {0};
     EACH_TIME (lane)
         sets[lane] = network->silent_sets[a->next_set = (a->next_set + 1) % network->silent_set_count];
     time_plan(network, a->committee, &a->trial, sets, delivered, &a->progress->work);
@@ -94,13 +103,16 @@ static bool is_timely(Annealer *a) {
     return !a->network->limit || time_fully(a) <= a->network->limit;
 }
 
-WIDE static bool is_live(Annealer *a) {
+/* The trial's lack, or anything over `allowed` once that is passed. */
+WIDE static int lack_of(Annealer *a, int allowed) {
     Cases owed = table_of(a, OWED);
-    for (int left = owed.blocks; left--; a->next_owed = (a->next_owed + 1) % owed.blocks)
-        if (!all_deliver(&a->trial, &a->sorts, a->gates, a->committee->relays_votes,
-                         &owed.block[a->next_owed], &a->progress->work))
-            return false;
-    return true;
+    int lack = 0;
+    for (int left = owed.blocks; left--; a->next_owed = (a->next_owed + 1) % owed.blocks) {
+        lack += lack_in(&a->trial, &a->sorts, a->gates, a->committee->relays_votes, &owed.block[a->next_owed],
+                        &a->progress->work);
+        if (lack > allowed) break;
+    }
+    return lack;
 }
 
 /* A quick test: whether these nodes would deliver if every correct node sent all its signals. */
@@ -146,18 +158,21 @@ static inline unsigned affected(Annealer *a, unsigned nodes, unsigned *exposed) 
    counts of the `unsafe` nodes' deliveries, and of others'. It adds those that it has touched to `edited`. */
 WIDE static bool adopt(Annealer *a, unsigned *edited, unsigned unsafe, float allowed) {
     unsigned members = *edited & a->committee->members, exposed = a->exposed, changed;
-    int excess;
+    int excess, lack, most_lack = a->progress->lack;
     for (bool is_first = true;; is_first = false, find_stalls(a, members), unsafe = exposed) {
         unsigned raised = restrain(a, unsafe);
         *edited |= raised;
-        if ((raised ? !could_deliver(a, raised) : !is_first) || !is_live(a)) return false;
-        if ((excess = excess_sends(a->network, &a->trial.wiring) + excess_delay(a)) > allowed) return false;
+        if (raised ? !most_lack && !could_deliver(a, raised) : !is_first) return false;
+        if ((lack = lack_of(a, most_lack)) > most_lack - (most_lack && a->must_gain)) return false;
+        excess = lack ? 0 : excess_sends(a->network, &a->trial.wiring) + excess_delay(a);
+        if (excess > allowed) return false;
         if (!(changed = affected(a, *edited, &exposed)) || scan(a, changed, exposed)) break;
     }
     for (int index = 0; index < RECENT_BLOCKS; index++)
         EACH (node, members)
             a->resting[0][index][node] = a->resting[1][index][node];
-    a->sides ^= changed, a->exposed = exposed, a->old_sorts = a->sorts, a->progress->excess = excess;
+    a->sides ^= changed, a->exposed = exposed, a->old_sorts = a->sorts;
+    a->progress->excess = excess, a->progress->lack = lack;
     return copy_nodes(&a->progress->now, &a->trial, *edited), true;
 }
 
@@ -173,7 +188,7 @@ WIDE static bool adopt_wiring(Annealer *a, unsigned *edited, uint64_t parts, flo
     unsigned unsafe = find_stalls(a, *edited & a->committee->members) ? a->exposed & ~*edited : 0;
     EACH (node, *edited)
         derive_gate(a, node, FINAL, parts);
-    return could_deliver(a, *edited) && adopt(a, edited, unsafe, allowed);
+    return (a->progress->lack || could_deliver(a, *edited)) && adopt(a, edited, unsafe, allowed);
 }
 
 static inline uint64_t every_part(const Network *network) {
@@ -186,11 +201,10 @@ static void try_edit(Annealer *a, const Tactics *tactics) {
     unsigned touched = 0;
     bool is_kept = false;
     a->editor.sent = a->old_sorts.sent;
-    if (edit(&a->editor, old)) {
+    if (edit(&a->editor, old, false)) {
         unsigned edited = a->editor.edited;
-        int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited), more = 0;
-        EACH (node, edited)
-            more += size_of(new->heard[node]) - size_of(old->heard[node]);
+        int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
+        int more = messages_at(new, edited) - messages_at(old, edited);
         float slack = -tactics->heat * logf(roll_unit(&a->dice)) - dearer - tactics->toll * more;
         float allowed = progress->excess + slack / tactics->late_weight;
         uint64_t parts = roll_below(&a->dice, RESHAPE_ODDS) ? one(LEVELS) - 1 : every_part(a->network);
@@ -221,20 +235,34 @@ void annealer_run(Annealer *a, Tactics tactics, int work) {
     keep_if_best(a);
 }
 
-/* False if no counts make the wiring right, and then it must be started again. */
-bool annealer_start(Annealer *a, const Wiring *wiring) {
+/* The wiring may be one that no counts make right. It then has a lack. */
+void annealer_start(Annealer *a, const Wiring *wiring) {
     Progress *progress = a->progress;
     unsigned nodes = (1 << a->network->n) - 1;
     progress->now = a->trial = (Plan){*wiring}, progress->price = price_at(a->network, wiring, nodes);
-    a->old_sorts = (Sorts){0}, a->exposed = 0;
-    return adopt_wiring(a, &nodes, every_part(a->network), INFINITY);
+    a->old_sorts = (Sorts){0}, a->exposed = 0, progress->lack = INT_MAX;
+    adopt_wiring(a, &nodes, every_part(a->network), INFINITY);
+}
+
+/* Makes edits that lessen the lack, whatever their price, and a few that lose nothing. */
+void annealer_mend(Annealer *a, int work) {
+    Progress *progress = a->progress;
+    const Wiring *old = &progress->now.wiring, *new = &a->trial.wiring;
+    for (int64_t end = progress->work + work; progress->lack && progress->work < end;) {
+        a->editor.sent = a->old_sorts.sent, progress->work += EDIT_WORK;
+        unsigned touched = edit(&a->editor, old, roll_coin(&a->dice)) ? a->editor.edited : 0;
+        a->must_gain = messages_at(new, touched) != messages_at(old, touched) || roll_below(&a->dice, LEVEL_ODDS);
+        if (touched) adopt_wiring(a, &touched, every_part(a->network), INFINITY);
+        copy_nodes(&a->trial, &progress->now, touched);
+    }
+    progress->price = price_at(a->network, old, (1 << a->network->n) - 1);
 }
 
 int annealer_delay(Annealer *a) {
     return time_fully(a);
 }
 
-/* Takes these inputs from a term, and lowers its count by `lower`, unless the plan would be wrong or late. */
+/* Takes these inputs from a term, unless the plan would be wrong or late. */
 static bool narrow(Annealer *a, int slot, int index, Slots inputs) {
     Progress *progress = a->progress;
     Gate *gate = &a->trial.gate[slot / KINDS][slot % KINDS];
@@ -242,7 +270,7 @@ static bool narrow(Annealer *a, int slot, int index, Slots inputs) {
     gate->term[index].inputs &= ~inputs;
     if (!can_hold(&gate->term[index])) gate->term[index] = gate->term[--gate->terms];
     find_stalls(a, edited & a->committee->members);
-    bool is_right = is_live(a) && !excess_delay(a) && is_timely(a);
+    bool is_right = !lack_of(a, 0) && !excess_delay(a) && is_timely(a);
     unsigned exposed = a->exposed, changed = affected(a, edited, &exposed);
     is_right = is_right && (!changed || scan(a, changed, exposed)) && adopt(a, &edited, 0, 0);
     return copy_nodes(&a->trial, &progress->now, edited), is_right;
@@ -279,7 +307,7 @@ Annealer *annealer_new(const Network *network, const Committee *committee, Progr
     memset(a, 0, sizeof *a);
     a->network = network, a->committee = committee, a->progress = progress, a->dice.state = seed;
     a->effects = (void *)(a + 1), a->gates = gates_of(network, committee);
-    a->editor = (Editor){network, &a->dice, &a->trial.wiring, (a->gates & ~own(0)) | BROADCAST,
+    a->editor = (Editor){network, &a->dice, &a->trial.wiring, a->gates | BROADCAST,
                          forwarding_slots(committee)};
     EACH_TIME (lane)
         a->clocks[lane] = network->silent_sets[lane % network->silent_set_count];

@@ -63,7 +63,8 @@ typedef struct {
 
 typedef struct {
     Plan now, best; /* the best is the cheapest within the limits */
-    int price, excess, best_price, best_delay, best_sends;
+    int lack, excess; /* how far it is from right, and how far over the limits */
+    int price, best_price, best_delay, best_sends;
     int64_t edits, derived, accepted, scans, work;
 } Progress;
 
@@ -71,7 +72,8 @@ typedef struct Annealer Annealer;
 
 Annealer *annealer_new(const Network *network, const Committee *committee, Progress *progress, uint64_t seed);
 void annealer_free(Annealer *annealer);
-bool annealer_start(Annealer *annealer, const Wiring *wiring);
+void annealer_start(Annealer *annealer, const Wiring *wiring);
+void annealer_mend(Annealer *annealer, int work);
 int annealer_delay(Annealer *annealer);
 void annealer_run(Annealer *annealer, Tactics tactics, int work);
 void annealer_resume(Annealer *annealer);

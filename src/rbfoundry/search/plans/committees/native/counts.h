@@ -91,7 +91,7 @@ static inline Slots earliest(const Wiring *wiring, const Sorts *sorts, Slots sig
 
 /* The sets of inputs that a gate's terms count, from the most telling. */
 static inline void list_levels(const Committee *committee, const Wiring *wiring, const Sorts *sorts, int node,
-                               int kind, Slots *level) {
+                               int kind, bool is_hurried, Slots *level) {
     Slots before = own(node) & (one(KINDS * node + kind) - 1) & (sorts->votes | sorts->unique | BROADCAST);
     Slots heard = wiring->heard[node] | before, sure = heard & ~sorts->votes & ~BROADCAST;
     Slots of_voters =
@@ -99,7 +99,7 @@ static inline void list_levels(const Committee *committee, const Wiring *wiring,
     memset(level, 0, LEVELS * sizeof *level);
     if (kind == VOTE) {
         level[0] = heard & BROADCAST;
-        if (!level[0] || committee->relays_votes) level[1] = heard;
+        if (!level[0] || committee->relays_votes || is_hurried) level[1] = heard;
     } else if (kind == UNIQUE) {
         level[0] = sure, level[1] = heard & ~sorts->votes, level[2] = heard & ~BROADCAST;
         level[3] = heard & (sorts->votes | sorts->unique), level[4] = of_voters;

@@ -20,12 +20,11 @@ static inline int draw_mate(Editor *e, int node) {
 }
 
 static inline Slots unheard(const Editor *e, int node) {
-    if (node < e->network->sure_of_itself) return 0;
     return (e->signals | e->sent) & slots_of(e->network->linked[node] ^ 1 << node) & ~e->wiring->heard[node];
 }
 
 static inline bool add(Editor *e, int node, int slot) {
-    if (slot < 0 || !(unheard(e, node) >> slot & 1)) return false;
+    if (node < 0 || slot < 0 || !(unheard(e, node) >> slot & 1)) return false;
     return e->wiring->heard[node] |= one(slot), e->edited |= 1 << node;
 }
 
@@ -108,6 +107,22 @@ static bool share(Editor *e) {
     return e->edited;
 }
 
+/* A neighbour forwards a signal that has no link to come by: to the receiver, or to all that are so placed. */
+static bool bridge(Editor *e) {
+    const uint16_t *linked = e->network->linked;
+    int source = draw(e, e->signals & ~slots_of(linked[e->node]));
+    int slot = source < 0 ? -1 : draw(e, e->forwarders & slots_of(linked[e->node] & linked[source / KINDS]));
+    if (slot < 0) return false;
+    int proxy = slot / KINDS;
+    for (int node = 0; node < e->network->n; node++)
+        if (e->wiring->heard[node] >> slot & 1) drop(e, node, slot);
+    add(e, proxy, source), e->wiring->source[slot] = source, e->sent |= one(slot);
+    bool is_instead = roll_coin(e->dice); /* of the proxy's own word, which would count twice if it lied */
+    EACH (node, roll_coin(e->dice) ? 1u << e->node : ~(unsigned)linked[source / KINDS] & linked[proxy])
+        if (add(e, node, slot) && is_instead) drop(e, node, KINDS * proxy + FINAL);
+    return e->edited;
+}
+
 /* These signals, with those of two nodes exchanged where both have one of that kind. */
 static inline Slots exchanged(const Editor *e, Slots signals, int node, int other) {
     int here = KINDS * node, there = KINDS * other;
@@ -158,12 +173,12 @@ static inline bool mend_forwarders(Editor *e, const Wiring *old) {
 }
 
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
-static inline bool edit(Editor *e, const Wiring *old) {
+static inline bool edit(Editor *e, const Wiring *old, bool is_bridging) {
     const Network *network = e->network;
     e->edited = 0, e->node = roll_below(e->dice, network->n);
     do {
         if ((e->slot = draw(e, e->wiring->heard[e->node])) < 0) return false;
-        if (!EDITS[roll_below(e->dice, sizeof EDITS / sizeof *EDITS)](e)) return false;
+        if (!(is_bridging ? bridge : EDITS[roll_below(e->dice, sizeof EDITS / sizeof *EDITS)])(e)) return false;
         e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node]);
     } while (!roll_below(e->dice, 4));
     EACH (node, e->edited & ~1u) {

@@ -2,7 +2,7 @@
 
 /* The gates that matter: each delivery, and all of a member's. */
 static inline Slots gates_of(const Network *network, const Committee *committee) {
-    unsigned nodes = (1 << network->n) - 1 - network->sure_of_itself;
+    unsigned nodes = (1 << network->n) - 1;
     return (slots_of(nodes) & of_kind(FINAL)) | (slots_of(committee->members) & of_kind(UNIQUE)) |
            votes_of(committee);
 }
@@ -11,8 +11,9 @@ static inline const Gate *gate_at(const Plan *plan, int slot) {
     return &plan->gate[slot / KINDS][slot % KINDS];
 }
 
-/* Whether every correct node delivers in each case of the block, while the faulty ones are silent. */
-static inline bool all_deliver(const Plan *plan, const Sorts *sorts, Slots gates, bool relays_votes,
+/* 0 if every correct node delivers in each case of the block, while the faulty ones are silent. Otherwise it
+   counts the gates that do not fire, once for each case. */
+static inline int lack_in(const Plan *plan, const Sorts *sorts, Slots gates, bool relays_votes,
                                const Block *block, int64_t *work) {
     Lanes sent[SLOTS];
     memcpy(sent, block->least, sizeof sent);
@@ -31,7 +32,14 @@ static inline bool all_deliver(const Plan *plan, const Sorts *sorts, Slots gates
             }
         has_grown = any_lane(&news);
     }
-    return !(gates & of_kind(FINAL));
+    int lack = 0;
+    EACH (slot, gates & of_kind(FINAL) ? gates : 0) {
+        Lanes lacking = correct_in(block, slot / KINDS) & ~sent[slot];
+        if (slot % KINDS == VOTE) lacking &= sent[0];
+        for (int word = 0; word < WORDS; word++)
+            lack += size_of(lacking[word]);
+    }
+    return lack;
 }
 
 /* Lowers `soonest` to when the term's count of inputs has reached the node. */
@@ -91,4 +99,5 @@ static inline void time_plan(const Network *network, const Committee *committee,
     for (int node = 0; node < network->n; node++)
         EACH_TIME (lane)
             delivered[node].at[lane] = silent[node].at[lane] ? 0 : fired[KINDS * node + FINAL].at[lane];
+    if (network->sure_of_itself) delivered[0] = (Times){0};
 }

@@ -27,6 +27,7 @@ struct Annealer {
     Sorts old_sorts, sorts; /* of the plan, and of the trial */
     Part parts[NODES];      /* likewise, for the nodes that it has changed */
     Slots gates;
+    bool must_gain; /* while the plan has a lack: whether the trial must have less */
     Editor editor;
     Dice dice;
     const Network *network;
@@ -107,7 +108,7 @@ static inline void derive_gate(Annealer *a, int node, int kind, uint64_t more) {
     int count = 0;
     while (gate->terms)
         more |= one(gate->term[--gate->terms].part);
-    list_levels(a->committee, wiring, &a->sorts, node, kind, level);
+    list_levels(a->committee, wiring, &a->sorts, node, kind, a->network->limit, level);
     EACH (part, more) {
         Slots left_out = slots_of(a->network->unit[part / LEVELS]);
         Term term = {level[part % LEVELS] & ~left_out, 1, part};
