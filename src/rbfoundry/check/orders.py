@@ -55,7 +55,7 @@ def best_orders(
     """Leaves the kernel's space in some other order. Raises TimeUpError.
 
     Sweeps are slow to sample, and are not followed past the time of `horizon` states. A plan `is_uneven` if
-    it has many roles. Only a sweep is then quick, and samples of the other orders miss nearly all their states.
+    it has many roles. Only a sweep is then quick, and samples of other orders miss nearly all their states.
     """
     widest = min(MAX_BEAM_RULES // max(rules, 1), lib.MAX_BEAM)
     fair = min(UNEVEN_SWEEP, horizon) if is_uneven else FAIR_SWEEP * (rules > MANY_RULES)

@@ -78,7 +78,9 @@ class Space:
         self.orders: Orders = ()
         if reduce is Reduction.FULL:
             is_uneven = isinstance(model, Adversary) and len(classes) >= MANY_ROLES and not protocol.uses_next
-            self.orders = orders or best_orders(native, len(self.rules), deadline, horizon, is_uneven=is_uneven)
+            self.orders = orders or best_orders(
+                native, len(self.rules), deadline, horizon, is_uneven=is_uneven
+            )
             for branch, order in zip(range(lib.BRANCHES), self.orders, strict=True):
                 lib.space_set_order(native, branch, order)
 

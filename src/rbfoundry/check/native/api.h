@@ -15,7 +15,14 @@ enum Stage { LITERAL, DECISIONS, PLACEMENTS, ORDER, SYMMETRY, BOUNDS, FULL };
 enum Goal { INTEGRITY, CONSISTENCY, FINAL };
 /* The states fall into three branches, and each asks its questions in an order of its own. */
 enum Branch { HONEST_ORIGIN, LYING_ORIGIN, TWO_VALUES, BRANCHES };
-enum Order { RIVALRY_FIRST = 1, HELP_FIRST = 2, INFLUENCE_FIRST = 4, DOWNSTREAM_FIRST = 8, SWEEP_FIRST = 16, RELAYS_FIRST = 32 };
+enum Order {
+    RIVALRY_FIRST = 1,
+    HELP_FIRST = 2,
+    INFLUENCE_FIRST = 4,
+    DOWNSTREAM_FIRST = 8,
+    SWEEP_FIRST = 16,
+    RELAYS_FIRST = 32
+};
 enum Status { DONE, MORE, VIOLATION, STATE_LIMIT, NO_MEMORY };
 enum NoEstimate { OUT_OF_MEMORY = -1, OUT_OF_TIME = -2 };
 

@@ -142,7 +142,8 @@ INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
         }
     }
     for (int wire = 0, place; wire < circuit->wires; wire++) {
-        lateness[wire] += (circuit->weighty >> wire & 1 ? (int)(deferred >> wire & 1) : 2) * 4 * MAX_NODES * MAX_WIRES;
+        lateness[wire] +=
+            (circuit->weighty >> wire & 1 ? (int)(deferred >> wire & 1) : 2) * 4 * MAX_NODES * MAX_WIRES;
         EACH (node, circuit->live)
             lateness[wire] -= circuit->gate[node].own && circuit->gate[node].hears >> wire & 1;
         for (place = wire; place && lateness[order[place - 1]] > lateness[wire]; place--)
@@ -152,7 +153,8 @@ INLINE void rank_wires(const Circuit *circuit, Wires deferred, int *order) {
 }
 
 /* Marks the wire to ask about next in each of the lanes `alive`, and leaves in it those that have none. A
-   node's second wire of one type adds few messages, if any, so it waits for a second pass, as does one that only forwards. */
+   node's second wire of one type adds few messages, if any, so it waits for a second pass, as does one that
+   only forwards. */
 INLINE void pick_questions(const Circuit *circuit, const Batch *batch, const int *order, Lanes *alive,
                            Lanes *asked) {
     EACH (seconds_too, BOTH)

@@ -6,14 +6,16 @@ proof. So an improvement that nobody awaits is held back, and for longer as the 
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
 from functools import cache, partial
+from itertools import permutations
 from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
-from rbfoundry.core.protocol import Protocol
+from rbfoundry.core.protocol import Action, Protocol, Rule
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
@@ -88,7 +90,8 @@ class PlanReferee:
         if not (live := without_dead_gates(net)):
             return None
         problem = self._problem
-        protocol, order = arranged(net.size, to_rules(live, locks_matter=any(problem.adversary.liar_sets)))
+        rules = to_rules(live, locks_matter=any(problem.adversary.liar_sets))
+        protocol, order = arranged(net.size, _without_repeats(rules))
         source, ranks = render(replace(protocol, name="plan")), tuple(problem.ranks[rank] for rank in order)
         try:
             return self.judge_plan(source, ranks, parse(source, problem.ranked(ranks).adversary), is_new=True)
@@ -140,3 +143,25 @@ class PlanReferee:
 
 def _rank(charged: Charges) -> tuple[float, float]:
     return charged.price, charged.delay or 0
+
+
+def _without_repeats(rules: list[Rule]) -> list[Rule]:
+    """A rule is left out wherever another with the same effect holds whenever it does."""
+    alike: dict[tuple[Action, int, int], list[int]] = defaultdict(list)
+    for index, rule in enumerate(rules):
+        alike[rule.action, rule.type, rule.to].append(index)
+    places = [rule.at for rule in rules]
+    for strong, weak in (pair for group in alike.values() for pair in permutations(group, 2)):
+        if places[strong] & places[weak] and _implies(rules[strong], rules[weak]):
+            places[strong] &= ~places[weak]
+    return [rule._replace(at=at) for rule, at in zip(rules, places, strict=True) if at]
+
+
+def _implies(strong: Rule, weak: Rule) -> bool:
+    return all(
+        any(
+            one.type == kind and one.count - (one.senders & ~senders).bit_count() >= count
+            for one in strong.tests
+        )
+        for kind, count, senders in weak.tests
+    )

@@ -110,7 +110,9 @@ class Voting:
         by_units = self._random.random() < _UNITS_SHARE if by_units is None else by_units
         return (yield from self.among(self.fewest(order), by_units=by_units, most=_MOST_FORGERIES))
 
-    def among(self, order: Sequence[int], *, by_units: bool, most: float = math.inf) -> Generator[None, None, Vote]:
+    def among(
+        self, order: Sequence[int], *, by_units: bool, most: float = math.inf
+    ) -> Generator[None, None, Vote]:
         """The vote of these nodes, of which the first break ties. It is cut short past `most` forgeries."""
         voters, singles = mask(order), [1 << node for node in order]
         units = list(dict.fromkeys(self._fellows[node] & voters for node in order))

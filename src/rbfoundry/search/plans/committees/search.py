@@ -135,7 +135,9 @@ class Committees:
         return None if annealer.lack or annealer.delay > most_late * limit else annealer
 
     def _lacks_links(self, committee: Committee) -> bool:
-        return any((committee.members | ORIGIN) & ~self._layout.linked[node] for node in ranks(committee.members))
+        return any(
+            (committee.members | ORIGIN) & ~self._layout.linked[node] for node in ranks(committee.members)
+        )
 
     def _fits(self, committee: Committee) -> bool:
         return self._cases(committee) <= (_MOST_RELAYED_CASES if committee.relays_votes else _MOST_CASES)

@@ -19,7 +19,7 @@
 
 enum { LATE_SHARES = 16, MOST_LATENESS = 8 }; /* parts of the limit; and the most of them for one node */
 enum { EDIT_WORK = 6, RESHAPE_ODDS = 16 };    /* one edit in so many tries every part of a gate */
-enum { LEVEL_ODDS = 8 }; /* and one in so many need not lessen a lack */
+enum { LEVEL_ODDS = 8 };                      /* and one in so many need not lessen a lack */
 
 static inline int price_at(const Network *network, const Wiring *wiring, unsigned nodes) {
     int price = 0;
@@ -251,7 +251,8 @@ void annealer_mend(Annealer *a, int work) {
     for (int64_t end = progress->work + work; progress->lack && progress->work < end;) {
         a->editor.sent = a->old_sorts.sent, progress->work += EDIT_WORK;
         unsigned touched = edit(&a->editor, old, roll_coin(&a->dice)) ? a->editor.edited : 0;
-        a->must_gain = messages_at(new, touched) != messages_at(old, touched) || roll_below(&a->dice, LEVEL_ODDS);
+        a->must_gain =
+            messages_at(new, touched) != messages_at(old, touched) || roll_below(&a->dice, LEVEL_ODDS);
         if (touched) adopt_wiring(a, &touched, every_part(a->network), INFINITY);
         copy_nodes(&a->trial, &progress->now, touched);
     }
@@ -307,8 +308,8 @@ Annealer *annealer_new(const Network *network, const Committee *committee, Progr
     memset(a, 0, sizeof *a);
     a->network = network, a->committee = committee, a->progress = progress, a->dice.state = seed;
     a->effects = (void *)(a + 1), a->gates = gates_of(network, committee);
-    a->editor = (Editor){network, &a->dice, &a->trial.wiring, a->gates | BROADCAST,
-                         forwarding_slots(committee)};
+    a->editor =
+        (Editor){network, &a->dice, &a->trial.wiring, a->gates | BROADCAST, forwarding_slots(committee)};
     EACH_TIME (lane)
         a->clocks[lane] = network->silent_sets[lane % network->silent_set_count];
     return a;

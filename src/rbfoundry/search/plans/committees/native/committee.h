@@ -62,7 +62,7 @@ typedef struct {
 } Tactics;
 
 typedef struct {
-    Plan now, best; /* the best is the cheapest within the limits */
+    Plan now, best;   /* the best is the cheapest within the limits */
     int lack, excess; /* how far it is from right, and how far over the limits */
     int price, best_price, best_delay, best_sends;
     int64_t edits, derived, accepted, scans, work;

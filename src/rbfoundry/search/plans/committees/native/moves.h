@@ -107,7 +107,8 @@ static bool share(Editor *e) {
     return e->edited;
 }
 
-/* A neighbour forwards a signal that has no link to come by: to the receiver, or to all that are so placed. */
+/* A neighbour forwards a signal that has no link to come by: to the receiver, or to all that are so placed.
+ */
 static bool bridge(Editor *e) {
     const uint16_t *linked = e->network->linked;
     int source = draw(e, e->signals & ~slots_of(linked[e->node]));
@@ -178,7 +179,8 @@ static inline bool edit(Editor *e, const Wiring *old, bool is_bridging) {
     e->edited = 0, e->node = roll_below(e->dice, network->n);
     do {
         if ((e->slot = draw(e, e->wiring->heard[e->node])) < 0) return false;
-        if (!(is_bridging ? bridge : EDITS[roll_below(e->dice, sizeof EDITS / sizeof *EDITS)])(e)) return false;
+        if (!(is_bridging ? bridge : EDITS[roll_below(e->dice, sizeof EDITS / sizeof *EDITS)])(e))
+            return false;
         e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node]);
     } while (!roll_below(e->dice, 4));
     EACH (node, e->edited & ~1u) {

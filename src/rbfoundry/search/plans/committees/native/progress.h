@@ -14,7 +14,7 @@ static inline const Gate *gate_at(const Plan *plan, int slot) {
 /* 0 if every correct node delivers in each case of the block, while the faulty ones are silent. Otherwise it
    counts the gates that do not fire, once for each case. */
 static inline int lack_in(const Plan *plan, const Sorts *sorts, Slots gates, bool relays_votes,
-                               const Block *block, int64_t *work) {
+                          const Block *block, int64_t *work) {
     Lanes sent[SLOTS];
     memcpy(sent, block->least, sizeof sent);
     EACH (slot, sorts->votes & sorts->forwarded) /* a vote for another value may have taken its lock */
