@@ -12,7 +12,7 @@ from multiprocessing import Pool
 from typing import NamedTuple
 
 from rbfoundry.check import check
-from rbfoundry.check.orders import ORDERS, SWEEPING
+from rbfoundry.check.orders import ORDERS, SWEEPS
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
@@ -132,7 +132,7 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     searches = [("checker", Reduction.FULL, None, limits.full)]
     searches.append(("another order", Reduction.FULL, ORDERS[1 + number % (len(ORDERS) - 1)], limits.stage))
     if case.n <= LARGEST_SWEPT_GROUP:
-        searches.append(("sweep", Reduction.FULL, SWEEPING, limits.stage))
+        searches.append(("sweep", Reduction.FULL, SWEEPS[number % len(SWEEPS)], limits.stage))
     if case.n <= LARGEST_STAGED_GROUP:
         searches.append(("earlier stage", STAGES[number % len(STAGES)], None, limits.stage))
     if case.n <= LARGEST_LITERAL_GROUP:
@@ -147,7 +147,7 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     group = " (n under 4)" if case.n < 4 else ""
     for name, stage, order, most_states in searches:
         started = time.process_time()
-        seconds = SECONDS_FOR_A_FORCED_SWEEP if order is SWEEPING else None
+        seconds = SECONDS_FOR_A_FORCED_SWEEP if order in SWEEPS else None
         verdict = check(
             protocol,
             model,

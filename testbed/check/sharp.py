@@ -9,6 +9,6 @@ from pathlib import Path
 SHARP = [json.loads(line) for line in (Path(__file__).parent / "sharp-cases.jsonl").read_text().splitlines()]
 
 
-def hard_case(name):
+def hard_case(name, suffix=".rbp"):
     """The text of a file in this folder, each of which once took too long or got the wrong answer."""
-    return (Path(__file__).parent / f"{name}.rbp").read_text()
+    return (Path(__file__).parent / f"{name}{suffix}").read_text()

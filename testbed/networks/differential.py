@@ -7,7 +7,7 @@ import random
 from typing import NamedTuple
 
 from rbfoundry.check import check
-from rbfoundry.check.orders import ORDERS, SWEEPING
+from rbfoundry.check.orders import ORDERS, SWEEPS
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.verdict import Reason
@@ -82,7 +82,7 @@ def _ask_both(case, key):
         "re-checker": (second.outcome, *(getattr(second, cost) for cost in COSTS)),
     }
     problems = list(filter(None, [verdict.flaw(protocol)]))
-    for order in (SWEEPING, ORDERS[int(key, 16) % len(ORDERS)]):
+    for order in (*SWEEPS, ORDERS[int(key, 16) % len(ORDERS)]):
         costs = Cost(verdict.messages, verdict.steps)
         other = check(protocol, adversary, key=key, cost=costs, order=order, max_states=FORCED_STATES)
         if other.reason not in (verdict.reason, Reason.STATE_LIMIT):

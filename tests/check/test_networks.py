@@ -9,7 +9,7 @@ from dataclasses import replace
 import pytest
 
 from rbfoundry.check import check, space
-from rbfoundry.check.orders import ORDERS, SWEEPING
+from rbfoundry.check.orders import ORDERS, SWEEPS
 from rbfoundry.core import accounts
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.errors import InputError
@@ -49,7 +49,7 @@ def test_known_answers():
 
 @pytest.mark.parametrize(
     "options",
-    [{"reduce": stage} for stage in Reduction] + [{"order": order} for order in (*ORDERS, SWEEPING)],
+    [{"reduce": stage} for stage in Reduction] + [{"order": order} for order in (*ORDERS, *SWEEPS)],
     ids=str,
 )
 def test_every_stage_and_order_gives_the_known_answer_where_it_finishes(options):

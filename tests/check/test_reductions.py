@@ -8,7 +8,7 @@ import pytest
 import rbfoundry
 from rbfoundry.check import check
 from rbfoundry.check.conclude import conclude
-from rbfoundry.check.orders import ORDERS, SWEEPING, Order, everywhere
+from rbfoundry.check.orders import ORDERS, SWEEPS, Order, everywhere
 from rbfoundry.check.relevance import relevant
 from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
@@ -61,7 +61,7 @@ def test_fine_point(case):
     for form in (protocol, canonical(protocol).protocol):
         verdict = check(form, model)
         assert (verdict.outcome, verdict.messages, verdict.steps) == expected, verdict.detail
-    for order in (*ORDERS, SWEEPING):
+    for order in (*ORDERS, *SWEEPS):
         assert check(protocol, model, order=order).outcome == case["verdict"], order
     for stage in list(Reduction)[1:-1]:
         verdict = check(protocol, model, reduce=stage, max_states=20_000)
@@ -173,3 +173,9 @@ def test_every_plant_still_fits_the_source():
     assert len({plant.name for plant in PLANTS}) == len(PLANTS) >= 25
     for plant in PLANTS:
         assert plant.applied_to(package) != (package / plant.file).read_text()
+
+
+def test_rules_of_one_type_are_decided_in_the_order_in_which_they_fire():
+    """In the order of the file, this takes over a million states."""
+    model = Model(24, 5)
+    assert check(parse(hard_case("five-liars-n24"), model), model, max_states=100_000).outcome == "verified"

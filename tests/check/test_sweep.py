@@ -6,7 +6,7 @@ from typing import NamedTuple
 import pytest
 
 from rbfoundry.check import check
-from rbfoundry.check.orders import SWEEPING, Order, everywhere
+from rbfoundry.check.orders import SWEEPING, SWEEPS, Order, everywhere
 from rbfoundry.check.space import Space
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
@@ -26,15 +26,16 @@ class Compared(NamedTuple):
 
 
 def compared(protocol, model):
-    plain, swept = (
+    plain, *sweeps = (
         search_on(Space(protocol, model, orders=everywhere(order)), MOST_STATES)
-        for order in (SWEEPING & ~Order.SWEEP, SWEEPING)
+        for order in (SWEEPING & ~Order.SWEEP, *SWEEPS)
     )
-    if plain[0] > MOST_STATES:
-        assert set(plain[1]) <= set(swept[1]), protocol
-    else:
-        assert plain[1] == swept[1], protocol
-    return Compared(len(plain[1]), plain[0] - swept[0])
+    for swept in sweeps:
+        if plain[0] > MOST_STATES:
+            assert set(plain[1]) <= set(swept[1]), protocol
+        else:
+            assert plain[1] == swept[1], protocol
+    return Compared(len(plain[1]), plain[0] - sweeps[0][0])
 
 
 @pytest.mark.parametrize(
@@ -103,3 +104,17 @@ def test_a_long_plan_is_swept_though_samples_favour_another_order():
     text = (FOLDER / "ring-15.misleading.rbp").read_text()
     faults = problem_of("ring-15").ranked(text.split()[2].split(",")).adversary
     assert check(parse(text, faults), faults, max_states=5000).outcome == "verified"
+
+
+def test_wires_that_only_forward_are_asked_about_last(monkeypatch):
+    monkeypatch.setattr("rbfoundry.check.local._LEAST_SWEPT", 0)
+    model = Model(15, 2)
+    verdict = check(parse(hard_case("forwarders-n15"), model), model, order=SWEEPING, max_states=20_000)
+    assert verdict.outcome == "verified"
+
+
+def test_a_committees_plan_is_swept_without_asking_about_its_votes(monkeypatch):
+    monkeypatch.setattr("rbfoundry.check.local._LEAST_SWEPT", 0)
+    text, network = hard_case("site-and-two-liars"), hard_case("site-and-two-liars", ".toml")
+    problem = Problem.on_network(network, ["outage:1@site,byzantine:2"]).ranked(text.split()[2].split(","))
+    assert check(parse(text, problem.adversary), problem.adversary, max_states=30_000).outcome == "verified"

@@ -28,6 +28,7 @@ class Order(IntFlag):
 ORDERS = (Order.PLAIN, Order.RIVALRY, Order.INFLUENCE, Order.INFLUENCE | Order.HELP, Order.DOWNSTREAM)
 SWEEPING = Order.SWEEP | Order.INFLUENCE | Order.HELP
 """Each state is swept, and only one that stays open is asked a question."""
+SWEEPS = (SWEEPING, SWEEPING | Order.RELAYS)
 SWEEP_BEAM = 2  # the placements of one branch take about as long as each other
 QUICK_SWEEP = 12_000  # states; no other order could save much on that, once it has been sampled
 MANY_RULES = 100  # with more, samples of the other orders often miss nearly all of their states
