@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors and stops on purpose, a limit for a reboot, open for a crash of the process
+Status: fixed for disk errors, a limit for a reboot, open for a restart of the process
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -60,4 +60,19 @@ An operator would have gone on to the next replica. It now shows as `catching up
 
 A process that is killed leaves no note. It would have to keep one up to date before every message that it sends. That was not built: every crash, including one from a bug or bad memory, would then be trusted, where now it is followed by a full recovery.
 
-[test_handover.py](../../tests/ledger/test_handover.py) has the further tests.
+## Why it was taken out again
+
+An independent review made that design lose all of 100 acknowledged writes on real processes, in two ways. In both, replicas 1, 2 and 3 save while 4 and 5 are stopped.
+Then 1 and 2 are down with their disks whole, and 3 comes back old. That is one bad disk.
+
+| How replica 3 came back | Why nothing stopped it |
+|---|---|
+| Its note and its folder were put back together, as a virtual machine's snapshot with memory would do, though the replica had been stopped for the snapshot. The trial wrote the same note again | The process in between had used the note too, so it was the same life with the same claim. The simulator had only mislaid memories, and never used one twice |
+| Its folder had been renamed aside after the stop, and was renamed back after a cold start. Its clock had been an hour ahead | A note is filed under its folder's inode, so the process on the other folder left it there. No image was needed, against what is said above. Only the claims were left, and [a cold start forgot those](twin-across-a-cold-start.md) |
+
+The second could be mended. The first cannot: it is the argument above, with the note as part of the image. A snapshot of a running replica's memory defeats
+every design, but stopping or restarting the replica had always made a snapshot safe, and with the note neither did. The note saved only time, so it went. Notes of folders that were never
+started again also stayed until the next reboot: 47 after twenty minutes of tests.
+
+The code is in `benchmarks/alternatives/handover.patch`. `test_with_two_machines_lost_the_process_of_a_third_may_restart` is expected to fail again, and the second trial is in
+[test_coming_back.py](../../tests/ledger/test_coming_back.py).

@@ -210,12 +210,10 @@ def simulate(
     second_chances: bool = False,
     cramped: bool = False,
     follower_reads: bool = False,
-    stale_memories: bool = False,
 ) -> Counter[str]:
     """Run one seed, and return counts of what happened in it. Raises Violation."""
     world = World(seed, upgraded=upgraded)
     world.cramped, world.follower_reads = cramped, follower_reads
-    world.mislaid = {} if stale_memories else None
     storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)
     storm.end()

@@ -18,7 +18,6 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
-from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
@@ -83,10 +82,8 @@ class World:
         """For a link from one replica to another, the time until which it loses everything."""
         self.twins: dict[int, tuple[Process, set[int]]] = {}
         """A replica's earlier process that still runs, with the senders whose messages go to that one."""
-        self.stopped: dict[int, Memory] = {}
-        """The lives that a disk error or an operator has stopped, while they are remembered."""
-        self.mislaid: dict[int, Memory] | None = None
-        """If it is set, a process may overlook such a memory, and a later one find it."""
+        self.stopped: dict[int, Machine] = {}
+        """The lives that a disk error has stopped, while their processes remember them."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
         self.accepting = True
         self.open_calls = 0
@@ -111,7 +108,7 @@ class World:
     def fail_disk(self, index: int) -> None:
         if (process := self.processes[index]).alive:
             self.crash(index)
-            self.stopped[index] = process.machine.memory()
+            self.stopped[index] = process.machine
 
     def crash(self, index: int) -> None:
         self.stopped.pop(index, None)
@@ -187,12 +184,7 @@ class World:
 
     def _boot(self, index: int) -> Process:
         process = Process(index, next(self._serial), self.disks[index])
-        stopped = self.stopped.pop(index, None)
-        if self.mislaid is not None and self.chance.random() < 0.5:
-            overlooked, stopped = stopped, self.mislaid.pop(index, None)
-            self.mislaid |= {index: overlooked} if overlooked else {}
-            self.counts["stale memories"] += stopped is not None and stopped.is_held_by(process.disk)
-        if stopped is not None:
+        if (stopped := self.stopped.pop(index, None)) is not None:
             process.machine.resume(stopped)
             self.counts["resumed lives"] += process.machine.life == stopped.life
             self.counts["resumed while catching up"] += process.machine.standing is Standing.CATCHING_UP
@@ -219,17 +211,8 @@ class World:
             self.promises.commits(machine, process.checked, self.disks, self.bad)
             process.checked = machine.commit
         current = process is self.processes[machine.index] and machine.disk.meta.identity == self.identity
-        if current and machine.standing is Standing.RECOVERED and not self._is_stale(machine):
+        if current and machine.standing is Standing.RECOVERED:
             self.bad.discard(machine.index)
-
-    def _is_stale(self, machine: Machine) -> bool:
-        """A life that goes on after a later one has replaced it says nothing about that one's disk."""
-        claims = (process.machine.memory().claims[machine.index] for process in self.processes)
-        return (
-            self.mislaid is not None
-            and machine.index in self.bad
-            and max(claims) > machine.memory().claims[machine.index]
-        )
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
         table, identity = MemoryTable(source.table.pairs), source.disk.meta.identity

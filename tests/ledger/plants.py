@@ -1,7 +1,5 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
-from msgspec.structs import replace
-
 from rbfoundry.ledger import election, leadership, machine, service, state
 from rbfoundry.ledger.messages import Standing
 
@@ -77,7 +75,8 @@ def resume_on_any_disk(patch):
     resume = machine.Machine.resume
 
     def trusting(self, earlier):
-        resume(self, replace(earlier, synced=self.log.last))
+        earlier._durable = self.log.last
+        resume(self, earlier)
 
     patch.setattr(machine.Machine, "resume", trusting)
 

@@ -1,4 +1,4 @@
-"""What the ledger does where its promises end. See journal/bugs/."""
+"""What the ledger does where its promises end, and one thing that it does not do yet. See journal/bugs/."""
 
 import signal
 
@@ -7,6 +7,7 @@ import pytest
 from rbfoundry.catalog import commands as c
 from rbfoundry.ledger.disk import REPLICAS, Identity
 from rbfoundry.ledger.storage.volume import Volume
+from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.promises import Violation
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.world import World
@@ -45,6 +46,9 @@ def test_with_two_machines_lost_the_reboot_of_a_third_stops_the_ledger_until_all
     assert goes_on(world)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=LedgerUnavailable, reason="a new process remembers nothing of the last"
+)
 @trial
 async def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, client):
     await start_settled(rig, client, *ALL)

@@ -51,12 +51,6 @@ def test_seeds_pass_with_passing_disk_errors_and_invited_disks(beside):
     assert beside == "twins" or counts["invited disks"] > 5
 
 
-@pytest.mark.parametrize("beside", ["cramped", "twins"])
-def test_seeds_pass_even_if_a_life_goes_on_after_a_later_one_has_used_its_disk(beside):
-    options = {"second_chances": True, "stale_memories": True, beside: True}
-    assert sum(simulate(seed, **options)["stale memories"] for seed in (*range(50), 3174)) > 20
-
-
 def test_a_life_that_goes_on_though_its_disk_has_lost_something_is_caught(monkeypatch):
     plants.resume_on_any_disk(monkeypatch)
     with pytest.raises((Violation, DiskUnusable)):

@@ -28,17 +28,17 @@ NO_CLAIMS: Claims = (UNCLAIMED,) * REPLICAS
 
 
 class Register:
-    def __init__(self, index: int, life: int, least_rank: int, claims: Claims = NO_CLAIMS) -> None:
+    def __init__(self, index: int, life: int, least_rank: int) -> None:
         """With the time as `least_rank`, a dead life's late messages do not outrank this one's claim."""
-        self._index, self._life, self.least_rank = index, life, least_rank
-        self.claims = claims
+        self._index, self._life, self._least_rank = index, life, least_rank
+        self.claims = NO_CLAIMS
 
     @property
     def own(self) -> Claim:
         return self.claims[self._index]
 
     def claim_above(self, heard: Claim) -> None:
-        self._note(self._index, Claim(max(heard.rank + 1, self.least_rank), self._life))
+        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), self._life))
 
     def merge(self, heard: Claims) -> list[int]:
         """Returns the other replicas that have a new claimant."""

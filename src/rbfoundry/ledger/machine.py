@@ -28,10 +28,9 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
-A disk error stops a life but not its process, which remembers what the disk must hold. A process that is
-stopped on purpose passes that memory to the next. If the disk still holds it all, the same life goes on
-(`resume`). To the others it was only paused. One that was catching up keeps step 1, which is its view. It
-takes `_target` anew, as in a new view, and has no vote until it is there.
+A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
+holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
+keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -60,7 +59,6 @@ from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
 from rbfoundry.ledger.patience import Patience
-from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
@@ -133,11 +131,6 @@ class Machine:
         return min(self._following.matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
-    def has_caught_up(self) -> bool:
-        """Whether it has synced all that this view's leader had on first hearing from it."""
-        return self._target is not None and self.held >= self._target
-
-    @property
     def serving(self) -> Leadership | None:
         """Its leadership, if it takes commands and queries."""
         return None if self.leadership is None or self.leadership.caretaker else self.leadership
@@ -154,21 +147,18 @@ class Machine:
 
     # Inputs
 
-    def memory(self) -> Memory:
-        claims, meta = self._register.claims, self.disk.meta
-        return Memory(
-            self.index, self.life, self._register.least_rank, claims, self.standing, meta, self._durable
-        )
-
-    def resume(self, earlier: Memory) -> None:
-        """Go on as a life that has stopped, if nothing of it is lost. Call this first of all."""
+    def resume(self, earlier: "Machine") -> None:
+        """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
+        synced, meta = earlier._durable, earlier.disk.meta
         if (
-            earlier.index == self.index
-            and earlier.standing is not Standing.DOUBTFUL
-            and earlier.is_held_by(self.disk)
+            earlier.standing is not Standing.DOUBTFUL
+            and self.disk.meta.identity == meta.identity
+            and (meta.blank or not self.disk.meta.blank)
+            and self.view >= meta.view
+            and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
-            self.life, self.standing, self._durable = earlier.life, earlier.standing, earlier.synced
-            self._register = Register(self.index, self.life, earlier.born, earlier.claims)
+            self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
+            self._durable = synced
             self._outbox.clear()
             self._probe_all()
 
@@ -277,7 +267,7 @@ class Machine:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
-        if self.standing is Standing.CATCHING_UP and self.has_caught_up:
+        if self.standing is Standing.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.standing = Standing.RECOVERED

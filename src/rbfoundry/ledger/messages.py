@@ -25,7 +25,7 @@ class Standing(enum.IntEnum):
 class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     sender: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
     life: int
-    """A random number, drawn at the start of each life."""
+    """A random number, drawn at each start of the sender."""
     identity: Identity | None
     view: int
     standing: Standing

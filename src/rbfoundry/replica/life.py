@@ -22,7 +22,6 @@ from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
 from rbfoundry.ledger.messages import Message, Standing
 from rbfoundry.ledger.peeking import Peeker
-from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
@@ -70,9 +69,9 @@ class Life:
         directory: Directory,
         credentials: Credentials,
         application: Application,
-        stopped: Memory | None = None,
+        stopped: Machine | None = None,
     ) -> None:
-        """`stopped` is the life before, if a disk error, making room or an operator stopped that."""
+        """`stopped` is the machine of the life before, if a disk error or making room ended that."""
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
@@ -84,8 +83,6 @@ class Life:
         self.machine.basis = basis(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
-        self._is_behind = stopped is not None
-        """A life that goes on may have missed much, so operators are not told at once that it is current."""
         self._service = Service(self.machine, state, time.monotonic)
         self.lender, self._peeker = Lender(volume), Peeker(volume.log)
         self._measure_space()
@@ -271,7 +268,6 @@ class Life:
         machine = self.machine
         try:
             messages = machine.flush()
-            self._is_behind = self._is_behind and not (machine.has_caught_up or machine.leadership)
             if self._settle_due and machine.standing is Standing.RECOVERED:
                 self._settle_due = False
                 self._volume.settle()
@@ -473,6 +469,6 @@ class Life:
         return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
-        if self.machine.standing is Standing.RECOVERED and not (self.machine.diverged or self._is_behind):
+        if self.machine.standing is Standing.RECOVERED and not self.machine.diverged:
             return "follower" if self.machine.leadership is None else "leader"
         return "recovering" if self.machine.standing is Standing.DOUBTFUL else "catching up"

@@ -28,8 +28,8 @@ from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
+from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Append, Standing
-from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
@@ -38,7 +38,6 @@ from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
-from rbfoundry.replica import handover
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.intake import Intake
 from rbfoundry.replica.life import Life, NeedsOwnRoom
@@ -78,9 +77,8 @@ class _Replica:
         self._problem_at = 0.0
         self._superseded: str | None = None
         self._replaced: str | None = None
-        self._stopped: Memory | None = None
-        """That of the life which a disk error, making room or an operator stopped."""
-        self._is_first_try = True
+        self._stopped: Machine | None = None
+        """That of the life which a disk error, or making room, ended."""
         self._senders: dict[Peer, int] = {}
         self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
@@ -123,8 +121,6 @@ class _Replica:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
             self.starts.note()
-            if self._is_first_try:
-                self._stopped, self._is_first_try = handover.take(self._folder), False
             volume = held.enter_context(closing(Volume(self._folder)))
             life = self._life = Life(self._number - 1, volume, *self._surroundings, self._stopped)
             self._stopped = None
@@ -134,16 +130,12 @@ class _Replica:
                     await asyncio.wait([life.failure], timeout=RETRY_SECONDS)
                 raise life.failure.result()
             except OSError:
-                self._stopped = life.machine.memory()
-                raise
-            except asyncio.CancelledError:
-                if not life.failure.done():  # Nothing runs between this and `close`.
-                    handover.leave(self._folder, life.machine.memory())
+                self._stopped = life.machine
                 raise
             except NeedsOwnRoom:
                 _log.warning("replica %d deletes its old state, to make room for the leader's", self._number)
                 life.machine.release_log()
-                self._stopped = life.machine.memory()
+                self._stopped = life.machine
             finally:
                 self._life, self._before_fault = None, life.status()
                 await life.close()
@@ -324,7 +316,7 @@ def run_replica(
 ) -> None:
     """Be replica `number`, from 1 to 5, until SIGTERM or SIGINT. A missing or empty folder is a blank disk.
 
-    SIGKILL is as safe, but the next process must then recover from three others.
+    SIGKILL is as safe, and leaves a little log to apply again.
     """
     if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
         raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
