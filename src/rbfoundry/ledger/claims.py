@@ -4,6 +4,9 @@ A machine that was taken for lost can wake up after it has been replaced. If bot
 share no process. So each life claims its number, above every claim that it hears of, and every message
 carries the highest claims that its sender knows. A life recovers only from three others that know its claim.
 Any two others that could make a quorum with an earlier life include one of those three, which tells the rest.
+
+Claims are kept in memory, so a cold start may forget them. But all five numbers vote in it, so a life that
+had recovered before it and did not vote has been replaced. Every message names the latest cold start known.
 """
 
 from typing import Annotated, NamedTuple
@@ -32,10 +35,23 @@ class Register:
         """With the time as `least_rank`, a dead life's late messages do not outrank this one's claim."""
         self._index, self._life, self._least_rank = index, life, least_rank
         self.claims = NO_CLAIMS
+        self.cold_start = 0
+        """The view of the latest cold start that is known to have been won, in this era."""
+        self.cold_votes: set[int] = set()
+        """The views of the cold starts in which this life has voted."""
 
     @property
     def own(self) -> Claim:
         return self.claims[self._index]
+
+    def hear_of_cold_start(self, view: int, *, is_doubtful: bool) -> None:
+        if view > self.cold_start:
+            if not is_doubtful and view not in self.cold_votes:
+                raise self.superseded()
+            self.cold_start = view
+
+    def superseded(self) -> Superseded:
+        return Superseded(f"another process has taken its place as replica {self._index + 1}")
 
     def claim_above(self, heard: Claim) -> None:
         self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), self._life))

@@ -52,7 +52,7 @@ import enum
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
-from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
+from rbfoundry.ledger.claims import UNCLAIMED, Register
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
@@ -253,6 +253,7 @@ class Machine:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
         self._membership.invite(identity)
         self._membership.move_to(identity)
+        self._register.cold_start = 0
         self._enter(self.view)
         self.standing = Standing.RECOVERED
         self._give_up()
@@ -285,6 +286,11 @@ class Machine:
     def _note_claims(self, message: Message) -> bool:
         """Returns whether the message counts. Any probe does, so that its sender hears the claims."""
         register, sender, heard = self._register, message.header.sender, message.header.claims
+        if message.header.identity == self.disk.meta.identity:
+            is_doubtful = self.standing is Standing.DOUBTFUL
+            register.hear_of_cold_start(message.header.cold_start, is_doubtful=is_doubtful)
+            if message.header.cold_start < register.cold_start:
+                return isinstance(message, Probe)
         for index in register.merge(heard):
             self._reports.pop(index, None)
             for counting in (self.leadership, self._campaign):
@@ -292,7 +298,7 @@ class Machine:
                     counting.replaced(index, heard[index].life)
         outranked, unclaimed = heard[self.index] > register.own, register.own == UNCLAIMED
         if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
-            raise Superseded(f"another process has taken its place as replica {self.index + 1}")
+            raise register.superseded()
         if isinstance(message, Report) and message.to_life == self.life:
             # Only now, or a stray process that nobody answers would take the number.
             if outranked or unclaimed:
@@ -327,6 +333,8 @@ class Machine:
             highest = max(report.header.view for report in witnesses)
             if highest > self.view:
                 self._enter(highest)
+            for report in witnesses:  # A blank disk had no identity when these came.
+                self._register.hear_of_cold_start(report.header.cold_start, is_doubtful=True)
             self.standing = Standing.CATCHING_UP
         elif own.leaderless:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
@@ -371,6 +379,8 @@ class Machine:
             self._voted_for = candidate.life if elect.last >= self.log.last else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.life
+        if granted and elect.cold:
+            self._register.cold_votes.add(self.view)
         vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
         self._outbox.append((candidate.sender, vote))
 
@@ -388,6 +398,8 @@ class Machine:
 
     def _lead(self, campaign: election.Campaign) -> None:
         self._campaign = None
+        if campaign.cold:
+            self._register.cold_start = max(self._register.cold_start, self.view)
         self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.life for voter, vote in campaign.votes.items()}
         self.leadership = Leadership(self.index, self.log, voters, cold=campaign.cold)
@@ -474,9 +486,8 @@ class Machine:
         return self.leadership is None and self._patience.overdue >= 0
 
     def _header(self) -> Header:
-        return Header(
-            self.index, self.life, self.disk.meta.identity, self.view, self.standing, self._register.claims
-        )
+        known = self._register.claims, self._register.cold_start
+        return Header(self.index, self.life, self.disk.meta.identity, self.view, self.standing, *known)
 
     def _report(self, to_life: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE

@@ -30,6 +30,7 @@ class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     view: int
     standing: Standing
     claims: Claims = NO_CLAIMS
+    cold_start: int = 0
 
 
 class _Message(msgspec.Struct, array_like=True, frozen=True, tag=f"{{}}-{FORMAT_VERSION}".format, gc=False):
