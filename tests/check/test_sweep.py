@@ -9,6 +9,7 @@ from rbfoundry.check import check
 from rbfoundry.check.orders import SWEEPING, SWEEPS, Order, everywhere
 from rbfoundry.check.space import Space
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
 from testbed.check.sharp import SHARP, hard_case
