@@ -21,7 +21,7 @@ from rbfoundry.proof.prove import prove_plan
 from testbed.networks.known import FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import drawn_network
 
-SECONDS, MARGIN = 10, 1.05
+SECONDS, MOST_SECONDS, MARGIN = 10, 30, 1.05
 
 
 def ask(problem: Problem, max_delay: int | None) -> tuple[float, float]:
@@ -31,7 +31,8 @@ def ask(problem: Problem, max_delay: int | None) -> tuple[float, float]:
         options = [f"--fault={fault}" for fault in problem.faults] + [f"--max-delay={max_delay}"] * bool(
             max_delay
         )
-        command = [sys.executable, "-m", "rbfoundry", "search", "--json", f"--network={network}", *options]
+        command = ["timeout", str(MOST_SECONDS), sys.executable]
+        command += ["-m", "rbfoundry", "search", "--json", f"--network={network}", *options]
         began = time.monotonic()
         done = subprocess.run([*command, f"--data={folder}/data"], capture_output=True, check=False)
         seconds = time.monotonic() - began

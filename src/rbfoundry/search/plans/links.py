@@ -9,12 +9,15 @@ from rbfoundry.language.obstacles import obstacles
 from rbfoundry.search.nodes.layout import Layout
 
 DENSE_WRITERS = 6  # the faults are dense if each node needs as many
+_MANY, _VERY_MANY = 350, 1500  # placements
 _MOST_SENDS = 1 << 16  # a higher limit is as good as none
 
 
 def fewest_writers(layout: Layout) -> float:
-    """That Theorem N3 allows the last node, whatever its links."""
-    return cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]
+    """That Theorem N3 allows the last node. Many placements count as more, since they slow a search alike."""
+    writers = cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]
+    placements = len(layout.adversary.placements)
+    return writers + (2 if placements > _VERY_MANY else placements > _MANY and writers == DENSE_WRITERS - 1)
 
 
 def usual_price(layout: Layout) -> float:

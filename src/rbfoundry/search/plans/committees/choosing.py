@@ -7,9 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rbfoundry.core.families import cheapest
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
-from rbfoundry.language.obstacles import obstacles
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.plans.committees._native import lib
 from rbfoundry.search.plans.committees.cases import Committee
@@ -19,22 +17,12 @@ _MESSAGES_A_PAIR = 1.3  # from one member to another, in a usual plan
 _GAP = 0.04  # the share that each missing link among the members adds to a guess
 _REPEAT = 1.2  # by which a guess grows when one that equals it has been tried
 _MOST_GUESS = 1e15
-_MANY, _VERY_MANY = 350, 1500  # placements
 _NOISE = 0.06  # of a guess
 
 
 class Wiring(NamedTuple):
     heard: list[int]  # by each node
     source: list[int]  # for each slot, the signal that it forwards, or else the slot itself
-
-
-def density(layout: Layout) -> int:
-    """The fewest writers that Theorem N3 allows a node, and more if many placements slow other searches."""
-    writers = round(
-        cheapest(obstacles(layout.adversary).enough_writers(1 << layout.n - 1), [1] * layout.n)[0]
-    )
-    placements = len(layout.adversary.placements)
-    return writers + (2 if placements > _VERY_MANY else placements > _MANY and writers > 4)
 
 
 class Chooser:
