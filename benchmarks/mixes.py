@@ -229,8 +229,8 @@ def first_time(
     bench.report(name, waits)
 
 
-def burst(bench: Bench) -> None:
-    """All at once, with every shape asked for."""
+def burst(bench: Bench, alone: int = 0) -> None:
+    """All at once, with every shape asked for. So many of the dearest are then asked for `alone`."""
     draw = random.Random(f"{bench.seed}/burst")
     shapes, odds = bench.shapes(draw)
     asked = shapes + draw.choices(shapes, odds, k=BURST - SHAPES)
@@ -240,7 +240,14 @@ def burst(bench: Bench) -> None:
         calls = [
             pool.submit(bench.ask, draw.choice(clients), shape, "loose", shape.loose(draw)) for shape in asked
         ]
-        bench.report("burst", [call.result() for call in calls])
+        bench.report("burst", waits := [call.result() for call in calls])
+    costs = {wait.shape: wait.protocols[0].messages for wait in waits if wait.protocols}
+    for shape in sorted(costs, key=lambda shape: -costs[shape] / shape.kind.record(shape.n))[:alone]:
+        with bench.cluster() as cluster:
+            wait = bench.ask(cluster.clients(1)[0], shape, "loose", shape.loose(draw))
+        click.echo(
+            f"{_named(wait)}: {costs[shape]} messages in the burst, {wait.protocols[0].messages} alone"
+        )
 
 
 def mix(bench: Bench, name: str = "mix") -> None:
@@ -391,6 +398,7 @@ SCENARIOS: dict[str, Callable[[Bench], None]] = {
     "tight": lambda bench: first_time(bench, "tight", [*SETTLED[:2], *OPEN], Shape.tight),
     "first": lambda bench: first_time(bench, "first", [*SETTLED, OPEN[0]], first=True),
     "burst": burst,
+    "burst-prices": lambda bench: burst(bench, alone=3),
     "mix": mix,
     "faults": lambda bench: mix(bench, "faults"),
     "hits": hits,

@@ -138,6 +138,36 @@ def test_a_group_of_the_same_design_is_answered_in_its_own_names_without_a_searc
     )
 
 
+def test_a_repeated_question_is_answered_by_the_write_that_saves_it():
+    world = Networked()
+    first = world.solved()
+    again = world.do(submission("again", "bob", api.Question(faults=FAULTS, network=PAIR, label="mine")))
+    assert (again.state, again.plans, again.fronts) == ("done", first.plans, first.fronts)
+    assert again == world.request("again") and not world.counts.open_requests
+
+
+@pytest.mark.parametrize("news", ["protocol", "protocol meanwhile", "other tariff", "dispute", "cancel"])
+def test_a_repeated_question_waits_for_workers_if_they_could_do_better(news):
+    world, cheaper = Networked(), proved(GOOD, Model.parse(8, "byzantine:1"))
+    world.search("first")
+    world.find_plan(DEAR)
+    if news == "protocol meanwhile":
+        world.offer(cheaper)
+    elif news == "cancel":
+        world.do(c.Cancel("first", api.Engineer("ada")))
+    world.run(5)
+    assert world.request("first").closed
+    if news == "protocol":
+        world.offer(cheaper)
+    elif news == "other tariff":
+        world.search("other", network := PAIR.replace("price = 20", "price = 30"))
+        world.find_plan(GOOD, network=network)
+    elif news == "dispute":
+        world.save_run(world.finished(PlansLiveJob)[0], "violated")
+    again = world.do(submission("again", "ada", api.Question(faults=FAULTS, network=PAIR)))
+    assert again.state == "searching"
+
+
 def test_a_new_tariff_needs_no_new_proof():
     world, dearer = Networked(), PAIR.replace("price = 20", "price = 35")
     key = world.solved().plans[0].key

@@ -19,6 +19,7 @@ from rbfoundry.catalog.records import (
     Text,
     text_digest,
 )
+from rbfoundry.catalog.repeats import note_protocol
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
@@ -60,6 +61,7 @@ def offer(tables: Tables, command: Offer) -> None:
     tables.texts.put(digest, Text(source, (*kept, *(one for one in proofs if one not in kept)), is_offered))
     # Proofs under other models may have come by themselves, as they do when a text is proved again.
     size = proofs[0].model.n
+    note_protocol(tables, size)
     proven = dict.fromkeys(proof.model for proof in (*proofs, *kept))
     models = [model for model in proven if isinstance(model, Model) and model.n == size]
     offered = {proof.model for proof in proofs}

@@ -15,7 +15,7 @@ from itertools import islice, starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import history, jobs, plan_requests, plan_runs, problems, runs
+from rbfoundry.catalog import history, jobs, plan_requests, plan_runs, problems, repeats, runs
 from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
@@ -136,6 +136,9 @@ class Requests:
             tables.numbered.put(name, record.id)
             if not record.closed:
                 tables.waiting.put(name, record.id)
+        if record.origins and not record.closed and repeats.is_repeat(tables, record):
+            self.decide(record.id)
+            return tables.requests[record.id]
         return record
 
     def _admit(self, record: RequestRecord, problem: Problem) -> RequestRecord:
@@ -247,6 +250,8 @@ class Requests:
         if record.origins:
             record = plan_requests.answered(tables, record)
             save_ended(tables, record := replace(record, state=state, finished=tables.now))
+            if state == "done":
+                repeats.note_answer(tables, record)
             return record
         problem = record.question.problem()
         search = self._search(problem)

@@ -129,6 +129,8 @@ class Tables:
     recent = _Declared[list[FamilyId]](
         "recent"
     )  # "": the families that requests have waited for, latest first
+    last_proved = _Declared[int]("last-proved")  # size: the count of requests at its latest protocol
+    repeats = _Declared[str]("repeat")  # a question's digest: one of all that its answer drew on
     requests = _Declared[RequestRecord]("request")
     open = _Declared[str]("open")  # problem/id, or network/id: an open request
     waiting = _Declared[str]("waiting")  # as `numbered`, for the open ones

@@ -16,6 +16,7 @@ from rbfoundry.system import timeouts
 
 # A frozen coordinator is noticed only after one of these and a grace have passed.
 FIRST_POLL_SECONDS, POLL_SECONDS = 0.05, 0.5
+POLL_SHARE = 0.1  # of the time that a request has waited
 
 T = TypeVar("T")
 Work = TypeVar("Work", api.Request, api.Check, api.Audit)
@@ -50,9 +51,10 @@ class Client(Session):
 
     def search(self, question: api.Question, request_id: str | None = None) -> api.Request:
         """Submit, and wait until the request is closed."""
-        request = self.submit(question, request_id, wait=FIRST_POLL_SECONDS)
-        while not request.closed:
-            request = self.request(request.id, wait=POLL_SECONDS)
+        began, request = time.monotonic(), self.submit(question, request_id, wait=FIRST_POLL_SECONDS)
+        while not request.closed:  # Hundreds that wait for minutes must not keep the ledger busy.
+            wait = min(max(POLL_SECONDS, (time.monotonic() - began) * POLL_SHARE), timeouts.LONGEST_POLL)
+            request = self.request(request.id, round(wait, 1))
         return request
 
     def requests(
