@@ -162,6 +162,7 @@ def test_a_repeated_question_waits_for_workers_if_they_could_do_better(news):
     elif news == "other tariff":
         world.search("other", network := PAIR.replace("price = 20", "price = 30"))
         world.find_plan(GOOD, network=network)
+        world.run(5)
     elif news == "dispute":
         world.save_run(world.finished(PlansLiveJob)[0], "violated")
     again = world.do(submission("again", "ada", api.Question(faults=FAULTS, network=PAIR)))
@@ -355,7 +356,8 @@ def test_a_withdrawal_retracts_plans_until_they_are_proved_again():
 def test_a_dispute_reopens_the_search_and_a_stale_word_closes_nothing():
     world = Networked()
     key = world.solved().plans[0].key
-    world.do(submission("r", "ada", api.Question(faults=FAULTS, network=PAIR)))
+    question = api.Question(faults=FAULTS, network=PAIR, budget=price(DEAR))
+    assert not world.do(submission("r", "ada", question)).closed
     world.do(c.SaveAudit(world.stamp, "background", 0, 1, (c.Finding(0, flaw="wrong"),)))
     world.time_up("r")
     world.run(0)

@@ -28,6 +28,7 @@ from rbfoundry.catalog.records import (
 from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.coordinator.threshold_search import (
+    SHORT_LINES,
     Carrying,
     Kin,
     Needs,
@@ -40,6 +41,7 @@ from rbfoundry.language.resize import large_enough
 from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Work
 
+QUICK_PLACEMENTS, QUICK_LINES = 2000, 60
 MOST_CARRIED = 16
 """In one job."""
 MOST_SEEDS = 8
@@ -140,7 +142,12 @@ class Family:
         stored = tuple((carry.digest, carry.n) for carry, text in texts.items() if text is None)
         names = [carry.name for carry in chosen]
         job_id = f"resize/{search.id}/{text_digest(' '.join(names))[:16]}"
-        search.carrying.append(Carrying(ResizeJob(job_id, sources, search.problem, stored), names))
+        lines = [len(text.splitlines()) for text, _ in sources]
+        lines += [
+            one.lines for digest, n in stored for one in self.searches[n].reserve if one.digest == digest
+        ]
+        quick = _is_quick(search.problem, max(lines, default=0))
+        search.carrying.append(Carrying(ResizeJob(job_id, sources, search.problem, stored, quick), names))
 
     def resized(self, search: "Member", job: ResizeJob, finds: tuple[Find, ...]) -> None:
         for one in search.carrying:
@@ -169,7 +176,9 @@ class Family:
         jobs: list[AnyJob] = [one.job for one in search.carrying if one.digests is None]
         for one in search.candidates.to_prove(search.roomy, search.needs.sole):
             job_id = search.proof_id(one)
-            quick = one.checked or one.carried
+            quick = (one.checked and one.entry.lines <= SHORT_LINES) or (
+                (one.checked or one.carried) and _is_quick(search.problem, one.entry.lines)
+            )
             grown = one.entry.grown
             jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.carried, quick, one.note))
         return [*jobs, *search.needs.live.values()]
@@ -319,6 +328,13 @@ class Member(ThresholdSearch):
                 [one.entry for one in self.candidates if one.checked and one.owed and not one.held],
             )
         return () if self._shown == earlier else self.family.searches.values()
+
+
+def _is_quick(problem: Problem, lines: int) -> bool:
+    """Whether such a text is likely to be resized or proved in less time than a fork would take."""
+    return lines <= QUICK_LINES and all(
+        math.comb(one.n, one.f) <= QUICK_PLACEMENTS for one in problem.thresholds
+    )
 
 
 @lru_cache(maxsize=4096)

@@ -49,7 +49,7 @@ from rbfoundry.net.messages import Advice, Find
 SLIGHT_GAIN = 0.05
 FAILURES_SHOWN = 5
 SHORT_LINES = 12
-"""A text that is no longer than this needs no polish."""
+"""A text that is no longer than this needs no polish, and is likely to be proved in a few milliseconds."""
 
 
 @dataclass(slots=True, eq=False)

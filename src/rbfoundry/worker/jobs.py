@@ -13,7 +13,6 @@ import time
 from dataclasses import replace
 from functools import partial
 from itertools import accumulate
-from math import comb
 from pathlib import Path
 from typing import Any, assert_never
 
@@ -66,7 +65,6 @@ POLISH_SLACK = 5.0
 """The CPU time by which polish may overrun before it is stopped."""
 SLOWEST_LINK = 5.0
 """In milliseconds. A live run shortens all delays alike to keep within it, since no proof depends on them."""
-QUICK_PLACEMENTS, QUICK_LINES = 2000, 60
 SPARE_NICENESS = 19
 """For what nobody waits for."""
 _log = logging.getLogger(__name__)
@@ -93,8 +91,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
                 stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
-                write = partial(_resize, whole := structs.replace(job, sources=(*job.sources, *stored)))
-                if order.awaited and _is_quick(job.problem, *(text for text, _ in whole.sources)):
+                write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
+                if order.awaited and job.quick:
                     return structs.replace(done, finds=await prover.offload.on_thread(write))
                 finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice)
                 return structs.replace(done, finds=finds)
@@ -123,10 +121,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
 async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
     """Returns the version of the catalog that holds the result, and whether that decides the text."""
 
-    is_quick = job.quick and not nice and _is_quick(job.problem, job.source)
-
     async def prove(model: Model) -> Evidence:
-        quick = await prover.quick_evidence(job.source, model, job.note) if is_quick else None
+        quick = await prover.quick_evidence(job.source, model, job.note) if job.quick and not nice else None
         return quick or await prover.evidence(job.source, model, job.note, nice=nice, local=job.local)
 
     models = job.problem.thresholds
@@ -162,12 +158,6 @@ async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
 
 def _why_open(evidence: Evidence) -> str | None:
     return (evidence.recheck or evidence.verdict.result()).detail
-
-
-def _is_quick(problem: Problem, *sources: str) -> bool:
-    """Whether each text is likely to be resized or proved in less time than a fork would take."""
-    placements = max(comb(model.n, model.f) for model in problem.thresholds)
-    return placements <= QUICK_PLACEMENTS and all(text.count("\n") <= QUICK_LINES for text in sources)
 
 
 def _resize(job: ResizeJob) -> tuple[Find, ...]:

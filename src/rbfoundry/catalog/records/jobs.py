@@ -101,6 +101,7 @@ class ResizeJob(Job, frozen=True):
     sources: tuple[tuple[str, int], ...]
     problem: Problem
     stored: tuple[tuple[str, int], ...] = ()
+    quick: bool = False
 
 
 class PolishJob(Job, frozen=True):
