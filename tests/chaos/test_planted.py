@@ -81,10 +81,40 @@ ON_NETWORKS = {
     ),
 }
 
+IN_TRAINING = {
+    "losing the open round at a restart": Bug(
+        "learner/learner.py",
+        "Trainer.restore(trainer, HEADS)",
+        "Trainer(Trainer.restore(trainer, HEADS).policy(), HEADS)",
+        "kill",
+        7,
+        "a clean reading gives",
+    ),
+    "learning from a stale note": Bug(
+        "search/policy/training.py", "table.rounds - 1", "table.rounds - 2", "kill", 7, "fresh notes give"
+    ),
+    "learning a second build's note": Bug(
+        "catalog/verdicts/sequence.py",
+        "position not in row.later",
+        "True",
+        "kill",
+        7,
+        "a clean reading gives",
+    ),
+    "keeping what was disputed": Bug(
+        "learner/process.py",
+        "page.lineage != self.lineage",
+        "not self.lineage",
+        "kill",
+        7,
+        "a clean reading gives",
+    ),
+}
 
-@pytest.mark.parametrize("name", BUGS | ON_NETWORKS)
+
+@pytest.mark.parametrize("name", BUGS | ON_NETWORKS | IN_TRAINING)
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
-    bug = (BUGS | ON_NETWORKS)[name]
+    bug = (BUGS | ON_NETWORKS | IN_TRAINING)[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
     code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
     assert code == 10, report

@@ -438,6 +438,25 @@ def plans_that_outlive_their_build(history: h.History) -> None:
     history.of(h.Withdrawn)[0].requests.append(planned(history).got)
 
 
+@shows_as(18, "was answered with results for 0")
+def offers_that_were_lost(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.offers)
+    call.got = replace(call.got, offers=())
+
+
+@shows_as(18, "came back undecided")
+def offers_that_a_fault_left_undecided(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.offers)
+    call.got = replace(call.got, offers=tuple(replace(one, outcome="undecided") for one in call.got.offers))
+
+
+@shows_as(18, "its winner is not the")
+def a_winner_that_is_not_the_preferred_one(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.front and r.question.prefer)
+    better = replace(call.got.front[0], key="better", messages=1, steps=1, source="")
+    change_answer(call, protocols=(*call.got.answer.protocols, better))
+
+
 @pytest.fixture
 def without_collection() -> Iterator[None]:
     """Looking for cycles among a history's objects takes two thirds of the time to read it."""

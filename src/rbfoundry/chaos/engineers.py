@@ -98,7 +98,7 @@ class Engineer:
             self._look_back()
 
     def steer(self) -> None:
-        """Offer protocols, and prefer the fastest, the simplest and the cheapest in turn."""
+        """Offer protocols, and prefer the simplest, the fastest and the cheapest in turn."""
         preferences = cycle(reversed(api.PREFERENCES))
         while not self._stop.wait(SURVEY_SECONDS):
             self._answer(samples.steered_question(self._random, next(preferences)))

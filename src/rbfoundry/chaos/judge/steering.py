@@ -15,13 +15,13 @@ def steering_is_obeyed(facts: Facts, finding: Finding) -> None:
         finding.breaches += (f"request {request.id}: {wrong}" for wrong in _in_winner(request))
     for request in done:
         finding.breaches += (f"request {request.id}: {wrong}" for wrong in _in_offers(facts, request))
-    offered_for = {request.question.problem() for request in facts.requests if request.question.offered}
+    offered_for = {request.question.n for request in facts.requests if request.question.offered}
     for request in facts.requests:
         finding.demand(
             not request.closed or request.offers == facts.answered[request.id].offers,
             f"request {request.id} has changed what came of its offers",
         )
-        if facts.end and request.question.problem().n not in {problem.n for problem in offered_for}:
+        if facts.end and request.question.n not in offered_for:
             marked = any(found.offered for found in shown_in(request))
             finding.demand(not marked, f"request {request.id} shows as offered what nobody offered")
     plans = {call.id: call.got for call in facts.history.of(PlansCall) if call.got and call.got.closed}

@@ -15,7 +15,7 @@ ONE_CONTROL_IN = 8
 _CONTROL_WON, _OTHER_WON = 17, -3
 """A win's log-likelihood ratio, in fiftieths, for controls that win 1.5 times as often as the others."""
 _CONVINCED = 300
-"""Chance alone takes about 40,000 wins to get there. Controls that win twice as often take about 200."""
+"""Chance alone takes about 50,000 wins to get there. Controls that win twice as often take about 200."""
 _PREFIX = b"finder"
 
 
