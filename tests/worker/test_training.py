@@ -20,7 +20,7 @@ from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerSearch
-from rbfoundry.worker.training import Trainee
+from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
 from tests.catalog.bench import evidence
 from tests.worker.test_searching import Ledger, session_on
 
@@ -68,6 +68,11 @@ def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_m
     assert step(False, checked=checked) == step(False, notes=[whole]) == []
     assert step(False, checked=checked * 2) == [whole]
     assert step(False, checked=checked) == []
+    searcher.take_notes.assert_called_with(None)
+    for _ in range(MOST_WASTED):
+        step(True, notes=[whole])
+    searcher.take_notes.assert_called_with(NOTE_SECONDS)
+    step(True)
     searcher.take_notes.assert_called_with(None)
 
 

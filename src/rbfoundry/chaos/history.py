@@ -111,6 +111,14 @@ class Withdrawn(Event):
     atlas: api.Atlas
 
 
+class Unlearned(Event):
+    """What the learner published once `key` was disputed. The `later` verdicts followed the final reading."""
+
+    key: str
+    later: list[tuple[int, VerdictRecord]]
+    learner: api.LearnerStatus
+
+
 class NodeStarted(Event):
     """With `after`, its program has saved the position of the last event that it got."""
 

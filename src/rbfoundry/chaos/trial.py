@@ -50,6 +50,7 @@ async def run_trial(
             await rig.kill([rigs.RECORDER])  # Its end is no crash.
             if _keep_survivors(rig):
                 try:
+                    await Withdrawer(rig, calls, log, f"{load.seed}/lesson", load.patience).dispute_a_lesson()
                     await Withdrawer(rig, calls, log, f"{load.seed}/withdrawal", load.patience).withdraw()
                 except NotRecovering as error:
                     log.add(Stuck(str(error)))

@@ -16,6 +16,8 @@ from rbfoundry.worker.proving import record_of
 
 NOTE_SECONDS = 0.5
 """The work that one note is drawn from."""
+MOST_WASTED = 20
+"""Taking notes slows a search. After so many in a row that had no failure to go with, it stops."""
 
 
 class Trainee:
@@ -28,13 +30,15 @@ class Trainee:
         self._published: messages.Policy | None = None
         self._teaches = self._is_noting = self._has_just_begun = self._may_save = False
         self._note = self.finder = b""
+        self._wasted = 0
 
     def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy, may_save: bool) -> None:
         """Call it before each step. A note that was begun is finished, even without `may_save`."""
         if published is not self._published:
             self._published = published
             searcher.set_policy(self._choose(published))
-        was_noting, self._is_noting = self._is_noting, self._teaches and (self._is_noting or may_save)
+        may_note = self._teaches and self._wasted < MOST_WASTED
+        was_noting, self._is_noting = self._is_noting, may_note and (self._is_noting or may_save)
         self._has_just_begun = self._is_noting and not was_noting
         searcher.take_notes(NOTE_SECONDS if self._is_noting else None)
         if isinstance(searcher, Searcher):
@@ -45,13 +49,14 @@ class Trainee:
         """Of that step's failures. A note waits for the next one, unless a newer note comes first."""
         for note in () if self._has_just_begun else harvest.notes:  # Or it would hold only one step.
             self._note = note if Note.from_bytes(note).lessons else self._note
+        self._wasted += len(harvest.notes)
         records = []
         for one in harvest.checked:
             if self._note or self._may_save:
                 plan = Placed(self._problem.ranked(one.ranks), None) if one.ranks else None
                 records.append(record_of(one.source, one.verdict, self._note, plan))
                 self._is_noting &= self._may_save or not self._note
-                self._note = b""
+                self._note, self._wasted = b"", 0 if self._note else self._wasted
         return records
 
     def _choose(self, published: messages.Policy) -> Policy:

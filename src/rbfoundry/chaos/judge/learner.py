@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.chaos.history import Ended, Restored, Stored
+from rbfoundry.chaos.history import Ended, Restored, Stored, Unlearned
 from rbfoundry.chaos.judge.facts import Facts
 from rbfoundry.chaos.judge.findings import Finding
 from rbfoundry.core.errors import InputError
@@ -25,62 +25,62 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
     for (key, build), count in Counter((mark.key, mark.build) for mark in facts.marks.values()).items():
         finding.demand(count == 1, f"the verdict on {key[:16]} by {build} is saved {count} times")
     _each_is_new_once(facts, finding)
-
-    feed: dict[str, Stored] = {}
-    for one in facts.stored:
-        if one.record.note is not None:
-            feed.setdefault(one.record.key, one)
-    _weights_are_those_of_a_calm_reading(facts, finding, list(feed.values()))
-
-
-def _weights_are_those_of_a_calm_reading(facts: Facts, finding: Finding, feed: list[Stored]) -> None:
-    """The twin shares any bug in what counts as stale, so the judge also sifts the notes itself."""
     states = _states(facts)
     said = next((state.learning for state in states if state.learning), None)
     if said and said.start == "file":
         finding.rests_on(0, "learners whose first policy the judge knows")
         return
     training = Training(said.start, library=said.examples is not None) if said else Training()
-    trains = training.is_on and bool(said and said.heads)
-    twin, sieve, unread, rounds = Learner(None, training), _Sieve(training), deque(feed), []
-    for state in states:
-        while unread and unread[0].position < state.position:
-            twin.learn(record := unread.popleft().record)
-            sieve.learn(record.note or b"")
-        clean, fed = short_digest(twin.weights()), len(feed) - len(unread)
-        finding.demand(
-            (state.learned, state.digest, state.learning) == (fed, clean, progress := twin.progress()),
-            f"at position {state.position:,} the learner had weights {state.digest} from "
-            f"{state.learned:,} verdicts, and a clean reading gives {clean} from {fed:,}",
-        )
-        finding.demand(
-            progress.version == (version := sieve.trainer.policy().version),
-            f"at position {state.position:,} the policy is {progress.version}, but fresh notes give "
-            f"{version}",
-        )
-        rounds.append(progress.rounds)
-    finding.rests_on(len(feed) - len(unread), "verdicts learned", 100)
+    calm, trains = _CalmReading(training, facts.stored), training.is_on and bool(said and said.heads)
+    rounds = [calm.compare(state, finding).rounds for state in states] or [0]
+    finding.rests_on(calm.fed, "verdicts learned", 100)
     finding.rests_on(len(states), "states of the learner")
-    finding.rests_on(
-        rounds[-1] - rounds[0] if rounds else 0, "rounds closed between them", LEAST_ROUNDS * trains
-    )
-    finding.rests_on(sieve.stale, "stale lessons", int(trains))
-    finding.rests_on(sum(one.switches for one in twin.progress().families), "switches of the guard", 0)
+    finding.rests_on(rounds[-1] - rounds[0], "rounds closed between them", LEAST_ROUNDS * trains)
+    finding.rests_on(calm.stale, "stale lessons", int(trains))
+    finding.rests_on(sum(one.switches for one in calm.twin.progress().families), "switches of the guard", 0)
+    for after in facts.history.of(Unlearned):
+        stored = [*facts.stored, *(Stored(*one) for one in after.later)]
+        rest = [one for one in stored if one.record.key != after.key]
+        _CalmReading(training, rest).compare(after.learner, finding)
+    finding.rests_on(len(facts.history.of(Unlearned)), "disputes after the final reading", 0)
 
 
-class _Sieve:
-    """A trainer that is never shown a lesson from a table more than one round old."""
+class _CalmReading:
+    """The twin would share a bug in what counts as stale, so another trainer gets only fresh lessons."""
 
-    def __init__(self, training: Training) -> None:
-        self.trainer, self.stale, self._is_on = Trainer(training.first_policy()), 0, training.is_on
+    def __init__(self, training: Training, stored: list[Stored]) -> None:
+        feed: dict[str, Stored] = {}
+        for one in stored:
+            if one.record.note is not None:
+                feed.setdefault(one.record.key, one)
+        self.twin, self._unread, self.fed, self.stale = Learner(None, training), deque(feed.values()), 0, 0
+        self._trainer, self._trains = Trainer(training.first_policy()), training.is_on
 
-    def learn(self, data: bytes) -> None:
+    def compare(self, state: api.LearnerStatus, finding: Finding) -> api.Learning:
+        """States must come in the order of their positions."""
+        while self._unread and self._unread[0].position < state.position:
+            self.twin.learn(record := self._unread.popleft().record)
+            self.fed += 1
+            if record.note and self._trains:
+                self._fold_if_fresh(record.note)
+        clean, progress, at = short_digest(self.twin.weights()), self.twin.progress(), f"{state.position:,}"
+        finding.demand(
+            (state.learned, state.digest, state.learning) == (self.fed, clean, progress),
+            f"at position {at} the learner had weights {state.digest} from {state.learned:,} verdicts, "
+            f"and a clean reading gives {clean} from {self.fed:,}",
+        )
+        finding.demand(
+            progress.version == (version := self._trainer.policy().version),
+            f"at position {at} the policy is {progress.version}, but fresh notes give {version}",
+        )
+        return progress
+
+    def _fold_if_fresh(self, data: bytes) -> None:
         with suppress(InputError):
-            note, policy = Note.from_bytes(data), self.trainer.policy()
+            note, policy = Note.from_bytes(data), self._trainer.policy()
             fresh = tuple(one for one in note.lessons if policy.rounds(one.head) - one.rounds <= 1)
             self.stale += len(note.lessons) - len(fresh)
-            if self._is_on:
-                self.trainer.fold(replace(note, lessons=fresh).to_bytes())
+            self._trainer.fold(replace(note, lessons=fresh).to_bytes())
 
 
 def _each_is_new_once(facts: Facts, finding: Finding) -> None:
