@@ -8,6 +8,7 @@ from rbfoundry import api
 from rbfoundry.cli.training import read_training
 from rbfoundry.core.errors import InputError
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
+from testbed.networks.known import problem_of
 from tests.launch.test_local_cluster import site, until  # noqa: F401
 
 
@@ -27,10 +28,12 @@ def ask(client, number):
 
 @pytest.mark.slow
 def test_searches_teach_the_learner_and_another_cluster_starts_from_its_file(site):  # noqa: F811
+    mesh = problem_of("triangle-9")
     with site.up("--policy", "tuned", "--no-library") as client:
         for number in count():
             ask(client, number)
-            if (learning := learning_of(client)).curve:
+            client.search(api.Question(faults=mesh.faults, network=mesh.network_text, origins=mesh.ranks[:1], seconds=2))
+            if (learning := learning_of(client)).curve and learning.notes:
                 break
     assert (learning.start, learning.examples) == ("tuned", None)
     site.run("down", "--data", site.data)

@@ -10,6 +10,9 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.problem import Problem
+from rbfoundry.learner.learner import Learner
+from rbfoundry.catalog.verdicts.admission import flaw_in, flaw_in_depth
+from testbed.networks.known import problem_of
 from rbfoundry.net import messages as m
 from rbfoundry.net.training import Training
 from rbfoundry.search.goal import Checked, Harvest
@@ -17,22 +20,22 @@ from rbfoundry.search.policy.guard import Finder
 from rbfoundry.search.policy.notes import NOTE_BYTES, Lesson, Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from rbfoundry.search.searcher import Searcher
-from rbfoundry.worker import session
+from rbfoundry.worker import session, training
 from rbfoundry.worker.offload import Offload
-from rbfoundry.worker.searching import WorkerSearch
+from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
 from tests.catalog.bench import evidence
 from tests.worker.test_searching import Ledger, session_on
 
-ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), 1, 0, m.Advice())
+ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), None, 0, m.Advice())
 TABLES = {"test": Table(1, (1,))}
 
 
 def chosen(published, searches=800):
     """Each search's policy, whether it takes notes, and the note on its finds."""
     for seed in range(searches):
-        told, trainee = [], Trainee(ORDER, seed)
-        trainee.prepare(SimpleNamespace(set_policy=told.append, take_notes=told.append), published, True)
+        told, trainee = [], Trainee(ORDER, seed, session_on(Ledger()))
+        trainee.prepare(SimpleNamespace(set_policy=told.append, take_notes=told.append), replace(published, is_young=True))
         yield told[0], bool(told[1]), Finder.named_in(trainee.finder)
 
 
@@ -49,19 +52,20 @@ def test_one_search_in_eight_does_the_opposite_of_the_rest_and_its_finds_say_so(
 
 def test_until_the_learner_is_heard_a_worker_goes_by_its_own_option():
     assert list(chosen(Training("none").until_published(), 20)) == [(UNTRAINED, False, None)] * 20
-    for training, first in ((Training(), shipped()), (Training("tuned"), UNTRAINED)):
-        searches = chosen(training.until_published(), 20)
+    for option, first in ((Training(), shipped()), (Training("tuned"), UNTRAINED)):
+        searches = chosen(option.until_published(), 20)
         assert {policy.version for policy, takes_notes, _ in searches if takes_notes} == {first.version}
 
 
 def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_meanwhile():
-    trainee, searcher, published = Trainee(ORDER, 1), create_autospec(Searcher, instance=True), m.Policy()
+    trainee, searcher = Trainee(ORDER, 1, own := SimpleNamespace()), create_autospec(Searcher, instance=True)
     failure = evidence("wrong-init-from-anyone").verdict
     checked = [Checked(failure.key, failure.model, failure.source, failure.result())]
     stub, whole = (Note("", name, True, 0, 0, 0, 0, (Lesson("", 0, (), ()),)).to_bytes() for name in "ab")
 
     def step(may_save, **harvest):
-        trainee.prepare(searcher, published, may_save)
+        own.wants_notes = own.wants_failures = may_save
+        trainee.prepare(searcher, m.Policy(is_young=True))
         return [record.note for record in trainee.records(Harvest(**harvest))]
 
     assert step(True, notes=[stub], checked=checked) == [b""]
@@ -76,6 +80,35 @@ def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_m
     searcher.take_notes.assert_called_with(None)
 
 
+def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_seed(monkeypatch):
+    own, published, noting, now = session_on(Ledger()), m.Policy(), [], 0
+    monkeypatch.setattr(training, "time", SimpleNamespace(time=lambda: now))
+    orders = ORDER, ORDER, replace(ORDER, problem=Problem.named("byzantine:2/09")), replace(ORDER, seed=1)
+    for seed, order in enumerate(orders):
+        trainee, periods = Trainee(order, seed, own), []
+        for now in range(3200):  # noqa: B007
+            trainee.prepare(SimpleNamespace(set_policy=id, take_notes=periods.append), published)
+        assert Finder.named_in(trainee.finder).is_trained
+        noting.append({second for second, period in enumerate(periods) if period})
+    assert noting[0] == noting[1] != noting[2]
+    assert list(map(len, noting)) == [300, 300, 300, 0]
+
+
+@pytest.mark.parametrize("name", ["a network"])
+def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name):
+    problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
+    kind, advice = (WorkerSearch, m.Advice()) if problem.is_threshold else (WorkerPlanSearch, m.PlanAdvice(problem.id))
+    search = kind(m.SearchOrder(1, problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
+    search._trainee._is_control, learner = False, Learner(None, Training("tuned"))
+    search.resume(advice, learner.policy())
+    for record in (record for _ in range(2000) for record in search._slice()[2]):
+        assert (record.outcome, flaw_in(record), flaw_in_depth(record)) == ("failed", None, None)
+        learner.learn(record)
+        if learner.progress().notes == 3:
+            return
+    pytest.fail(f"the learner got too few notes: {learner.progress()}")
+
+
 @pytest.mark.parametrize("is_young", [False, True])
 @pytest.mark.parametrize("workers", [6, 500, 2000])
 def test_a_day_of_training_saves_under_a_gigabyte(monkeypatch, workers, is_young):
@@ -86,7 +119,7 @@ def test_a_day_of_training_saves_under_a_gigabyte(monkeypatch, workers, is_young
     own = session_on(Ledger())
     own.writers = workers
     for now in range(2 * 86_400):
-        saved[now // 86_400] += len(own.add([failure] * own.wants_failures, is_young))
+        saved[now // 86_400] += len(own.add([failure] * own.wants_notes, is_young))
         own._take_batch()
     size = session.RECORD_BYTES + len(wrap([failure], [None], compress=True)[0].content)
     assert 1e8 < workers * saved[1] * size <= workers * saved[0] * size < 1e9

@@ -27,7 +27,7 @@ class Notes:
     def for_verdict(self, outcome: str) -> bytes:
         """Controls win far too often, so the guard switches back and forth."""
         random = self._random
-        if random.random() < 0.1 or not HEADS:
+        if random.random() < 0.1:
             return random.choice([b"", random.randbytes(20)])
         if outcome == "verified":
             return Finder(random.randrange(_SEARCHES), FAMILY, *random.choices([True, False], k=2)).to_bytes()

@@ -21,7 +21,7 @@ from rbfoundry.search.policy.weights import HEADS
 FORMAT = 6
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
 YOUNG_NOTES = 40_000
-"""Until it has learned from so many, workers save notes faster than they could afford to for long."""
+"""A policy that began untrained is young until it has had so many. All its searches take notes."""
 
 
 class _Pass(Struct, array_like=True):
@@ -74,7 +74,7 @@ class Learner:
         """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
         tables = replace(self._trainer.policy(), switched_off=self._state.trial.switched_off).to_bytes()
         trains = self._training.is_on
-        is_young = trains and self._notes(Folded.LEARNED, Folded.CLOSED) < YOUNG_NOTES
+        is_young = self._training.start == "tuned" and self._notes(Folded.LEARNED, Folded.CLOSED) < YOUNG_NOTES
         policy = Policy("", self.library.to_bytes(), tables, trains, is_young)
         return replace(policy, digest=short_digest(msgspec.msgpack.encode(policy)))
 

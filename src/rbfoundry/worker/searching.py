@@ -41,7 +41,7 @@ class Searching(ABC, Generic[A]):
         self._proofs_each = len(order.problem.faults) if order.problem.is_threshold else 1
         self._session, self._offload, self._on_news = session, offload, on_news
         self._searcher: Searcher | PlanSearcher | None = None
-        self._trainee = Trainee(order, self._seed)
+        self._trainee = Trainee(order, self._seed, session)
         nothing: Any = Advice() if order.problem.is_threshold else PlanAdvice(order.problem_id)
         self._told: tuple[A, Policy] = nothing, Policy()
         self._heeded: tuple[A, Policy] = self._told
@@ -101,7 +101,7 @@ class Searching(ABC, Generic[A]):
         ):
             self._holds_back = self._running
             searcher = self._advised()
-            self._trainee.prepare(searcher, self._heeded[1], self._session.wants_failures)
+            self._trainee.prepare(searcher, self._heeded[1])
             harvest = searcher.run(0) if self._holds_back else searcher.flush()
             proposed += harvest.screened
             finds += [self._find(one, checked=True) for one in harvest.found]

@@ -30,8 +30,8 @@ CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 8_000, 32
 worker has an equal share, but no more than one of this many."""
 YOUNG_BYTES_A_SECOND, YOUNG_BYTES = 100_000, 180 << 20
 """While the policy is young they add that much, until each has had its share of these bytes."""
-BURST_BYTES = 8 << 20
-"""What they may add ahead of either rate."""
+BURST_BYTES, KEPT_FOR_NOTES = 16 << 20, 12 << 20
+"""What they may add ahead of either rate, and the part of it that no failure without a note may use."""
 BACKLOG_BYTES = 64 << 20
 """The most that waits for a ledger that is away or full."""
 RECORD_BYTES = 200
@@ -68,7 +68,15 @@ class Session:
         return time.monotonic() - min([self._unanswered_since, *self._asked_at]) > timing.OVERDUE_POLL
 
     @property
+    def shares(self) -> int:
+        return max(self.writers, FEWEST_SHARES)
+
+    @property
     def wants_failures(self) -> bool:
+        return self._allowance > KEPT_FOR_NOTES / self.shares
+
+    @property
+    def wants_notes(self) -> bool:
         return self._allowance > 0
 
     async def write(self, command: Write) -> Receipt:
@@ -98,11 +106,10 @@ class Session:
     def add(self, verdicts: Sequence[VerdictRecord], is_young: bool = False) -> list[VerdictRecord]:
         """Returns those that will be saved. Call it after each slice of search, even with none."""
         then, self._allowed_at = self._allowed_at, time.monotonic()
-        shares = max(self.writers, FEWEST_SHARES)
-        hurries = is_young and self.tally["sampled_bytes"] < YOUNG_BYTES / shares
+        hurries = is_young and self.tally["sampled_bytes"] < YOUNG_BYTES / self.shares
         earned = (self._allowed_at - then) * (YOUNG_BYTES_A_SECOND if hurries else CLUSTER_BYTES_A_SECOND)
         stored = sum(RECORD_BYTES + len(zstandard.compress(encode(one), 1)) for one in verdicts)
-        self._allowance = min(self._allowance + earned / shares, BURST_BYTES / shares) - stored
+        self._allowance = min(self._allowance + earned / self.shares, BURST_BYTES / self.shares) - stored
         self.tally["sampled_bytes"] += stored
         kept = []
         for verdict in verdicts:

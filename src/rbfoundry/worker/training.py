@@ -1,5 +1,6 @@
 """One search's part in training: the policy that it runs on, and the notes that go with its verdicts."""
 
+import time
 from functools import lru_cache
 from random import Random
 
@@ -13,9 +14,12 @@ from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
+from rbfoundry.worker.session import Session
 
 NOTE_SECONDS = 0.5
 """The work that one note is drawn from."""
+STUDYING_WORKERS, STUDY_SECONDS = 3, 30.0
+"""Unless the policy is young, about so many workers take notes. Problems have turns this long."""
 MOST_WASTED = 20
 """Taking notes slows a search. After so many in a row that had no failure to go with, it stops."""
 
@@ -23,27 +27,29 @@ MOST_WASTED = 20
 class Trainee:
     """`finder` is the note for the search's finds."""
 
-    def __init__(self, order: messages.SearchOrder, seed: int) -> None:
+    def __init__(self, order: messages.SearchOrder, seed: int, session: Session) -> None:
         random = Random(f"{order.problem_id} {seed}")
         self._id, self._is_control = random.getrandbits(63), not random.randrange(ONE_CONTROL_IN)
-        self._problem = order.problem
+        self._order, self._problem, self._session = order, order.problem, session
+        self._turn = Random(order.problem_id).random()
         self._published: messages.Policy | None = None
-        self._teaches = self._is_noting = self._has_just_begun = self._may_save = False
+        self._is_trained = self._is_noting = self._owes_a_note = self._has_just_begun = False
         self._note = self.finder = b""
         self._wasted = 0
 
-    def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy, may_save: bool) -> None:
-        """Call it before each step. A note that was begun is finished, even without `may_save`."""
+    def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy) -> None:
+        """Call it before each step. A note that was begun is finished, whatever the allowance."""
         if published is not self._published:
             self._published = published
             searcher.set_policy(self._choose(published))
-        may_note = self._teaches and self._wasted < MOST_WASTED
-        was_noting, self._is_noting = self._is_noting, may_note and (self._is_noting or may_save)
-        self._has_just_begun = self._is_noting and not was_noting
+        # Taking notes changes a search, and a request's seed must fix its draws.
+        may_note = self._is_trained and self._wasted < MOST_WASTED and self._order.seed is None
+        begins = self._session.wants_notes and (published.is_young or self._is_studied())
+        was_noting, self._is_noting = self._is_noting, may_note and (self._owes_a_note or begins)
+        self._owes_a_note, self._has_just_begun = self._is_noting, self._is_noting and not was_noting
         searcher.take_notes(NOTE_SECONDS if self._is_noting else None)
         if isinstance(searcher, Searcher):
-            searcher.sample_failures(may_save or self._is_noting)
-        self._may_save = may_save
+            searcher.sample_failures(self._session.wants_failures or self._is_noting)
 
     def records(self, harvest: Harvest) -> list[VerdictRecord]:
         """Of that step's failures. A note waits for the next one, unless a newer note comes first."""
@@ -52,23 +58,28 @@ class Trainee:
         self._wasted += len(harvest.notes)
         records = []
         for one in harvest.checked:
-            if self._note or self._may_save:
+            if self._note or self._session.wants_failures:
                 plan = Placed(self._problem.ranked(one.ranks), None) if one.ranks else None
                 records.append(record_of(one.source, one.verdict, self._note, plan))
-                self._is_noting &= self._may_save or not self._note
-                self._note, self._wasted = b"", 0 if self._note else self._wasted
+            if self._note:
+                self._note, self._wasted, self._owes_a_note = b"", 0, False
         return records
+
+    def _is_studied(self) -> bool:
+        """All of a problem's workers take notes at once, since much is learned by comparing them."""
+        share = STUDYING_WORKERS / self._session.shares
+        return (self._turn + share * time.time() / STUDY_SECONDS) % 1 < share
 
     def _choose(self, published: messages.Policy) -> Policy:
         if not published.trains:
-            self._teaches, self._note, self.finder = False, b"", b""
+            self._is_trained, self._note, self.finder = False, b"", b""
             return UNTRAINED
         problem, policy = self._problem, _decoded(published.tables)
         is_threshold = problem.is_threshold
         family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
-        self._teaches = self._is_control == (family in policy.switched_off)
-        self.finder = Finder(self._id, family, self._is_control, self._teaches).to_bytes()
-        return Policy(policy.tables) if self._teaches else UNTRAINED
+        self._is_trained = self._is_control == (family in policy.switched_off)
+        self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
+        return Policy(policy.tables) if self._is_trained else UNTRAINED
 
 
 @lru_cache(maxsize=2)

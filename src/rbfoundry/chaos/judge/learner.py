@@ -31,7 +31,7 @@ def counts_each_once(facts: Facts, finding: Finding) -> None:
         finding.rests_on(0, "learners whose first policy the judge knows")
         return
     training = Training(said.start, library=said.examples is not None) if said else Training()
-    calm, trains = _CalmReading(training, facts.stored), training.is_on and bool(said and said.heads)
+    calm, trains = _CalmReading(training, facts.stored), training.is_on
     rounds = [calm.compare(state, finding).rounds for state in states] or [0]
     finding.rests_on(calm.fed, "verdicts learned", 100)
     finding.rests_on(len(states), "states of the learner")
