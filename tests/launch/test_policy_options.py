@@ -32,7 +32,9 @@ def test_searches_teach_the_learner_and_another_cluster_starts_from_its_file(sit
     with site.up("--policy", "tuned", "--no-library") as client:
         for number in count():
             ask(client, number)
-            client.search(api.Question(faults=mesh.faults, network=mesh.network_text, origins=mesh.ranks[:1], seconds=2))
+            client.search(
+                api.Question(faults=mesh.faults, network=mesh.network_text, origins=mesh.ranks[:1], seconds=2)
+            )
             if (learning := learning_of(client)).curve and learning.notes:
                 break
     assert (learning.start, learning.examples) == ("tuned", None)

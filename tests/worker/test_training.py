@@ -8,11 +8,10 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec.structs import replace
 
+from rbfoundry.catalog.verdicts.admission import flaw_in, flaw_in_depth
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.problem import Problem
 from rbfoundry.learner.learner import Learner
-from rbfoundry.catalog.verdicts.admission import flaw_in, flaw_in_depth
-from testbed.networks.known import problem_of
 from rbfoundry.net import messages as m
 from rbfoundry.net.training import Training
 from rbfoundry.search.goal import Checked, Harvest
@@ -24,6 +23,7 @@ from rbfoundry.worker import session, training
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
+from testbed.networks.known import problem_of
 from tests.catalog.bench import evidence
 from tests.worker.test_searching import Ledger, session_on
 
@@ -35,7 +35,9 @@ def chosen(published, searches=800):
     """Each search's policy, whether it takes notes, and the note on its finds."""
     for seed in range(searches):
         told, trainee = [], Trainee(ORDER, seed, session_on(Ledger()))
-        trainee.prepare(SimpleNamespace(set_policy=told.append, take_notes=told.append), replace(published, is_young=True))
+        trainee.prepare(
+            SimpleNamespace(set_policy=told.append, take_notes=told.append), replace(published, is_young=True)
+        )
         yield told[0], bool(told[1]), Finder.named_in(trainee.finder)
 
 
@@ -88,6 +90,7 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
         trainee, periods = Trainee(order, seed, own), []
         for now in range(3200):  # noqa: B007
             trainee.prepare(SimpleNamespace(set_policy=id, take_notes=periods.append), published)
+            trainee._owes_a_note = False
         assert Finder.named_in(trainee.finder).is_trained
         noting.append({second for second, period in enumerate(periods) if period})
     assert noting[0] == noting[1] != noting[2]
@@ -97,7 +100,9 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
 @pytest.mark.parametrize("name", ["a network"])
 def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name):
     problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
-    kind, advice = (WorkerSearch, m.Advice()) if problem.is_threshold else (WorkerPlanSearch, m.PlanAdvice(problem.id))
+    kind, advice = (
+        (WorkerSearch, m.Advice()) if problem.is_threshold else (WorkerPlanSearch, m.PlanAdvice(problem.id))
+    )
     search = kind(m.SearchOrder(1, problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
     search._trainee._is_control, learner = False, Learner(None, Training("tuned"))
     search.resume(advice, learner.policy())

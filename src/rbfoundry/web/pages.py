@@ -247,7 +247,11 @@ def learning(status: api.Status) -> str:
 
 
 def alarms(found: list[api.Alarm]) -> str:
-    return _render("alarms", alarms=found)
+    return _render("alarms", alarms=found, is_list=True)
+
+
+def alarm(shown: api.Alarm) -> str:
+    return _render("alarms", alarms=[shown], is_list=False)
 
 
 def withdrawal(shown: api.Withdrawal) -> str:
