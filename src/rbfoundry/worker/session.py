@@ -25,10 +25,10 @@ from rbfoundry.worker import pace
 BATCH_SECONDS = 0.5
 """A verdict waits about this long for others."""
 BATCH_BYTES = 512 << 10
-CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 8_000, 32
-"""The most that all searches together add to a replica in failures and their notes, which is 0.7 GB a day. A
+CLUSTER_BYTES_A_SECOND, FEWEST_SHARES = 6_500, 32
+"""The most that all searches together add to a replica in failures and their notes, which is 0.6 GB a day. A
 worker has an equal share, but no more than one of this many."""
-YOUNG_BYTES_A_SECOND, YOUNG_BYTES = 100_000, 180 << 20
+YOUNG_BYTES_A_SECOND, YOUNG_BYTES = 100_000, 150 << 20
 """While the policy is young they add that much, until each has had its share of these bytes."""
 BURST_BYTES, KEPT_FOR_NOTES = 16 << 20, 12 << 20
 """What they may add ahead of either rate, and the part of it that no failure without a note may use."""
