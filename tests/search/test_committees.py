@@ -11,6 +11,10 @@ from rbfoundry.language.plan_bounds import floors, lowest_price
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.nodes.net import Net, Quorum, Term, delivery
+from rbfoundry.search.plans.committees.annealer import CommitteeAnnealer
+from rbfoundry.search.plans.committees.cases import Committee
+from rbfoundry.search.plans.committees.choosing import dense_wirings
 from rbfoundry.search.plans.committees.search import Committees
 from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.searcher import PlanSearcher
@@ -18,7 +22,7 @@ from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Voting
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import problem_of
-from tests.search.test_annealer import patient_check
+from tests.search.test_annealer import finished, patient_check
 
 BRIEF = CommitteeTactics(first_slices=1, lengthening=1.2, fresh_share=0.1, alike_share=0.1, relaying_share=1)
 
@@ -80,3 +84,49 @@ def test_a_site_and_two_liars_get_a_plan_within_a_limit_on_sends():
     searcher.aim([Limits(max_sends=16)])
     found = next(found for _ in range(400) for found in searcher.run(0).found)
     assert proven_charges(problem, found).most_sends <= 16
+
+
+def one_site(nodes, absent, *faults):
+    links = ", ".join(f'{{ between = ["n{one}", "n{other}"], absent = true }}' for one, other in absent)
+    sites = f"[sites]\nhall = {[f'n{i}' for i in range(nodes)]}"
+    return Problem.on_network(f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n{sites}", faults)
+
+
+def assert_has_a_proven_plan(problem):
+    referee = PlanReferee(problem, patient_check)
+    assert referee.judge(plans_of(problem, Limits(), Random(0), 150)[0][0])
+    assert proven_charges(problem, *referee.harvest.found)
+
+
+def test_the_origin_tells_a_node_that_has_no_writer_to_spare():
+    assert_has_a_proven_plan(one_site(9, [(8, 5), (8, 6), (8, 7)], "byzantine:1,crash:2"))
+
+
+def test_a_vote_with_more_forgeries_than_the_other_annealer_takes():
+    assert_has_a_proven_plan(one_site(13, [], "byzantine:4"))
+
+
+def test_a_start_that_lacks_links_is_mended_with_forwarders():
+    problem, rng = one_site(10, [(1, 2), (3, 4)], "byzantine:2"), Random(0)
+    layout, committee = Layout(problem), Committee(0b1111110, 0b1111110)
+    vote = finished(Voting(layout, rng).among(ranks(committee.voters), by_units=False))
+    annealer = CommitteeAnnealer(layout, 0, committee, vote, rng)
+    *_, unbridged = dense_wirings(layout, committee, rng)
+    annealer.start(unbridged)
+    assert annealer.lack
+    finished(annealer.mend(20))
+    assert not annealer.lack
+    finished(annealer.run(5, BRIEF))
+    assert PlanReferee(problem, patient_check).judge(finished(annealer.net()))
+
+
+def test_a_rule_that_another_implies_is_left_out_of_the_text():
+    problem = one_site(4, [], "byzantine:1")
+    net, _ = plans_of(problem, Limits(), Random(0), 20)[0]
+    [(least, signals)] = net.gates[delivery(1)][0].quorums
+    stricter = (*net.gates[delivery(1)], Term((Quorum(least + 1, signals),)))
+    referees = [PlanReferee(problem, patient_check) for _ in range(2)]
+    referees[0].judge(net)
+    referees[1].judge(Net(net.size, {**net.gates, delivery(1): stricter}))
+    plain, padded = (referee.harvest.found[0].source.count("deliver") for referee in referees)
+    assert least < signals.bit_count() and padded == plain
