@@ -12,6 +12,7 @@ from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Limits
 from rbfoundry.search.nodes.layout import Layout
 from rbfoundry.search.nodes.net import Net, Quorum, Term, delivery
+from rbfoundry.search.plans.building import Builder
 from rbfoundry.search.plans.committees.annealer import CommitteeAnnealer
 from rbfoundry.search.plans.committees.cases import Committee
 from rbfoundry.search.plans.committees.choosing import dense_wirings
@@ -20,6 +21,7 @@ from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.plans.tactics import CommitteeTactics
 from rbfoundry.search.plans.voting import Voting
+from testbed.check.sharp import hard_case
 from testbed.networks.drawing import draw_problem
 from testbed.networks.known import problem_of
 from tests.search.test_annealer import finished, patient_check
@@ -130,3 +132,12 @@ def test_a_rule_that_another_implies_is_left_out_of_the_text():
     referees[1].judge(Net(net.size, {**net.gates, delivery(1): stricter}))
     plain, padded = (referee.harvest.found[0].source.count("deliver") for referee in referees)
     assert least < signals.bit_count() and padded == plain
+
+
+def test_a_built_start_under_dense_faults_is_quick_to_prove(monkeypatch):
+    monkeypatch.setattr("rbfoundry.check.local._LEAST_SWEPT", 0)
+    monkeypatch.setattr("rbfoundry.search.plans.referee._CHECK_STATES", 40_000)
+    problem = Problem.on_network(hard_case("site-and-two-liars", ".toml"), ["outage:1@site,byzantine:2"])
+    layout, rng, referee = Layout(problem), Random(0), PlanReferee(problem, patient_check)
+    referee.judge(finished(Builder(layout, Voting(layout, rng), rng).build(50, hasty=False)).net)
+    assert referee.harvest.found

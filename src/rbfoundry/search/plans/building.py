@@ -243,11 +243,12 @@ class Builder:
             yield
 
     def _net(self, draft: _Draft, told: Rules) -> Net:
+        """Only an echo takes a lock. The quorums agree, and a proof must try each way to take a lock."""
         gates: dict[int, Gate] = {}
         for node in range(self._layout.n):
             word, telling = _terms(draft.word.get(node, ()), READY), _terms(told[node], DONE)
             gates[WIDTH * node + ECHO] = _terms(draft.vote.echoes.get(node, ()), ECHO, relay=False)
-            gates[WIDTH * node + READY] = word + _terms(draft.vote.quorums.get(node, ()), ECHO, relay=False)
+            gates[WIDTH * node + READY] = word + _terms(draft.vote.quorums.get(node, ()), ECHO)
             gates[WIDTH * node + DONE] = telling + _terms(draft.sure[node], READY)
             gates[delivery(node)] = (telling if draft.untold[node] else ()) + _terms(
                 draft.direct[node], READY
