@@ -41,3 +41,38 @@ stays open, with `test_with_two_machines_lost_the_process_of_a_third_may_restart
 
 The first design above needs no new rule, since `Machine.resume` already goes on from a remembered life. But that memory could then be stale, if the folder had meanwhile been used
 by a process that could not see it. Neither the simulator nor the Spin model has that case, and both would need it first.
+
+## Stops on purpose
+
+That first design was then built for SIGTERM and Ctrl-C, and the expected failure passes unchanged. The stopping process writes what `resume` needs to `/dev/shm`, and the next deletes the note before it uses it. Spin's step for a disk error
+is the same step, so the model was not changed.
+
+Two things answer the worry about a stale memory.
+
+- The note holds the inode and time of change of `meta`, which every opening and every copy replaces. So it can be stale only if a process that could not see it used the folder, and an image of the whole disk was then put back, all within one boot.
+- Such a life is an earlier twin that wakes up, which the claims already fence. The simulator now mislays memories and uses them later, on whatever disk is there. 6,000 seeds passed, with 10,454 such memories that the disk held. The Spin model has no claims, and does not cover this.
+
+One of the first 4,000 seeds, 3174, reported an entry on two disks. The third was a disk that had just been rolled back, which the simulator counts as a holder. It had stopped counting that disk as bad when the stale life called itself recovered, though the
+other four all knew the later claim. It now waits for a life that nobody outranks, and that seed is in the test.
+
+A wrong guess was that nothing else had to change. `test_a_replica_whose_own_state_takes_the_room_for_a_copy_is_filled` failed, because a life that went on showed as a current follower at once, though it had yet to copy the whole state.
+An operator would have gone on to the next replica. It now shows as `catching up` until it has what it missed.
+
+A process that is killed leaves no note. It would have to keep one up to date before every message that it sends. That was not built: every crash, including one from a bug or bad memory, would then be trusted, where now it is followed by a full recovery.
+
+## Why it was taken out again
+
+An independent review made that design lose all of 100 acknowledged writes on real processes, in two ways. In both, replicas 1, 2 and 3 save while 4 and 5 are stopped.
+Then 1 and 2 are down with their disks whole, and 3 comes back old. That is one bad disk.
+
+| How replica 3 came back | Why nothing stopped it |
+|---|---|
+| Its note and its folder were put back together, as a virtual machine's snapshot with memory would do, though the replica had been stopped for the snapshot. The trial wrote the same note again | The process in between had used the note too, so it was the same life with the same claim. The simulator had only mislaid memories, and never used one twice |
+| Its folder had been renamed aside after the stop, and was renamed back after a cold start. Its clock had been an hour ahead | A note is filed under its folder's inode, so the process on the other folder left it there. No image was needed, against what is said above. Only the claims were left, and [a cold start forgot those](twin-across-a-cold-start.md) |
+
+The second could be mended. The first cannot: it is the argument above, with the note as part of the image. A snapshot of a running replica's memory defeats
+every design, but stopping or restarting the replica had always made a snapshot safe, and with the note neither did. The note saved only time, so it went. Notes of folders that were never
+started again also stayed until the next reboot: 47 after twenty minutes of tests.
+
+The code is in `benchmarks/alternatives/handover.patch`. `test_with_two_machines_lost_the_process_of_a_third_may_restart` is expected to fail again, and the second trial is in
+[test_coming_back.py](../../tests/ledger/test_coming_back.py).

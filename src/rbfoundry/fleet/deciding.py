@@ -51,6 +51,7 @@ class NextEpoch(NamedTuple):
     why: str
     keys_due: tuple[bytes, ...] = ()
     before: Roster | None = None
+    needs_all_up: bool = False  # in the epoch before it
 
     def record(self, proposal: str | None) -> EpochRecord:
         return EpochRecord("", proposal, self.choice.is_pinned, self.keys_due, self.choice.provenance)
@@ -63,7 +64,10 @@ class MustFollow(InputError):
 class Decider:
     """`trust` asks the ledger about a key, as it stands now."""
 
-    def __init__(self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust]) -> None:
+    def __init__(
+        self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust], monitor: bytes
+    ) -> None:
+        self._monitor = monitor
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
 
@@ -93,6 +97,8 @@ class Decider:
             choice = put_back[1]
             reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
         others = list(_ordered(before, orders, is_changing=bool(reasons)))
+        if isinstance(before, Certified) and before.certificate.monitor != self._monitor:
+            others.append("the rollout has a new status key")
         due = _keys_due(before, record, orders)
         # A step of a renewal that no run has reported is reported, and not followed by the next.
         is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
@@ -111,7 +117,10 @@ class Decider:
             _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
-        return epoch._replace(before=before, keys_due=left, why=joined([epoch.why, *progress]))
+        needs_all_up = orders.close or (is_renewing and bool(record.keys_due))
+        return epoch._replace(
+            before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
+        )
 
     def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:
         with suppress(InputError):
@@ -217,6 +226,7 @@ class Decider:
                 new_keys=new_keys,
                 close=orders.close,
                 operator=self._signer.key,
+                monitor=self._monitor,
             )
         except UnsafeChange as error:
             raise UnsafeChange(
