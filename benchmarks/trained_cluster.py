@@ -26,10 +26,10 @@ from typing import NamedTuple
 
 import click
 import psutil
-from benchmarks.ratios import by_family
 from msgspec.structs import replace
 
 from benchmarks import network_requests, threshold_requests
+from benchmarks.ratios import by_family
 from rbfoundry import api
 from rbfoundry.client import Client
 from rbfoundry.explain.learning import advantage_in_words
