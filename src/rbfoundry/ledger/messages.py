@@ -25,11 +25,12 @@ class Standing(enum.IntEnum):
 class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     sender: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
     life: int
-    """A random number, drawn at the start of each life."""
+    """A random number, drawn at each start of the sender."""
     identity: Identity | None
     view: int
     standing: Standing
     claims: Claims = NO_CLAIMS
+    cold_start: int = 0
 
 
 class _Message(msgspec.Struct, array_like=True, frozen=True, tag=f"{{}}-{FORMAT_VERSION}".format, gc=False):
