@@ -28,10 +28,9 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
 
-A disk error stops a life but not its process, which remembers what the disk must hold. A process that is
-stopped on purpose passes that memory to the next. If the disk still holds it all, the same life goes on
-(`resume`). To the others it was only paused. One that was catching up keeps step 1, which is its view. It
-takes `_target` anew, as in a new view, and has no vote until it is there.
+A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
+holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
+keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -53,14 +52,13 @@ import enum
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
-from rbfoundry.ledger.claims import UNCLAIMED, Register, Superseded
+from rbfoundry.ledger.claims import UNCLAIMED, Register
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
 from rbfoundry.ledger.patience import Patience
-from rbfoundry.ledger.resuming import Memory
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
     DEFER_TICKS,
@@ -133,11 +131,6 @@ class Machine:
         return min(self._following.matched, self.log.synced) if self.leadership is None else self.log.synced
 
     @property
-    def has_caught_up(self) -> bool:
-        """Whether it has synced all that this view's leader had on first hearing from it."""
-        return self._target is not None and self.held >= self._target
-
-    @property
     def serving(self) -> Leadership | None:
         """Its leadership, if it takes commands and queries."""
         return None if self.leadership is None or self.leadership.caretaker else self.leadership
@@ -154,21 +147,18 @@ class Machine:
 
     # Inputs
 
-    def memory(self) -> Memory:
-        claims, meta = self._register.claims, self.disk.meta
-        return Memory(
-            self.index, self.life, self._register.least_rank, claims, self.standing, meta, self._durable
-        )
-
-    def resume(self, earlier: Memory) -> None:
-        """Go on as a life that has stopped, if nothing of it is lost. Call this first of all."""
+    def resume(self, earlier: "Machine") -> None:
+        """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
+        synced, meta = earlier._durable, earlier.disk.meta
         if (
-            earlier.index == self.index
-            and earlier.standing is not Standing.DOUBTFUL
-            and earlier.is_held_by(self.disk)
+            earlier.standing is not Standing.DOUBTFUL
+            and self.disk.meta.identity == meta.identity
+            and (meta.blank or not self.disk.meta.blank)
+            and self.view >= meta.view
+            and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
-            self.life, self.standing, self._durable = earlier.life, earlier.standing, earlier.synced
-            self._register = Register(self.index, self.life, earlier.born, earlier.claims)
+            self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
+            self._durable = synced
             self._outbox.clear()
             self._probe_all()
 
@@ -263,6 +253,7 @@ class Machine:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
         self._membership.invite(identity)
         self._membership.move_to(identity)
+        self._register.cold_start = 0
         self._enter(self.view)
         self.standing = Standing.RECOVERED
         self._give_up()
@@ -277,7 +268,7 @@ class Machine:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
-        if self.standing is Standing.CATCHING_UP and self.has_caught_up:
+        if self.standing is Standing.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
             self.standing = Standing.RECOVERED
@@ -295,6 +286,11 @@ class Machine:
     def _note_claims(self, message: Message) -> bool:
         """Returns whether the message counts. Any probe does, so that its sender hears the claims."""
         register, sender, heard = self._register, message.header.sender, message.header.claims
+        if message.header.identity == self.disk.meta.identity:
+            is_doubtful = self.standing is Standing.DOUBTFUL
+            register.hear_of_cold_start(message.header.cold_start, is_doubtful=is_doubtful)
+            if message.header.cold_start < register.cold_start:
+                return isinstance(message, Probe)
         for index in register.merge(heard):
             self._reports.pop(index, None)
             for counting in (self.leadership, self._campaign):
@@ -302,7 +298,7 @@ class Machine:
                     counting.replaced(index, heard[index].life)
         outranked, unclaimed = heard[self.index] > register.own, register.own == UNCLAIMED
         if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
-            raise Superseded(f"another process has taken its place as replica {self.index + 1}")
+            raise register.superseded()
         if isinstance(message, Report) and message.to_life == self.life:
             # Only now, or a stray process that nobody answers would take the number.
             if outranked or unclaimed:
@@ -337,6 +333,8 @@ class Machine:
             highest = max(report.header.view for report in witnesses)
             if highest > self.view:
                 self._enter(highest)
+            for report in witnesses:  # A blank disk had no identity when these came.
+                self._register.hear_of_cold_start(report.header.cold_start, is_doubtful=True)
             self.standing = Standing.CATCHING_UP
         elif own.leaderless:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
@@ -381,6 +379,8 @@ class Machine:
             self._voted_for = candidate.life if elect.last >= self.log.last else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.life
+        if granted and elect.cold:
+            self._register.cold_votes.add(self.view)
         vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
         self._outbox.append((candidate.sender, vote))
 
@@ -398,6 +398,8 @@ class Machine:
 
     def _lead(self, campaign: election.Campaign) -> None:
         self._campaign = None
+        if campaign.cold:
+            self._register.cold_start = max(self._register.cold_start, self.view)
         self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.life for voter, vote in campaign.votes.items()}
         self.leadership = Leadership(self.index, self.log, voters, cold=campaign.cold)
@@ -484,9 +486,8 @@ class Machine:
         return self.leadership is None and self._patience.overdue >= 0
 
     def _header(self) -> Header:
-        return Header(
-            self.index, self.life, self.disk.meta.identity, self.view, self.standing, self._register.claims
-        )
+        known = self._register.claims, self._register.cold_start
+        return Header(self.index, self.life, self.disk.meta.identity, self.view, self.standing, *known)
 
     def _report(self, to_life: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
