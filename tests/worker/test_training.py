@@ -97,7 +97,7 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
     assert list(map(len, noting)) == [300, 300, 300, 0]
 
 
-@pytest.mark.parametrize("name", ["a network"])
+@pytest.mark.parametrize("name", ["a network", "a threshold"])
 def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name):
     problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
     kind, advice = (
