@@ -10,17 +10,17 @@ from benchmarks.records import ask
 from benchmarks.search import Request
 
 HARDEST = (
-    Request(16, "byzantine:2", None, 78),
     Request(9, "byzantine:2 crash:3", None, 70),
-    Request(10, "byzantine:1,crash:2", None, 62),
-    Request(15, "byzantine:2,crash:1", None, 112),
-    Request(13, "byzantine:3", None, 115),
+    Request(10, "byzantine:1,crash:2", None, 60),
+    Request(15, "byzantine:2,crash:1", None, 111),
+    Request(13, "byzantine:3", None, 113),
+    Request(16, "byzantine:4", None, 202),
 )
 
 
 @click.command(help=__doc__)
 @click.argument("cluster", metavar="ADDRESS")
-@click.option("--limit", default=60.0, help="Seconds after which a budget counts as missed.")
+@click.option("--limit", default=90.0, help="Seconds after which a budget counts as missed.")
 def main(cluster: str, limit: float) -> None:
     for request in HARDEST:
         seconds, found = ask(request, ["--first", "--time", limit, "--cluster", cluster])

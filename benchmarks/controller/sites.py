@@ -15,7 +15,7 @@ import time
 from collections import deque
 from contextlib import contextmanager, suppress
 
-NEAR, FAR = "10.77.0.1", "10.77.0.2"
+NEAR, FAR = "10.213.0.1", "10.213.0.2"
 
 _DEVICE, _QUEUES = "sites0", 4
 _TUNSETIFF, _FLAGS = 0x400454CA, 0x0001 | 0x0100 | 0x1000  # IP packets, several queues, no header
