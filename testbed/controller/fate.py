@@ -14,6 +14,7 @@ from rbfoundry.controller.machine import wire
 from testbed.controller.changes import Changes
 from testbed.controller.designs import DESIGNS
 from testbed.controller.judge.record import Violation
+from testbed.controller.judge.totality import counts_are_true
 from testbed.controller.lies import LIES, change_manners
 from testbed.controller.network import Throttle
 from testbed.controller.reach import reached
@@ -87,7 +88,19 @@ class Fate(Changes):
         self.rest()
         if random.random() < 0.3:
             self._go_on()
+        self._await_counts()
         return reached(world)
+
+    def _await_counts(self):
+        """The `missed` that counts a fork comes a while after the one that reports the skip."""
+        world, due = self.world, self.world.now + REST_SECONDS
+        while True:
+            try:
+                return counts_are_true(world.record, self._running(), forks_too=True)
+            except Violation:
+                if world.now >= due:
+                    raise
+                world.run(world.limits.timing.heartbeat)
 
     def _go_on(self):
         """A group at rest takes new lines, even if its liars never pause, and comes to rest again."""

@@ -8,6 +8,7 @@ from collections import Counter
 from dataclasses import replace
 from functools import cache
 from itertools import pairwise
+from math import inf
 from unittest.mock import patch
 
 from rbfoundry.controller.routes import cheapest_route
@@ -17,6 +18,7 @@ from testbed.controller import __main__ as runner
 from testbed.controller.designs import DESIGNS, Design
 from testbed.controller.fate import Fate
 from testbed.controller.network import Network
+from testbed.controller.world import World
 from testbed.networks.bundles import proven_bundle, spokes, square
 from testbed.networks.known import problem_of
 
@@ -33,7 +35,7 @@ def _design(problem: Problem, bundle, weight):
     def plan(origin):
         return tuple(map(problem.ranks.index, plans[origin].ranks)), plans[origin].source
 
-    plan.network = problem.network
+    plan.network, plan.placements = problem.network, problem.adversary.placements
     placements = tuple((tuple(ranks(one.liars)), tuple(ranks(one.crashers))) for one in worst)
     return Design(problem.n, (plans[0].source,), (), placements, plan, weight=weight)
 
@@ -106,9 +108,28 @@ class SparseNetwork(Network):
         super()._dial()
 
 
+class SparseWorld(World):
+    def rest(self, dead=(), **options):
+        """A plan for `outage` owes nothing to the rest of a site that is partly down. Only rounds serve it.
+
+        So in a run without rounds, the rest of the site goes down too.
+        """
+        if self.limits.timing.stuck == inf and (placements := getattr(self.design.plan, "placements", ())):
+            lying, down = (
+                mask(map(self.roster.index, {*each} & {*self.roster})) for each in (self.liars, dead)
+            )
+            covering = (one.faulty for one in placements if not (lying & ~one.liars or down & ~one.faulty))
+            others = min(covering, key=int.bit_count) & ~(lying | down)
+            dead = [*dead, *(self.roster[at] for at in ranks(others))]
+        return super().rest(dead, **options)
+
+
 class SparseFate(Fate):
     def __init__(self, seed, **options):
-        with patch("testbed.controller.world.Network", SparseNetwork):
+        with (
+            patch("testbed.controller.world.Network", SparseNetwork),
+            patch("testbed.controller.fate.World", SparseWorld),
+        ):
             super().__init__(seed, **options)
         self.world.network.world = self.world
 

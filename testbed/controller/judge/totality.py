@@ -108,22 +108,26 @@ def all_arrive(record, correct):
                     raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
 
 
-def counts_are_true(record, correct):
+def counts_are_true(record, correct, forks_too=False):
     """Where an origin has one chain, `missed` counts no less than a program lacks, and no more.
 
+    With `forks_too` it counts no less after a fork, unless the lane is flooded or the model has liars.
     A program that has lost its folder or its position may be told of lines that it has had. So may one
     whose member has dropped a closed epoch's hashes, if an old copy or too many liars name a batch there.
     Each such report may be too high only by the lines of the closed epochs.
     """
     lines = owed(record, correct)
-    forked = {
-        lane[0] for lane in {each.lane for each in record.batches.values()} if len(record.heads(lane)) > 1
-    }
+    lanes = {each.lane for each in record.batches.values()}
+    forked = {lane[0] for lane in lanes if len(record.heads(lane)) > 1}
     unsure = {record.programs[origin].name for origin in forked | record.liars}
+    has_liars = record.certificates[max(record.certificates)].faults.has_liars
+    uncounted = unsure
+    if forks_too and not has_liars:
+        uncounted = {record.programs[lane[0]].name for lane in lanes if _is_flooded(record, lane)}
     for member in correct:
         account, program = _Account(record, member), record.programs[member]
         resumed = not program.losses() and all(life.after is not None for life in program.lives[1:])
-        for name in {event.origin for event in account.missed} - unsure - {None}:
+        for name in {event.origin for event in account.missed} - uncounted - {None}:
             batches = [each for each in record.batches.values() if record.programs[each.origin].name == name]
             absent = {Line(each.hash, at) for each in batches for at in range(each.count)} - account.got
             counts = [event.count for event in account.missed if event.origin == name]
@@ -132,6 +136,8 @@ def counts_are_true(record, correct):
                 raise Violation(
                     "missed count", f"{member} lacks {least} lines of {name}, and is told of {counts}"
                 )
+            if name in unsure:
+                continue
             untouched = not any(each.losses() for each in record.programs.values())
             misled = all(_is_misled(record, program, each) for each in account.missed if each.origin == name)
             exact = resumed and ((untouched and not misled) or not any(map(record.is_closed, batches)))

@@ -3,7 +3,8 @@
 import pytest
 
 from testbed.controller.judge.faults import Faults
-from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Vote
+from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Violation, Vote
+from testbed.controller.judge.totality import counts_are_true
 from tests.controller.simulation.story import Story
 
 STORIES = []
@@ -472,3 +473,17 @@ def test_the_judge(tell, promise):
     story = Story()
     tell(story)
     assert story.verdict() == promise
+
+
+def test_without_liars_a_count_must_include_a_lost_branch():
+    s = Story()
+    first = s.sign("a")
+    s.restart("a", kept_until=-1)
+    s.certify("abc", faults=Faults(((0, 1),)))
+    s.give("ab", first, *(batches := s.chain("a", 4)))
+    s.miss("c", "a", 2)
+    s.give("c", *batches[2:])
+    with pytest.raises(Violation, match="c lacks 3 lines of a"):
+        counts_are_true(s.record, "abc", forks_too=True)
+    s.miss("c", "a", 1)
+    counts_are_true(s.record, "abc", forks_too=True)
