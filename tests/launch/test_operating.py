@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from rbfoundry import api
+from rbfoundry.launch import local
 from testbed.known import source
 from tests.docs.test_alerts import RULES
 from tests.launch.test_local_cluster import site, until
@@ -93,3 +94,13 @@ def test_a_worker_that_is_one_too_many_stays_until_its_job_has_ended(site):
         assert site.pid("worker-1") == pid and psutil.pid_exists(pid)
         client.cancel_check(check.id)
         until(lambda: not psutil.pid_exists(pid))
+
+
+def test_a_cluster_that_has_used_a_pool_of_processes_stops_without_a_warning(site):
+    network = 'lan = { price = 1, delay = 1 }\n[sites]\na = ["a1", "a2", "a3"]\n'
+    with site.up(workers=0) as client:
+        client.submit(api.Question(faults=("crash:1",), network=network))
+    helpers = [one for n in (1, 2) for one in psutil.Process(site.pid(f"coordinator-{n}")).children()]
+    assert helpers and local.stop(site.data)
+    until(lambda: not any(one.is_running() for one in helpers))
+    assert (site.data / "logs" / "stderr.log").read_text() == ""

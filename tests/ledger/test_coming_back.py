@@ -2,13 +2,15 @@
 
 import signal
 import time
+from functools import partial
 
 import pytest
 
-from testbed.ledger.rig import ALL, read
+from testbed.ledger.rig import ALL, obey_cuts, read
 from testbed.ledger.world import World
+from tests.ledger.test_moves import move, start_elsewhere
 from tests.ledger.test_open_limits import cut, goes_on
-from tests.ledger.test_processes import assert_silent, fill, rig, start_settled, trial
+from tests.ledger.test_processes import assert_silent, fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
@@ -77,6 +79,28 @@ async def test_a_folder_that_was_cleanly_closed_and_is_renamed_back_cannot_outvo
     rig.kill(1, 2, 3), rig.wipe(3), old.rename(rig.folders[2])
 
     rig.start(3, 4, 5)
+    await assert_silent(client)
+    rig.start(1, 2)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_back_to(rig, client):
+    rig.start(3, prepare=set_the_clock_ahead)
+    await start_settled(rig, client, 1, 2, 4, 5)
+    rig.send_signal(3, signal.SIGSTOP)
+    rig.processes[0], rig.folders[2] = rig.processes.pop(3), rig.data / "replacement"
+    assert (await move(rig, 3, elsewhere := start_elsewhere(rig, 3))).exit_code == 0
+    rig.kill(*ALL), start_elsewhere(rig, 3, elsewhere)
+    await start_settled(rig, client, 1, 2, 4, 5, prepare=partial(obey_cuts, rig.data))
+    cuts = [rig.data / "cut-4", rig.data / "cut-5"]
+    cuts[0].touch(), cuts[1].touch()
+    saved = await fill(client, "saved")
+    rig.kill(1, 2, 3), rig.send_signal(0, signal.SIGCONT)
+    await until(client, lambda health: not any(replica.follows for replica in health.replicas[3:]))
+    cuts[0].unlink(), cuts[1].unlink()
+
+    assert (await move(rig, 3, rig.addresses[2])).exit_code == 0
     await assert_silent(client)
     rig.start(1, 2)
     assert await read(client, saved) == saved

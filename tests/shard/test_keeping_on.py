@@ -135,5 +135,5 @@ def test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one()
         world.step()
     for address in world.addresses:
         world.restart(address)
-    verdict = world.run()
-    assert (verdict.outcome, verdict.states) == (calm.outcome, calm.states)
+    assert not world.stored
+    assert_like_one_process(world)

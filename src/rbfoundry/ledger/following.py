@@ -21,6 +21,8 @@ class Following:
         self.beat = 0
         """The leader's latest beat, which acknowledgements repeat."""
         self.acknowledged = 0
+        self.is_useless = False
+        """So said the leader's latest message."""
 
     def missing_before(self, append: Append, commit: int) -> int | None:
         """The op from which the leader must send again, if these entries do not join the log."""

@@ -11,6 +11,7 @@ import msgspec
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position
 from rbfoundry.ledger.messages import Ack, Append, Header, Standing
 from rbfoundry.ledger.space import Room
+from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
 
 BATCH_BYTES = 1 << 20
 BATCHES_IN_FLIGHT = 8
@@ -35,6 +36,10 @@ class Follower(msgspec.Struct):
     fit: bool = False
     due: bool = True
     """It gets an Append even if there are no entries for it."""
+
+    @property
+    def is_useless(self) -> bool:
+        return self.quiet_ticks >= GIVE_UP_TICKS or self.stalled_ticks >= STALLED_TICKS
 
 
 class Leadership:
@@ -122,9 +127,9 @@ class Leadership:
             f.fit and f.standing is Standing.RECOVERED and f.quiet_ticks < patience for f in holding
         )
 
-    def useless(self, quiet: int, stalled: int) -> list[int]:
-        """The followers that have been silent, or have saved nothing of what they lack, for so many ticks."""
-        return [i for i, f in self.followers.items() if f.quiet_ticks >= quiet or f.stalled_ticks >= stalled]
+    def useless(self) -> list[int]:
+        """The followers that have long been silent, or have long saved nothing of what they lack."""
+        return [i for i, f in self.followers.items() if f.is_useless]
 
     def room(self, own: Room, patience: int) -> Room:
         """The least room among the three roomiest replicas that can save a command now."""
@@ -165,4 +170,5 @@ class Leadership:
                 follower.due = False
                 self.beat += 1
                 addressee = follower.life, follower.vouched, self.beat
-                yield index, Append(header, *addressee, previous, entries, commit, head, trimmed, basis)
+                condition = trimmed, basis, follower.is_useless
+                yield index, Append(header, *addressee, previous, entries, commit, head, *condition)

@@ -141,6 +141,12 @@ class Machine:
         return self._following.basis not in (None, self.basis)
 
     @property
+    def is_current(self) -> bool:
+        """Whether it helps a leader to save, as far as it knows. No rule rests on this."""
+        is_of_use = self.leader is not None and not (self.diverged or self._following.is_useless)
+        return is_of_use and self.standing is Standing.RECOVERED
+
+    @property
     def quorum_room(self) -> Room:
         """What can be saved without taking more than that from a disk that the quorum cannot do without."""
         return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
@@ -445,7 +451,7 @@ class Machine:
         if leader.view > self.view:
             self._enter(leader.view)
         following = self._following
-        self.leader, following.basis = leader.sender, append.basis
+        self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
         if append.to_life == self.life and append.vouched:
             self.standing = max(self.standing, Standing.CATCHING_UP)

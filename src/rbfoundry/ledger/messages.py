@@ -86,6 +86,8 @@ class Append(_Message, frozen=True):
     """The entries that the follower asked for are gone from the leader's log, so it needs a snapshot."""
     basis: bytes = b""
     """That of the leader's state."""
+    useless: bool = False
+    """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
 
 
 class Ack(_Message, frozen=True):

@@ -36,7 +36,6 @@ from rbfoundry.ledger.timing import (
     PATIENCE_TICKS,
     SILENT_SECONDS,
     STALE_LOAN_SECONDS,
-    STALLED_TICKS,
     TICK_SECONDS,
 )
 from rbfoundry.net import ledger_wire as wire
@@ -96,6 +95,7 @@ class Life:
         self.leader_changed: asyncio.Future[None] = self._loop.create_future()
         self._short_of_room: str | None = None
         self._shown: tuple[str, int] | None = None
+        self._ticked_at = time.monotonic()
         self._syncer = Syncer()
         self._spawn(self._tick())
         self._spawn(self._scrub())
@@ -195,6 +195,11 @@ class Life:
                 return self.lender.lend(identity, applied)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
 
+    @property
+    def is_ready(self) -> bool:
+        """Another thread asks, perhaps while a disk holds up the loop."""
+        return self.machine.is_current and time.monotonic() - self._ticked_at < GIVE_UP_TICKS * TICK_SECONDS
+
     def status(self) -> ReplicaStatus:
         machine, meta, leading = self.machine, self._volume.meta, self.machine.leadership
         return ReplicaStatus(
@@ -219,7 +224,7 @@ class Life:
             and not leading.caretaker
             and machine.commit >= leading.opening
             and leading.has_support(PATIENCE_TICKS),
-            useless=tuple(i + 1 for i in leading.useless(GIVE_UP_TICKS, STALLED_TICKS)) if leading else (),
+            useless=tuple(i + 1 for i in leading.useless()) if leading else (),
             oldest_era=meta.oldest_era_at(machine.log.last),
             copied=self._volume.copied,
             settled=self._volume.settled,
@@ -340,6 +345,7 @@ class Life:
             await asyncio.sleep(TICK_SECONDS)
             if self._ended:
                 return
+            self._ticked_at = time.monotonic()
             with self._step():
                 self.machine.lag = self._lag()
                 self.machine.tick()

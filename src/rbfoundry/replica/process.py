@@ -216,9 +216,9 @@ class _Replica:
         )
 
     def samples(self) -> list[Sample]:
-        status = self._status()
+        status, life = self._status(), self._life
         return [
-            Sample(READY, READY_MEANS, status.recovered and status.follows is not None),
+            Sample(READY, READY_MEANS, life is not None and life.is_ready),
             Sample("replica_leads", "1 at the leader.", status.state == "leader"),
             Sample("replica_recovered", "1 once the replica counts toward a quorum.", status.recovered),
             Sample("replica_view", "Rises with each election.", status.view),
