@@ -90,7 +90,8 @@ async def test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_ba
     await start_settled(rig, client, 1, 2, 4, 5)
     rig.send_signal(3, signal.SIGSTOP)
     rig.processes[0], rig.folders[2] = rig.processes.pop(3), rig.data / "replacement"
-    assert (await move(rig, 3, elsewhere := start_elsewhere(rig, 3))).exit_code == 0
+    elsewhere = start_elsewhere(rig, 3)
+    assert (await move(rig, 3, elsewhere)).exit_code == 0
     rig.kill(*ALL), start_elsewhere(rig, 3, elsewhere)
     await start_settled(rig, client, 1, 2, 4, 5, prepare=partial(obey_cuts, rig.data))
     cuts = [rig.data / "cut-4", rig.data / "cut-5"]
