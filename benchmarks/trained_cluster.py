@@ -93,14 +93,15 @@ def process_of(data: Path, name: str) -> psutil.Process:
 
 
 def train(draws: list[Draw], workers: int, minutes: float, start: str, out: Path) -> None:
-    numbers, stop = count(), threading.Event()
+    numbers, stop, searched = count(), threading.Event(), []
     with cluster(workers, start) as (client, data), ThreadPoolExecutor(workers) as pool:
 
         def ask() -> None:
             while not stop.is_set():
                 number, turn = divmod(next(numbers), len(draws))
                 seconds = TRAINING_SECONDS[number % len(TRAINING_SECONDS)]
-                client.search(replace(draws[turn]("training", number).question, seconds=seconds))
+                question = replace(draws[turn]("training", number).question, seconds=seconds)
+                searched.append(client.search(question).effort.cpu_seconds)
 
         began, askers = time.monotonic(), [pool.submit(ask) for _ in range(-(-workers // WORKERS_A_REQUEST))]
         try:
@@ -109,7 +110,8 @@ def train(draws: list[Draw], workers: int, minutes: float, start: str, out: Path
                 learning, seconds = client.status().learner.learning, time.monotonic() - began
                 share = sum(process_of(data, "learner").cpu_times()[:2]) / seconds
                 click.echo(
-                    f"{seconds:5.0f} s: {learning.rounds} rounds from {learning.notes} notes "
+                    f"{seconds:5.0f} s: {sum(searched):.0f} CPU-seconds of search; "
+                    f"{learning.rounds} rounds from {learning.notes} notes "
                     f"({learning.stale} stale, {learning.unused} unused); "
                     f"the learner took {share:.1%} of a core"
                 )

@@ -16,7 +16,7 @@ from rbfoundry.net import messages as m
 from rbfoundry.net.training import Training
 from rbfoundry.search.goal import Checked, Harvest
 from rbfoundry.search.policy.guard import Finder
-from rbfoundry.search.policy.notes import NOTE_BYTES, Lesson, Note
+from rbfoundry.search.policy.notes import NOTE_BYTES, Lesson, Note, Sample
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker import session, training
@@ -80,6 +80,16 @@ def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_m
     searcher.take_notes.assert_called_with(NOTE_SECONDS)
     step(True)
     searcher.take_notes.assert_called_with(None)
+
+
+def test_rare_samples_survive_while_full_notes_wait_for_a_failure():
+    common, waiting = Lesson("common", 0, (), (Sample(bytes(30), b"", 0),) * 90), None
+    for number in range(10):
+        rare = Lesson("rare", 0, (), (Sample(bytes(100), b"", number),))
+        waiting = training._gathered(waiting, Note("", "request", True, 0, 0, 0, 0, (common, rare)))
+    assert 0.9 * NOTE_BYTES < len(waiting.to_bytes()) <= NOTE_BYTES
+    assert {one.samples[0].target for one in waiting.lessons if one.head == "rare"} == set(range(10))
+    assert training._gathered(waiting, Note("", "another", True, 0, 0, 0, 0)) is None
 
 
 def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_seed(monkeypatch):

@@ -1,8 +1,12 @@
 """One search's part in training: the policy that it runs on, and the notes that go with its verdicts."""
 
 import time
+from collections import Counter
 from functools import lru_cache
 from random import Random
+
+import msgspec
+from msgspec.structs import replace
 
 from rbfoundry.catalog.records import Placed, VerdictRecord
 from rbfoundry.net import messages
@@ -10,17 +14,17 @@ from rbfoundry.search.goal import Harvest
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.families import network_family, threshold_family
 from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder
-from rbfoundry.search.policy.notes import Note
+from rbfoundry.search.policy.notes import NOTE_BYTES, Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
 from rbfoundry.worker.session import Session
 
-NOTE_SECONDS = 0.5
+NOTE_SECONDS = 0.25
 """The work that one note is drawn from."""
 STUDYING_WORKERS, STUDY_SECONDS = 3, 30.0
 """Unless the policy is young, about so many workers take notes. Problems have turns this long."""
-MOST_WASTED = 20
+MOST_WASTED = 40
 """Taking notes slows a search. After so many in a row that had no failure to go with, it stops."""
 
 
@@ -34,8 +38,8 @@ class Trainee:
         self._turn = Random(order.problem_id).random()
         self._published: messages.Policy | None = None
         self._is_trained = self._is_noting = self._owes_a_note = self._has_just_begun = False
-        self._note = self.finder = b""
-        self._wasted = 0
+        self._note: Note | None = None
+        self._wasted, self.finder = 0, b""
 
     def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy) -> None:
         """Call it before each step. A note that was begun is finished, whatever the allowance."""
@@ -52,17 +56,18 @@ class Trainee:
             searcher.sample_failures(self._session.wants_failures or self._is_noting)
 
     def records(self, harvest: Harvest) -> list[VerdictRecord]:
-        """Of that step's failures. A note waits for the next one, unless a newer note comes first."""
+        """Of that step's failures. Notes are gathered into one until there is a failure to carry it."""
         for note in () if self._has_just_begun else harvest.notes:  # Or it would hold only one step.
-            self._note = note if Note.from_bytes(note).lessons else self._note
+            self._note = _gathered(self._note, Note.from_bytes(note))
         self._wasted += len(harvest.notes)
         records = []
         for one in harvest.checked:
             if self._note or self._session.wants_failures:
                 plan = Placed(self._problem.ranked(one.ranks), None) if one.ranks else None
-                records.append(record_of(one.source, one.verdict, self._note, plan))
+                note = self._note.to_bytes() if self._note else b""
+                records.append(record_of(one.source, one.verdict, note, plan))
             if self._note:
-                self._note, self._wasted, self._owes_a_note = b"", 0, False
+                self._note, self._wasted, self._owes_a_note = None, 0, False
         return records
 
     def _is_studied(self) -> bool:
@@ -72,7 +77,7 @@ class Trainee:
 
     def _choose(self, published: messages.Policy) -> Policy:
         if not published.trains:
-            self._is_trained, self._note, self.finder = False, b"", b""
+            self._is_trained, self._note, self.finder = False, None, b""
             return UNTRAINED
         problem, policy = self._problem, _decoded(published.tables)
         is_threshold = problem.is_threshold
@@ -80,6 +85,19 @@ class Trainee:
         self._is_trained = self._is_control == (family in policy.switched_off)
         self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
         return Policy(policy.tables) if self._is_trained else UNTRAINED
+
+
+def _gathered(earlier: Note | None, note: Note) -> Note | None:
+    """The head that takes most room gives way, so that rare samples survive. Samples come in random order."""
+    lessons = [*note.lessons, *(earlier.lessons if earlier and earlier.request == note.request else ())]
+    while len((note := replace(note, lessons=tuple(lessons))).to_bytes()) > NOTE_BYTES:
+        room = Counter[str]()
+        for one in lessons:
+            room[one.head] += len(msgspec.msgpack.encode(one))
+        lessons.remove(largest := max(lessons, key=lambda one: (room[one.head], len(one.samples))))
+        if kept := largest.samples[: len(largest.samples) * 3 // 4]:
+            lessons.append(replace(largest, samples=kept))
+    return note if lessons else None
 
 
 @lru_cache(maxsize=2)
