@@ -14,7 +14,10 @@ policy does harm, and add under 1 GB a day to a replica at 500 workers. Before t
 | **On a failed verdict** | Those rules exist, and no stored row changes | The check costs time, and the verdict doubles the size |
 
 Only the last was built. On 52 drawn networks, a note has 3,800 bytes, and 9,600 with its verdict and network. They compress to 1,470 and 3,000. Of 202 notes, 105 found a failure that was quick enough to check,
-and 3 of those had a key that had come before. So dense fault models teach less than their share, and a search stops taking notes after 20 that found none.
+and 3 of those had a key that had come before. So dense fault models teach less than their share, and a search stops taking notes after 40 that found none.
+
+At first a note covered half a second, and a newer one replaced one that was still waiting. That starved the tables whose samples are rare: 32 searches of 2 s gave 4 samples of plans' motifs and 71 of threshold nets.
+Notes of a quarter of a second, gathered into one at the expense of the commonest samples, gave 19 and 202 in 61 verdicts, where there had been 31. The two changes were not measured apart.
 
 The leader used to list a plan's placements to vet its verdict, and every failure comes in its own ranks. It now compares only the models' terms for a failure, in 0.17 ms. An audit takes 4.5 ms.
 

@@ -20,7 +20,7 @@ from rbfoundry.search.policy.weights import HEADS
 
 FORMAT = 6
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
-YOUNG_NOTES = 40_000
+YOUNG_NOTES = 50_000
 """A policy that began untrained is young until it has had so many. All its searches take notes."""
 
 
