@@ -49,6 +49,7 @@ def test_with_no_policy_a_cluster_answers_and_learns_nothing(site):  # noqa: F81
         ask(client, 1)
         learning = learning_of(client)
         assert client.status().counts.proven
+    assert "keeps the --policy" in site.run("up", "--data", site.data, "--policy", "tuned")
     assert (learning.version, learning.notes, learning.examples) == (UNTRAINED.version, 0, None)
     site.run("down", "--data", site.data)
     with site.up(workers=0) as client:  # Nor did its workers save anything to learn from.

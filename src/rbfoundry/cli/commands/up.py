@@ -61,6 +61,10 @@ def command(
     access = local.start(
         folder, workers, Lasting(listen, port, advertise, restart, read_training(policy, library))
     )
+    if access.shared and (policy != "shipped" or not library):
+        click.echo(
+            "warning: a cluster that is up keeps the --policy and --library that it began with", err=True
+        )
 
     try:
         remember(access.addresses, access.token, access.ca_file)
