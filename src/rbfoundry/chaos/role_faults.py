@@ -8,6 +8,8 @@ import time
 from collections.abc import Sequence
 
 from rbfoundry import api
+from rbfoundry.catalog.commands import GetTotals
+from rbfoundry.chaos.judge.learner import LEAST_ROUNDS
 from rbfoundry.chaos.record import EXAMINER
 from rbfoundry.chaos.rig import LEARNER
 from rbfoundry.chaos.steps import OUTAGE_SECONDS, Steps
@@ -66,6 +68,19 @@ class RoleStriker(Steps):
                 while not checkpoint.exists() or checkpoint.stat().st_mtime <= since:
                     await asyncio.sleep(0.1)
         self._rig.start(await self._stop("kill", [LEARNER]))
+        with contextlib.suppress(TimeoutError):  # The judge will say that the run did too little.
+            await asyncio.wait_for(self._more_rounds(), self._patience)
+
+    async def _more_rounds(self) -> None:
+        """Enough for the judge must close on verdicts that are yet to be saved."""
+        saved, wanted = (await self._rig.catalog.query(GetTotals())).counts.verdicts, math.inf
+        while True:
+            learner = (await self._answered(self._rig.client.status)).learner
+            if learner and learner.learning and learner.position > saved:
+                wanted = min(wanted, learner.learning.rounds + LEAST_ROUNDS)
+                if learner.learning.rounds > wanted:
+                    return
+            await asyncio.sleep(0.2)
 
     async def _sharded_checks(self) -> tuple[list[str], list[str]]:
         """Wait a while for one to be under way. Returns their ids, and the workers that hold a check."""
