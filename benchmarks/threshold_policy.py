@@ -35,7 +35,7 @@ from rbfoundry.search.policy.threshold_heads import EXCURSION_DIALS, EXCURSIONS,
 from rbfoundry.search.policy.weights import TABLES, UNTRAINED, Policy, Table
 from rbfoundry.search.searcher import Searcher
 
-SEARCHES, TRAINING_SECONDS, BUDGET_SECONDS = 9500, 1.42, 3.0
+SEARCHES, TRAINING_SECONDS, BUDGET_SECONDS = 7500, 2.82, 3.0
 BUDGETS = Path(__file__).with_name("data") / "policy_budgets.txt"
 FROM_TRACES = ("promotion", "suspects", "probes", "patience", "flaw")
 """The dials that say what is done with the attacks on earlier circuits."""

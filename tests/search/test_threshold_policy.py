@@ -67,7 +67,7 @@ def test_a_search_whose_policy_is_taken_away_drops_its_random_turns():
 def test_dials_move_towards_the_searches_that_ended_cheaper():
     def search(dials, random):
         helps = (dials.table["youth"] < TABLE["youth"]) + (dials.tactics.trust > 1)
-        dials.note_step(0.4, 50 - 3 * helps + random.randrange(4))
+        dials.note_step(0.8, 50 - 3 * helps + random.randrange(4))
 
     dials = trained_on(search, SEARCHES)
     assert dials.table["youth"][0] < TABLE["youth"][0] / 3

@@ -27,7 +27,7 @@ from rbfoundry.search.policy.threshold_heads import (
 )
 from rbfoundry.search.policy.weights import Policy
 
-_MOMENTS = (0.35, 0.7, 1.4, 2.8, 5.6)  # the CPU seconds at which a search's cost is noted
+_MOMENTS = (0.7, 1.4, 2.8, 5.6)  # the CPU seconds at which a search's cost is noted
 _YOUNG_ROUNDS, _LATER_TRIALS = 22, 0.25  # after so many rounds, only this share of searches try random turns
 _CONTROL_SECONDS = 0.15  # an excursion that takes this long is sure to be noted, as a control for the gains
 _EARLY_SECONDS = 0.2  # before this, any excursion gains
