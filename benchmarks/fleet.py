@@ -1,11 +1,15 @@
 """The example fleet from an empty ledger: its time, its costs against the records, and its rollout."""
 
 import json
+import re
+import socket
 import subprocess
 import sys
 import tempfile
 import time
+from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import click
@@ -13,6 +17,7 @@ import click
 from rbfoundry.core.model import Model
 from rbfoundry.language.resize import resized
 from rbfoundry.proof.prove import prove
+from rbfoundry.system.processes import allow_many_files
 from testbed.records import RECORDS
 from testbed.rollout import exchange, fleet
 
@@ -30,17 +35,35 @@ def reference(models: list[Model]) -> int | None:
     return min(costs, default=None)
 
 
+def time_command(command: str, folder: Path, what: str, *arguments: object, runs: int = 3) -> None:
+    """It starts and stops its own cluster, on the warm ledger."""
+    seconds = []
+    for _ in range(runs):
+        started = time.monotonic()
+        said = subprocess.check_output([command, "fleet", *arguments], cwd=folder, text=True)
+        seconds.append(f"{time.monotonic() - started:.2f}")
+    click.echo(f"{what}: {', '.join(seconds)} s ({said.partition('.')[0]})")
+
+
+def time_silence(command: str, folder: Path) -> None:
+    """On a copy of the example in which each address is a socket of this process that never answers."""
+    timed, ledger = partial(time_command, command, folder), ("--data", "ledger")
+    allow_many_files()
+    with ExitStack() as stack:
+
+        def silent(_: re.Match[str]) -> str:
+            return f"127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+
+        (folder / "silent.csv").write_text(re.sub(r"\d+(\.\d+){3}", silent, EXAMPLE.read_text()))
+        dry_run = "silent.csv", "--rollout", "silent", *ledger, "--dry-run", "--save", "change"
+        timed("dry run of the copy", *dry_run, runs=1)
+        timed("its apply", "apply", "change", *ledger, runs=1)
+        timed("dry run of new keys, offline", *dry_run, "--renew-keys", "all", "--offline")
+        timed("dry run of new keys, all silent", *dry_run, "--renew-keys", "all")
+
+
 def time_proposals(command: str, folder: Path) -> None:
-    """Each command starts and stops its own cluster, on the warm ledger."""
-
-    def timed(what: str, *arguments: object, runs: int = 3) -> None:
-        seconds = []
-        for _ in range(runs):
-            started = time.monotonic()
-            subprocess.run([command, "fleet", *arguments], cwd=folder, stdout=subprocess.DEVNULL, check=True)
-            seconds.append(f"{time.monotonic() - started:.1f}")
-        click.echo(f"{what}: {', '.join(seconds)} s")
-
+    timed = partial(time_command, command, folder)
     ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--rollout", "proposed")
     for what, orders in (
         ("all groups new", ()),
@@ -78,6 +101,7 @@ def main(command: str, groups: int, proposals: bool) -> None:
                 click.echo(f"{fault}, n={n}: {messages} ({ratio - 1:+.1%})")
         if proposals:
             time_proposals(command, folder)
+            time_silence(command, folder)
         if groups:
             changes = fleet(EXAMPLE, folder, "--time", "0", "--offline")[:groups]
             deliveries = sum(exchange(change["folder"], folder / "states") for change in changes)

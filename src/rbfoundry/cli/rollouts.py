@@ -21,6 +21,7 @@ from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, trust_in
+from rbfoundry.fleet.early_survey import Ask
 from rbfoundry.fleet.epochs import Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
@@ -79,14 +80,19 @@ def key_report(client: Client, key: str) -> KeyReport | None:
 
 
 def make_rollout(
-    client: Client, folder: Path, signer: Signer, offline: bool, on_progress: Callable[[str], None]
+    client: Client,
+    folder: Path,
+    signer: Signer,
+    offline: bool,
+    on_progress: Callable[[str], None],
+    ask: Ask = objections,
 ) -> Rollout:
     return Rollout(
         folder,
         signer,
         Provers(cache(prove_text), prove_plans),
         lambda key: trust_in(key_report(client, key)),
-        (lambda *_: {}) if offline else partial(objections, on_silence=_note_silence),
+        lambda groups, key, all_up: {} if offline else ask(groups, key, all_up, _note_silence),
         on_progress,
     )
 

@@ -70,6 +70,7 @@ class Decider:
         self._monitor = monitor
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
+        self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
 
     def trusts(self, bundle: Bundle) -> set[Trust]:
         return set(map(self._trust, {proof.key for proof in bundle.proofs}))
@@ -117,7 +118,7 @@ class Decider:
             _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
-        needs_all_up = orders.close or (is_renewing and bool(record.keys_due))
+        needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
         return epoch._replace(
             before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
         )
@@ -251,7 +252,7 @@ class Decider:
                 f"{epoch} was signed with another key; "
                 "name that one with --key, or move to this one with --renew"
             )
-        return roster, epochs.bundle_of(epoch, roster)
+        return roster, self.bundle_of(epoch)
 
 
 def _models(group: Group) -> tuple[Model, ...]:

@@ -4,6 +4,7 @@ An epoch appears whole or not at all, and is never written again, so a run that 
 It carries the reason for it until a run has reported it, so such a run loses no news either.
 """
 
+import os
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -181,9 +182,10 @@ def with_secrets(folder: Path, group: Group, signer: Signer) -> Group:
 
 
 def a_home_in(epoch: Path) -> Path:
-    if not (files := sorted(epoch.glob(f"*/{GROUP_FILE}"))):
-        raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
-    return files[0].parent
+    for home in sorted(epoch.glob("*")):
+        if os.path.exists(home / GROUP_FILE):  # Unlike Path.exists, this passes over one that is unreadable.
+            return home
+    raise InputError(f"{epoch} holds no controller's folder; copy one back from a controller")
 
 
 def write_epoch(

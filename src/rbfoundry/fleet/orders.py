@@ -22,6 +22,10 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     close: bool = False  # the epochs before its latest
     upgrade: bool = False  # if its files are an earlier release's
 
+    def needs_all_up(self, is_amid_renewal: bool) -> bool:
+        """Whether the next epoch must wait until every controller is up in the latest."""
+        return self.close or (is_amid_renewal and (self.renew_keys or self.continue_keys))
+
 
 def orders_for(
     groups: Iterable[str],

@@ -153,7 +153,7 @@ class Rollout:
         """What an epoch runs, which need not be the best protocol known."""
         with suppress(InputError):  # Its group has been told so.
             if epoch:
-                return epochs.bundle_of(epoch, self._roster_of(epoch))
+                return self._decider.bundle_of(epoch)
         return None
 
     def _standing(self, group: Group, coming: NextEpoch | None = None, hints: str = "") -> Change:

@@ -21,6 +21,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
+from rbfoundry.fleet.early_survey import Ask, asking_early
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
 from rbfoundry.fleet.proposal import Places, propose, require_room
@@ -28,6 +29,7 @@ from rbfoundry.fleet.questions import mapping_path
 from rbfoundry.fleet.report import write_report
 from rbfoundry.fleet.rollout import Decision
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first
+from rbfoundry.fleet.status.objections import objections
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
@@ -133,10 +135,13 @@ def command(
             signer = epochs.stand_in(rollout, key_file, public := epochs.expected_key(rollout, key_file))
         elif rollout:
             signer = stack.enter_context(epochs.opened(rollout, key_file))
+        ask: Ask = objections
+        if rollout and dry_run and not offline:
+            ask = stack.enter_context(asking_early(rollout, orders))
         client = stack.enter_context(connected(cluster, data, workers))
         show = stack.enter_context(status_line())
         if rollout and signer:
-            writer = rollouts.make_rollout(client, rollout, signer, offline, show)
+            writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask)
         installed = rollouts.installed_plans(writer, groups, orders) if writer else {}
         answer = partial(fleet_answers.answer, client, seed, installed, prefer or "cheapest", offered)
         results = ledger_first(groups, answer) if dry_run and seconds is None else answer(groups, seconds)

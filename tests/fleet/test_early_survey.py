@@ -1,0 +1,69 @@
+"""A dry run asks the controllers beside its other work, and gets the answers that asking afterwards gives."""
+# ruff: noqa: F811
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.fleet import early_survey
+from tests.fleet.desk import desk, edit  # noqa: F401
+from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
+from tests.fleet.test_status_command import devices, install, rolled, shows  # noqa: F401
+
+DRY_RUN = "fleet", "fleet.csv", "--rollout", "out", "--dry-run"
+
+
+@pytest.fixture
+def asked(desk, monkeypatch):
+    """Every group that is asked objects, and says how it was asked."""
+    parent = os.getpid()
+
+    def objections(groups, key, all_up, on_silence):
+        when = "late" if os.getpid() == parent else "early"
+        if when == "early" and Path("kill").exists():
+            os.kill(os.getpid(), signal.SIGKILL)
+        return {group.name: when + ", all up" * (group.name in all_up) for group in groups}
+
+    monkeypatch.setattr(early_survey, "objections", objections)
+    desk.roll()
+    return lambda *options: {
+        step["group"]: step["why"].partition(";")[0]
+        for step in desk.run(*DRY_RUN, "--json", *options)["rollout"]
+        if step["state"] != "unchanged"
+    }
+
+
+def test_groups_that_an_option_changes_are_asked_early_and_the_rest_afterwards(desk, asked):
+    assert asked("--renew-keys", "all") == {"North": "early", "Moor": "early"}
+    assert asked("--close", "North") == {"North": "early, all up"}
+    desk.roll("--renew-keys", "North")
+    edit("fleet.csv", "127.9.2.6", "127.9.2.7")
+    assert asked("--continue-keys") == {"North": "early, all up", "Moor": "late"}
+
+
+def test_an_answer_to_another_question_is_not_used(desk, asked):
+    assert asked("--roll-back", "North", "1") == {}
+    desk.roll("--new-key", "North", "n1")
+    shutil.rmtree("out/north/epoch-2")  # The key's record still has it.
+    assert asked("--new-key", "North", "n2") == {"North": "late"}
+
+
+def test_all_are_asked_again_if_the_process_dies(asked):
+    Path("kill").touch()
+    assert asked("--renew-keys", "all") == {"North": "late", "Moor": "late"}
+
+
+def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence_is_noted(rolled, devices):
+    shutil.copytree("out", "backup")
+    rolled.change("--close", "West")
+    install(devices, 2)
+    shows("ok")
+    shutil.rmtree("out")
+    shutil.move("backup", "out")
+    assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew-keys", "all")
+    for device in devices:
+        device.stop()
+    assert "no controller of west answered" in rolled.run(*DRY_RUN, "--renew-keys", "all")
