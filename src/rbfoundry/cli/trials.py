@@ -1,8 +1,10 @@
 """What the `chaos` commands share: their options, the folder of a run, and its report."""
 
+import asyncio
 import shutil
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Coroutine, Sequence
 from functools import reduce, wraps
 from pathlib import Path
@@ -17,7 +19,7 @@ from rbfoundry.chaos.judge.findings import Report
 from rbfoundry.chaos.record import Load
 from rbfoundry.cli.options import json_option
 from rbfoundry.cli.roles import made_folder
-from rbfoundry.cli.terminal import paragraph, print_json
+from rbfoundry.cli.terminal import paragraph, print_json, status_line
 from rbfoundry.core.errors import InputError
 
 EXIT_CODES = {"broken": 10, "untested": 20}
@@ -85,14 +87,32 @@ def run_and_report(
     if any(place.iterdir()):
         raise InputError(f"{place} is not empty: expected a new folder, because its disks will be destroyed")
     click.echo(f"Recording in {place}. A round of all the faults takes a few minutes.", err=True)
-    report_on(uvloop.run(trial(place)), as_json)
+    report_on(uvloop.run(_with_progress(trial(place), place)), as_json)
     if folder is None:
         shutil.rmtree(place)
 
 
+async def _with_progress(trial: Coroutine[None, None, list[Path]], place: Path) -> list[Path]:
+    async def keep_showing() -> None:
+        began = time.monotonic()
+        while True:
+            size = sum(file.stat().st_size for file in place.glob("*.jsonl"))
+            show(f"{time.monotonic() - began:.0f} s: {size / (1 << 20):,.1f} MiB of history recorded")
+            await asyncio.sleep(1)
+
+    with status_line() as show:
+        showing = asyncio.create_task(keep_showing())
+        try:
+            return await trial
+        finally:
+            showing.cancel()
+
+
 def report_on(files: Sequence[Path], as_json: bool) -> None:
     """Returns only if every promise held."""
-    report = judge(History.read(files))
+    with status_line() as show:
+        show("checking the history against each promise")
+        report = judge(History.read(files))
     if as_json:
         print_json(report)
     else:
