@@ -61,3 +61,9 @@ def test_links(page):
 def test_the_readme_lists_every_page():
     readme = PAGES[0].read_text()
     assert [page.name for page in PAGES[1:] if f"({page.relative_to(ROOT)})" not in readme] == []
+
+
+def test_the_examples_have_only_loopback_addresses():
+    """A rollout dials its inventory's addresses, and any others could be real machines at a reader's site."""
+    texts = [path.read_text() for path in (ROOT / "examples").rglob("*.csv")]
+    assert set(re.findall(r"(\d+)(?:\.\d+){3}", "\n".join(texts))) == {"127"}
