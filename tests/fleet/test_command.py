@@ -136,7 +136,7 @@ def test_a_report_names_the_protocol_that_is_deployed(run, tmp_path, later):
     file = tmp_path / "fleet.csv"
     file.write_text(file.read_text().replace("10.0.0.1", "TBD"))
     said = " ".join(run("--rollout", "out").output.split())
-    assert f"its latest epoch has the key {deployed.key[:12]}, at {deployed.messages} messages" in said
+    assert f"its latest epoch has the protocol {deployed.key[:12]}, at {deployed.messages} messages" in said
 
 
 def test_the_rollouts_options_reach_their_groups(run):

@@ -176,7 +176,7 @@ def test_installed_plans_stay_until_they_no_longer_serve_or_others_gain():
         assert (again["state"], again["outcome"], len(again["asked"].installed)) == ("unchanged", "found", 6)
         assert [plan["source"] for plan in again["plans"]] == [plan["source"] for plan in first["plans"]]
     assert "at least 5% cheaper" in run(inventory())["why"]
-    assert not run(inventory(), "--renew", "Moor")["asked"].installed
+    assert not run(inventory(), "--renew-protocol", "Moor")["asked"].installed
     for text, why in (
         (inventory(**{"Max delay (ms)": 5}), "takes more than 5 ms"),
         (inventory(Budget=9), "budget is now 9"),

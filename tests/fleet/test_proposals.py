@@ -60,7 +60,7 @@ def forge(change):
         (lambda _: edit("fleet.csv", "127.9.1.1", "TBD"), "row 2 has no address"),
         (lambda _: edit("fleet.csv", "Moor", "Weir"), "Moor is no longer in the inventory. - Weir is new"),
         (lambda _: edit("net.toml", "price = 20", "price = 21"), "net.toml was edited"),
-        (lambda desk: desk.roll("--renew", "Moor"), "Moor had epoch 1"),
+        (lambda desk: desk.roll("--renew-protocol", "Moor"), "Moor had epoch 1"),
         (lambda desk: desk.roll("--new-key", "North", "n1"), "North had epoch 1"),
         (lambda _: shutil.rmtree("out/north"), "and has no epoch now"),
         (lambda _: shutil.rmtree("out"), "there is no out/foundry.key"),
@@ -101,6 +101,33 @@ def test_a_proposal_survives_an_editor_and_a_move(desk, tmp_path, monkeypatch, e
     assert "moved/out/north/epoch-1" in desk.run("fleet", "apply", "moved/change.json", "--offline")
 
 
+def test_a_network_file_may_have_been_saved_anew(desk):
+    desk.propose()
+    Path("net.toml").write_text(f"# Checked.\n{Path('net.toml').read_text()}\n", "utf-8-sig", newline="\r\n")
+    assert desk.apply().startswith("APPLIED: wrote 2 epochs.")
+    assert states(desk.propose()) == ["unchanged"] * 2
+
+
+def test_the_option_that_replaced_every_key_in_0_5_0_is_refused(desk):
+    desk.roll()
+    before = files()
+    said = desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", "--renew", "North", code=2)
+    assert all(option in said for option in ("--new-key", "--renew-keys", "--renew-protocol"))
+    assert files() == before
+
+
+def test_the_first_line_counts_the_blocked_groups(desk):
+    desk.roll()
+    dry_run = "fleet", "fleet.csv", "--rollout", "out", "--offline", "--dry-run", "--save", "change.json"
+    said = desk.run(*dry_run, "--roll-back", "North", "9")
+    assert said.startswith("DRY RUN: 0 groups would get a new epoch. 1 group is blocked.")
+    assert desk.apply(code=20).startswith("APPLIED: wrote 0 epochs. 1 group is blocked.")
+
+
+def test_a_mistyped_command_is_told_the_commands(desk):
+    assert "expected apply, status" in desk.run("fleet", "aply", "change.json", code=2)
+
+
 def test_bad_input_loses_nothing(desk):
     before, fleet = (
         files("."),
@@ -109,7 +136,7 @@ def test_bad_input_loses_nothing(desk):
     assert "would overwrite" in fleet("--dry-run", "--save", "fleet.csv")
     assert "--dry-run" in fleet("--save", "change.json")
     assert "no such group" in fleet("--renew-keys", "Nowhere")
-    assert "two protocols" in fleet("--renew", "North", "--roll-back", "North", "1")
+    assert "two protocols" in fleet("--renew-protocol", "North", "--roll-back", "North", "1")
     assert "expected its number" in fleet("--roll-back", "North", "last")
     for file in "fleet.csv", "absent.json":
         assert "a proposal" in desk.run("fleet", "apply", file, code=2)
@@ -208,7 +235,7 @@ def test_an_earlier_protocol_is_put_back_and_stays(desk):
     desk.change()
     first, desk.is_improved = [certificate(name).bundle for name in ("north", "moor")], True
     assert states(desk.roll("--roll-back", "all", "previous")) == ["unchanged"] * 2
-    assert all("->" in step["protocol"] for step in desk.change("--renew", "all").values())
+    assert all("->" in step["protocol"] for step in desk.change("--renew-protocol", "all").values())
     desk.change("--new-key", "North", "n1")
     keys = certificate("north").keys
     steps = desk.change("--roll-back", "North", "previous", "--roll-back", "Moor", "1")
@@ -235,7 +262,7 @@ def test_an_earlier_protocol_is_put_back_and_stays(desk):
 def test_a_protocol_that_no_longer_serves_is_not_put_back(desk, move, epoch, why):
     desk.roll()
     desk.is_improved = True
-    desk.roll("--renew", "all")
+    desk.roll("--renew-protocol", "all")
     move(desk)
     step = desk.propose("--roll-back", "North", epoch)["North"]
     assert step["state"] == "blocked" and why in step["why"]
@@ -245,7 +272,7 @@ def test_a_protocol_that_no_longer_serves_is_not_put_back(desk, move, epoch, why
 
 def test_controllers_that_are_ahead_of_the_folder_stop_an_apply(desk, monkeypatch):
     desk.change()
-    desk.propose("--renew", "North")
+    desk.propose("--renew-protocol", "North")
     make = rollouts.Rollout
 
     def ahead(groups, *_):
@@ -264,7 +291,7 @@ def test_only_an_apply_needs_the_key_and_its_passphrase(desk):
     desk.apply(env={"RBFOUNDRY_PASSPHRASE": "three old pylons"})
     assert not any(b"BEGIN PRIVATE" in data for data in files(".").values())
     Path("safe").rename("elsewhere")
-    assert states(desk.propose("--renew", "all")) == ["changed"] * 2
+    assert states(desk.propose("--renew-protocol", "all")) == ["changed"] * 2
     assert "--key" in desk.apply(code=10)
     desk.apply("--key", "elsewhere/company.key", env={"RBFOUNDRY_PASSPHRASE": "three old pylons"})
     assert certificate("moor").number == 2

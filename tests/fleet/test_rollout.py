@@ -49,7 +49,7 @@ def test_only_what_changed_gets_a_new_epoch(tmp_path, roll):
     roll(NORTH + SOUTH, "eager")
     before = files(tmp_path / "out")
     again = roll(SOUTH[::-1] + NORTH)
-    assert again["North"] == ("unchanged", "epoch-1", "--renew would move it to 6 messages")
+    assert again["North"] == ("unchanged", "epoch-1", "--renew-protocol would move it to 6 messages")
     assert files(tmp_path / "out") == before
     changed = roll(rows("North", 1, size=5) + SOUTH)
     assert (changed["North"], changed["South"][0]) == (("changed", "epoch-2", "added n5"), "unchanged")

@@ -40,7 +40,7 @@ def install(devices, epoch):
 
 def test_it_follows_a_change_and_finds_a_stale_member_and_a_stopped_one(rolled, devices):
     shows("ok")
-    rolled.change("--renew", "West")
+    rolled.change("--renew-protocol", "West")
     shows("drift", "epoch 2 has not been copied out")
     install(devices[:2], 2)
     shows("drift", "c last read the files of epoch 1")
@@ -58,14 +58,14 @@ def test_it_follows_a_change_and_finds_a_stale_member_and_a_stopped_one(rolled, 
 
 def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rolled, devices):
     shutil.copytree("out", "backup")
-    rolled.change("--renew", "West")
+    rolled.change("--renew-protocol", "West")
     install(devices, 2)
     shows("ok")
     shutil.rmtree("out")
     shutil.move("backup", "out")
     assert fleet_status("out", PATIENCE).groups[0].verdict == "rollout stale"
-    rolled.propose("--renew", "West")
-    before, renew = files(), ("fleet", "fleet.csv", "--rollout", "out", "--renew", "West")
+    rolled.propose("--renew-protocol", "West")
+    before, renew = files(), ("fleet", "fleet.csv", "--rollout", "out", "--renew-protocol", "West")
     assert "has epoch 2, which the rollout lacks" in rolled.run("fleet", "apply", "change.json", code=10)
     assert "has epoch 2, which the rollout lacks" in rolled.run(*renew, code=20)
     assert files() == before
@@ -76,7 +76,7 @@ def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rol
 
 
 def test_a_closing_waits_until_all_are_up_in_the_latest_epoch(rolled, devices):
-    rolled.change("--renew", "West")
+    rolled.change("--renew-protocol", "West")
     close = "fleet", "fleet.csv", "--rollout", "out", "--close", "West"
     assert "up in epoch 2, but epoch 2 has not been copied out" in rolled.run(*close, code=20)
     install(devices, 2)
@@ -99,7 +99,7 @@ def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):
 
 
 def test_silence_blocks_no_change_but_is_mentioned(rolled):
-    said = rolled.run("fleet", "fleet.csv", "--rollout", "out", "--renew", "West")
+    said = rolled.run("fleet", "fleet.csv", "--rollout", "out", "--renew-protocol", "West")
     assert "no controller of west answered" in said
     assert certificate("west").number == 2
 

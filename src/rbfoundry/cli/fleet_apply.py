@@ -72,7 +72,8 @@ def command(
                 print_json(said | {"rollout": rollouts.steps_to_json(steps, folder)})
             else:
                 earlier = f" An earlier apply had written {wanted - written:,}." * (wanted > written)
-                click.secho(f"APPLIED: wrote {counted(written, 'epoch')}.{earlier}", bold=True)
+                blocked = rollouts.blocked_in(steps)
+                click.secho(f"APPLIED: wrote {counted(written, 'epoch')}.{earlier}{blocked}", bold=True)
                 click.echo(f"Rollout: {tally(step.state for step in steps)}.")
                 if any(step.state in ("new", "changed") for step in steps):
                     click.echo("Copy out the folder of each group that is new or changed.")

@@ -34,10 +34,25 @@ from rbfoundry.fleet.status.objections import objections
 
 REFUSED, INCOMPLETE = 10, 20
 
+
+def _refuse_renew(context: click.Context, option: click.Parameter, group: str | None) -> None:
+    if group is not None:
+        raise InputError(
+            "--renew replaced a group's protocol and all its keys at once, which this release cannot do. "
+            "Nothing was changed. Use --new-key GROUP CONTROLLER for a lost or stolen key, "
+            "--renew-keys GROUP to replace all keys over several epochs, or --renew-protocol GROUP"
+        )
+
+
 ORDERS = ("renew", "roll_back", "new_keys", "renew_keys", "continue_keys", "close", "upgrade")
 _for_groups = partial(click.option, metavar="GROUP", multiple=True)
 order_options = all_of(
-    _for_groups("--renew", help="Move this group, or `all`, to its winning protocol."),
+    click.option("--renew", "ambiguous", hidden=True, expose_value=False, callback=_refuse_renew),
+    _for_groups(
+        "--renew-protocol",
+        "renew",
+        help="Move this group, or `all`, to its winning protocol. It keeps its keys.",
+    ),
     _for_groups(
         "--roll-back",
         metavar="GROUP EPOCH",
@@ -179,6 +194,12 @@ def steps_to_json(steps: Sequence[Step], folder: Path) -> list[dict[str, object]
 def _folder_of(step: Step, folder: Path) -> str | None:
     name = step.group if step.state == "unlisted" else file_name(step.group)
     return str(folder / name / f"epoch-{step.epoch}") if step.epoch is not None else None
+
+
+def blocked_in(steps: Sequence[Step]) -> str:
+    """A sentence to add to a verdict, if any group is blocked."""
+    count = sum(step.state == "blocked" for step in steps)
+    return f" {counted(count, 'group')} {'is' if count == 1 else 'are'} blocked." if count else ""
 
 
 def print_steps(steps: Sequence[Step], folder: Path) -> None:

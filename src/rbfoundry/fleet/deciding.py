@@ -250,7 +250,7 @@ class Decider:
         if roster.foundry != self._signer.public and not any_key:
             raise InputError(
                 f"{epoch} was signed with another key; "
-                "name that one with --key, or move to this one with --renew"
+                "name that one with --key, or move to this one with --renew-protocol"
             )
         return roster, self.bundle_of(epoch)
 
@@ -308,15 +308,15 @@ def _hints(
     elif orders.roll_back is not None:
         yield f"it runs the protocol of epoch {orders.roll_back} already"
     elif running.is_pinned:
-        yield "it keeps the protocol that was put back, until you --renew it"
+        yield "it keeps the protocol that was put back, until you pass --renew-protocol"
     elif winner and result.preference == "fastest" and winner.steps < max(one.steps or 0 for one in proofs):
-        yield f"--renew would move it to {winner.steps} steps and {winner.messages} messages"
+        yield f"--renew-protocol would move it to {winner.steps} steps and {winner.messages} messages"
     elif winner and winner.messages < proofs[0].messages:
-        yield f"--renew would move it to {winner.messages} messages"
+        yield f"--renew-protocol would move it to {winner.messages} messages"
     elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
         yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}"
     if not isinstance(before, Certified):
-        yield "its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all"
+        yield "its files are for rbfoundry 0.5.0 or earlier, until you pass --upgrade"
 
 
 def _require_continuity(running: list[Path], before: Certified, roster: Certified) -> None:

@@ -48,14 +48,16 @@ def orders_for(
         names = set(map(file_name, words))
         return names if names <= known else names | known.intersection(rolled_out)
 
-    renewed, closed = named("--renew", *renew), named("--close", *close)
+    renewed, closed = named("--renew-protocol", *renew), named("--close", *close)
     rekeyed = named("--renew-keys", *renew_keys)
     lost = {(name, file_name(one)) for group, one in new_keys for name in named("--new-key", group)}
     earlier: dict[str, Earlier] = {}
     for group, epoch in roll_back:
         for name in named("--roll-back", group):
             if name in renewed or earlier.setdefault(name, _epoch(epoch)) != _epoch(epoch):
-                raise InputError(f"{name} is given two protocols: expected one --renew or --roll-back for it")
+                raise InputError(
+                    f"{name} is given two protocols: expected one --renew-protocol or --roll-back for it"
+                )
     orders = {
         name: Orders(
             name in renewed,

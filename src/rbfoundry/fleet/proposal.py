@@ -158,7 +158,8 @@ def _edits(old: Group, new: Group) -> Iterator[str]:
     for field, words in _REQUIREMENTS.items():
         if getattr(old, field) != (value := getattr(new, field)):
             yield f"its {words} is now {'blank' if value is None else value}"
-    if old.network != new.network and old.network_file == new.network_file and old.faults == new.faults:
+    was, now = (one.network and one.network.network for one in (old, new))  # as read, and not as spelled
+    if was != now and old.network_file == new.network_file and old.faults == new.faults:
         yield f"{new.network_file} was edited"
 
 

@@ -191,7 +191,7 @@ class Rollout:
         doubt = "" if DOUBTED in str(error) else self._doubt_of(file_name(group.name))
         kept = ""
         if bundle := self.deployed(last):
-            what = f"the key {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
+            what = f"the protocol {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
             kept = f"its latest epoch has {'plans' if bundle.origins else what}"
         return Change(group.name, "blocked", last, joined([str(error), kept, doubt]))
 

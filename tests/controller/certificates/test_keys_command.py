@@ -34,7 +34,7 @@ def test_each_member_has_its_own_key_and_keeps_it():
 
 
 ALONE = "g", "a=h:1", "--fault", "crash:0"
-NEXT = "g", "--after", "one/group.json"
+NEXT = "g", "--after", "one/group.json", "--keep-keys"
 
 
 @pytest.mark.parametrize(
@@ -95,7 +95,7 @@ def test_an_epoch_that_names_its_bundle_refuses_the_one_before():
 
 def test_an_epoch_without_a_bundle_says_that_every_member_needs_its_files():
     provision()
-    assert "names no protocol" in run("keys", "two", "--after", "one/group.json")
+    assert "names no protocol" in follow("two", "one")
 
 
 def test_an_enrolled_key_never_leaves_its_device():
@@ -204,3 +204,12 @@ def test_a_file_of_a_later_release_says_so():
     provision(*LIAR)
     Path("later.json").write_text(json.dumps({"format": 3, "other": True}))
     assert "the format version is 3" in run("keys", "two", "--after", "later.json", code=2)
+
+
+@pytest.mark.parametrize("change", [[], ["d=127.0.0.1:7009"], ["e=127.0.0.1:7009"]])
+def test_a_change_that_replaced_every_key_in_0_5_0_must_say_what_becomes_of_them(change):
+    first = provision()
+    assert "--keep-keys" in run("keys", "two", "--after", "one/group.json", *change, code=2)
+    assert not Path("two").exists()
+    run("keys", "two", "--after", "one/group.json", "--new-key", "d", *change)
+    assert len(set(first.certificate.keys) - set(group_in("two").certificate.keys)) == 1

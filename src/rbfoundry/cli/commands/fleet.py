@@ -1,5 +1,6 @@
 """`rbfoundry fleet`: answer every group of an inventory, and propose or write its rollout."""
 
+import os
 import shlex
 import sys
 from contextlib import ExitStack
@@ -49,6 +50,8 @@ class _Fleet(click.Command):
         if args and args[0] in _SUBCOMMANDS:
             other: click.Command = import_module(f"rbfoundry.cli.fleet_{args[0].replace('-', '_')}").command
             return other.make_context(f"{info_name} {args[0]}", args[1:], parent, **extra)
+        if args[1:] and not (any(word.startswith("-") for word in args[:2]) or os.path.exists(args[0])):
+            raise InputError(f"`fleet` has no command {args[0][:80]!r}: expected {', '.join(_SUBCOMMANDS)}")
         return super().make_context(info_name, args, parent, **extra)
 
     def format_options(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
@@ -201,7 +204,8 @@ def _check_options(context: click.Context) -> None:
 
 def _print_proposal(decision: Decision, saved: str | None, arguments: list[str]) -> None:
     count, states = len(decision.epochs), tally(step.state for step in decision.steps)
-    click.secho(f"DRY RUN: {counted(count, 'group')} would get a new epoch. Nothing was signed.", bold=True)
+    verdict = f"{counted(count, 'group')} would get a new epoch.{rollouts.blocked_in(decision.steps)}"
+    click.secho(f"DRY RUN: {verdict} Nothing was signed.", bold=True)
     click.echo(f"Rollout: {states}.")
     if saved:
         click.echo(f"Saved as proposal {saved}. To carry it out, run:")
