@@ -15,13 +15,14 @@ from functools import partial
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
-from rbfoundry.fleet.orders import Orders
+from rbfoundry.fleet.orders import Orders, orders_for
 from rbfoundry.fleet.records import record_of
 from rbfoundry.fleet.status.credential import key_for
 from rbfoundry.fleet.status.objections import objections
@@ -32,12 +33,15 @@ Ask = Callable[[Sequence[Group], Keys, Collection[str], OnSilence], dict[str, st
 
 
 @contextmanager
-def asking_early(folder: Path, orders: Mapping[str, Orders]) -> Iterator[Ask]:
-    """Yields a function to call once in place of `objections`. Enter it before starting any thread."""
+def asking_early(folder: Path, options: Mapping[str, Any]) -> Iterator[Ask]:
+    """Yields a function to call once in place of `objections`. Enter it before starting any thread.
+
+    `options` are those of `orders_for`.
+    """
     reader, writer = Pipe(duplex=False)
     with reader:
         with writer:
-            child = fork(Child("survey", partial(_ask_ordered, folder, orders, writer), [writer.fileno()]))
+            child = fork(Child("survey", partial(_ask_ordered, folder, options, writer), [writer.fileno()]))
         try:
             yield partial(_ask_the_rest, reader)
         finally:
@@ -50,9 +54,17 @@ def _question(group: Group, key: Keys, all_up: Collection[str]) -> tuple[object,
     return group.certificate.digest, *(one.address for one in group.members), key.public, group.name in all_up
 
 
-def _ask_ordered(folder: Path, orders: Mapping[str, Orders], writer: Connection) -> None:
-    """Sends its questions, and then their answers. The dry run itself names any file that is damaged."""
-    groups, all_up, silent = [], set(), list[str]()
+def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -> None:
+    """Sends its questions, and then their answers. The dry run itself names any bad option or damaged file."""
+    with suppress(InputError, OSError):
+        names, key, silent = epochs.groups_in(folder), key_for(folder), list[str]()
+        groups, all_up = _ordered(folder, orders_for(names, names, **options))
+        writer.send({_question(group, key, all_up) for group in groups})
+        writer.send((objections(groups, key, all_up, silent.extend), silent))
+
+
+def _ordered(folder: Path, orders: Mapping[str, Orders]) -> tuple[list[Group], set[str]]:
+    groups, all_up = [], set()
     for name, own in orders.items():
         with suppress(InputError):
             written = epochs.epochs_of(folder, name)
@@ -61,10 +73,7 @@ def _ask_ordered(folder: Path, orders: Mapping[str, Orders], writer: Connection)
                     all_up.add(name)
                 if name in all_up or replace(own, continue_keys=False, upgrade=False) != Orders():
                     groups.append(group)
-    with suppress(InputError):
-        key = key_for(folder)
-        writer.send({_question(group, key, all_up) for group in groups})
-        writer.send((objections(groups, key, all_up, silent.extend), silent))
+    return groups, all_up
 
 
 def _ask_the_rest(

@@ -112,9 +112,12 @@ def command(
     What is not understood in FILE is asked about, and the answers are kept in a mapping file.
     Exits with 0 if every group got a confirmed protocol (and its folders), and with 20 if some did not.
     """
-    _check_options(click.get_current_context())
+    _check_options(context := click.get_current_context())
     places = Places(str(file), str(rollout), *(str(one) if one else None for one in (mapping, key_file)))
     asked = {name: choices.pop(name) for name in rollouts.ORDERS}
+    ask: Ask = objections
+    if rollout and dry_run and not offline and any(asked.values()):
+        ask = context.with_resource(asking_early(rollout, asked))
     reading, mapping = ReadOptions(rosters=bool(rollout), **choices), mapping or mapping_path(file)
     inventory = inventories.read(file, mapping, reading, may_ask=not as_json)
     groups, said = inventory.groups, inventories.reading_to_json(inventory, mapping)
@@ -138,9 +141,6 @@ def command(
             signer = epochs.stand_in(rollout, key_file, public := epochs.expected_key(rollout, key_file))
         elif rollout:
             signer = stack.enter_context(epochs.opened(rollout, key_file))
-        ask: Ask = objections
-        if rollout and dry_run and not offline:
-            ask = stack.enter_context(asking_early(rollout, orders))
         client = stack.enter_context(connected(cluster, data, workers))
         show = stack.enter_context(status_line())
         if rollout and signer:
