@@ -55,7 +55,7 @@ def _question(group: Group, key: Keys, all_up: Collection[str]) -> tuple[object,
 
 
 def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -> None:
-    """Sends its questions, and then their answers. The dry run itself names any bad option or damaged file."""
+    """Sends its questions, and then their answers. The dry run itself names any bad option or file."""
     with suppress(InputError, OSError):
         names, key, silent = epochs.groups_in(folder), key_for(folder), list[str]()
         groups, all_up = _ordered(folder, orders_for(names, names, **options))
