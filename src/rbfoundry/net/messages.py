@@ -125,9 +125,8 @@ class JobReport(Struct, array_like=True, frozen=True):
 
     def shown(self) -> dict[str, Any]:
         """What an engineer sees of a running check."""
-        own = {} if self.states is None else {"states": self.states, "seconds": round(self.computed, 1)}
-        figures = self.progress or own
-        return figures and {"phase": self.phase, **figures}
+        own = {"phase": self.phase, "states": self.states or 0, "seconds": round(self.computed, 1)}
+        return own | self.progress if self.progress or self.states is not None else {}
 
 
 class Orders(Struct, array_like=True, frozen=True):
