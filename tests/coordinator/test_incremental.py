@@ -263,6 +263,23 @@ def test_a_worker_keeps_a_search_that_the_new_coordinator_has_yet_to_load():
     assert {name: orders.search.id for name, orders in world.orders.items()} == before
 
 
+def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_searches():
+    world = World(1)
+    for n in range(8, 32):
+        world.submit(f"r{n}", faults=("byzantine:2",), budget=999, n=n, seconds=99)
+    while 31 not in world.sizes():
+        world.run(TICK)
+    held = world.orders["w0"].search.problem_id
+    world.fail_over()
+    for _ in range(2):
+        changes = world.ask(c.GetChanges(world.cursor, world.scheduler.searches.wanted()[0]))
+        at_once(world.scheduler.update(changes, world.now))
+        world.cursor = changes.cursor
+    world.scheduler.heard(replace(world.poll("w0"), holding=(held,)), world.now)
+    (worker,) = world.scheduler.plan(world.now, lambda steps: islice(steps, 1))
+    assert worker.orders.search.problem_id == held
+
+
 def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
     world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
     world.search("r", network, origins=("a1",))

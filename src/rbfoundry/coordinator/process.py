@@ -152,6 +152,7 @@ class Coordinator:
                 _log.info("leading", extra={"epoch": self._won.epoch})
                 self.scheduler = Scheduler(self._won.epoch, time.monotonic())
                 cursor, self._won = None, None
+                self._informed.clear()  # Polls would only slow the reading of what is open.
             asked = time.monotonic()
             fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
             families, on_networks = self.scheduler.searches.wanted() if self.scheduler else ((), ())
@@ -188,7 +189,7 @@ class Coordinator:
         if self.scheduler is not None:
             await in_slices(self.scheduler.update(changes, now))
         if self.scheduler is not None:
-            if not self._is_leading:
+            if self.scheduler.informed and not self._is_leading:
                 self._is_leading = True
                 self._watchers.release_all()
             self._plan_soon()
@@ -202,6 +203,7 @@ class Coordinator:
         _log.warning("another coordinator leads", extra={"epoch": epoch})
         self.scheduler = None
         self._is_leading = False
+        self._informed.set()
         self._polls.release_all()
 
     async def _report(self) -> None:

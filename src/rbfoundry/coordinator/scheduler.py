@@ -34,7 +34,6 @@ from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.family import Member
 from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
-from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.slices import Limit, Steps
@@ -45,8 +44,8 @@ from rbfoundry.net.messages import BorrowHosts, JobReport, Lead, Orders, Poll
 
 LARGE_SHARD_BYTES = 64 << 20
 """A smaller one cannot be what ran its worker out of memory."""
-NEWS_SLICES = 4
-"""All that a plan decides rests on the reviews of news, so they get more of it than any other stage."""
+MAIN_SLICES = 4
+"""For the stage that all else rests on: the reviews of news, or after a takeover, the workers that arrive."""
 _SERIAL_BITS = 32
 
 T = TypeVar("T")
@@ -261,12 +260,14 @@ class Scheduler:
             self.is_behind = True
 
         moment = searches.moment(len(workers.usable))
-        with_news = (some(searches.with_news()) for _ in range(NEWS_SLICES))
+        is_adopting = now < self._began + timing.SILENT and workers.ready < len(workers)
+        with_news = (some(searches.with_news()) for _ in range(1 if is_adopting else MAIN_SLICES))
         for problem_id in chain(*with_news, some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
         searching = bool(searches.needed)
-        for name in some(workers.to_visit.take(now)):
+        visits = (some(workers.to_visit.take(now)) for _ in range(MAIN_SLICES if is_adopting else 1))
+        for name in chain(*visits):
             self._visit(workers[name])
         yielding = self.backlog.lanes(Kind.IDLE_AUDIT) if searching or self.backlog.stored else []
         for job_id in some(chain(self.backlog.changed.take(), *(list(lane.running) for lane in yielding))):
@@ -283,7 +284,7 @@ class Scheduler:
         deque(some(self._shares.balance(self._searchers(), now)), 0)
         self._staffing.follow_shares()
 
-        ordered = filter(None, map(workers.get, some(workers.to_order.take())))
+        ordered = filter(None, map(workers.get, chain(*(some(workers.to_order.take()) for _ in range(2)))))
         reordered = [worker for worker in ordered if self._reorder(worker)]
         self._planned, self.is_behind = True, self.is_behind or searches.has_news
         return reordered
@@ -361,7 +362,7 @@ class Scheduler:
             self._take_work(worker)
         elif not worker.is_seen:
             if self._is_early(worker):
-                self.workers.to_visit.put(worker.name, self._now + timing.LOOK)
+                self.workers.to_visit.put(worker.name, self._now + 3 * timing.LOOK)
                 return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
@@ -377,8 +378,11 @@ class Scheduler:
         """Whether it should go on as it is for a moment, until this new coordinator has loaded its search."""
         if self._now >= self._began + timing.SILENT or (worker.poll and worker.poll.jobs):
             return False
-        own = filter(None, map(self.searches.active.get, worker.holding[-1:]))
-        return any(waiter.phase is Phase.LOADING for search in own for waiter in search.waiters.values())
+        for search in filter(None, map(self.searches.active.get, worker.holding[-1:])):
+            if search.is_loading:  # It need not wait behind the searches that have no worker.
+                self.searches.review(search.id, self.searches.moment(len(self.workers.usable)))
+            return search.is_loading
+        return False
 
     def _tidy(self) -> None:
         now = self._now

@@ -149,6 +149,10 @@ class Search(ABC, Generic[W]):
     def is_over(self) -> bool:
         return not self.waiters
 
+    @property
+    def is_loading(self) -> bool:
+        return any(waiter.phase is Phase.LOADING for waiter in self.waiters.values())
+
     def affected(self) -> Iterable["Search[Any]"]:
         """The other searches for which it has had news since this was last called."""
         return ()

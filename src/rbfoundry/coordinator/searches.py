@@ -236,6 +236,7 @@ class Searches:
     def review(self, problem_id: ProblemId, moment: Moment) -> None:
         search = self.active[problem_id]
         self._timers.put(problem_id, self.now + timing.STALL)  # In case this raises.
+        self._stirred.discard(problem_id)
         search.settle(self.clock)
         left, wants = search.review(moment), self._wants(search, moment)
         self._backlog.want(problem_id, wants)

@@ -14,7 +14,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, ToCoordinator
+from rbfoundry.net.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, Poll, ToCoordinator
 from rbfoundry.net.scans import Scans
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 
@@ -69,6 +69,7 @@ class CoordinatorClient:
     def __init__(self, layout: Layout, credentials: Credentials) -> None:
         self._channels = [Channel(address, credentials, Role.COORDINATOR) for address in layout.coordinators]
         self._current = 0
+        self._polls: dict[int, asyncio.Task[Any]] = {}
         self.workers = 0
         """How many the cluster has, which says how long a poll may be held."""
 
@@ -76,7 +77,7 @@ class CoordinatorClient:
         self._channels[self._current].send(Hello())
 
     async def await_takeover(self) -> None:
-        """Returns once a standby says that it leads, and calls that one from then on."""
+        """Returns once a standby says that it leads, unless a poll has gone to it already."""
         watches = [asyncio.create_task(self._watch(index)) for index in range(len(self._channels))]
         try:
             self._current = await next(asyncio.as_completed(watches))
@@ -91,7 +92,9 @@ class CoordinatorClient:
                 if index != self._current:
                     leads: bool = await self._channels[index].call(AwaitLead(), bool, 2 * AWAIT_LEAD_SECONDS)
                     if leads and index != self._current:
-                        return index
+                        if index not in self._polls or self._polls[index].done():
+                            return index
+                        self._current = index
 
     async def call(self, message: ToCoordinator, reply_type: type[R] | Any, timeout: float) -> R:
         """Asks the last that answered, and the others too once it fails or is slow. Raises Unreachable."""
@@ -122,4 +125,7 @@ class CoordinatorClient:
     def _start(
         self, index: int, message: ToCoordinator, reply_type: Any, timeout: float
     ) -> "asyncio.Task[Any]":
-        return asyncio.create_task(self._channels[index].call(message, reply_type, 2 * timeout))
+        call = asyncio.create_task(self._channels[index].call(message, reply_type, 2 * timeout))
+        if isinstance(message, Poll):
+            self._polls[index] = call
+        return call
