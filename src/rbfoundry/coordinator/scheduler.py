@@ -362,7 +362,7 @@ class Scheduler:
             self._take_work(worker)
         elif not worker.is_seen:
             if self._is_early(worker):
-                self.workers.to_visit.put(worker.name, self._now + 3 * timing.LOOK)
+                self.workers.to_visit.put(worker.name, self._now + 2 * timing.LOOK)
                 return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
