@@ -22,6 +22,7 @@
 #include "outline.h"
 #include "pool.h"
 #include "refute.h"
+#include "value.h"
 
 #include "clocks.h"
 
@@ -206,7 +207,7 @@ void walk_run(Walk *walk, int work) {
     EACH_SLOT (slot, net->wiring.live & ~BROADCAST)
         net->gate[slot].worth = worth_of(net, slot);
     reassess(walk);
-    progress->sighted = 0;
+    progress->sighted = 0, walk->value = value_of(net);
     for (int64_t end = walk->clock + work; walk->clock < end;) {
         bool hopeful = walk->unprobed && walk->penalty == 0 && !(walk->late && walk->punctual);
         if (walk->proving != NOT_PROVING) {
@@ -244,6 +245,13 @@ void walk_start(Walk *walk, const Gate *gates) {
 
 int walk_delay(const Walk *walk) {
     return slowest_run(&walk->net, walk->order).delay;
+}
+
+/* Of the newest anchor. Returns how many there are. */
+int walk_motifs(const Walk *walk, uint16_t *motifs, int *messages) {
+    Net net = walk->net;
+    set_gates(&net, walk->anchors[walk->depth].gate), *messages = messages_of(&net);
+    return list_motifs(&net, motifs);
 }
 
 void walk_prove(Walk *walk, bool brief) {
