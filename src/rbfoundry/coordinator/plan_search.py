@@ -124,7 +124,12 @@ class PlanSearch(Search[PlanWaiter]):
 
     @property
     def is_timed(self) -> bool:
-        return self.running or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
+        """A proof that changes no front brings no news when the catalog's version reaches it."""
+        return (
+            self.running
+            or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
+            or any(one.saved_at is not None for one in self._all_candidates())
+        )
 
     def searching(self) -> list[PlanWaiter]:
         return [waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING]
