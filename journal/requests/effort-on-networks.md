@@ -29,7 +29,8 @@ I had expected the time of the last gain to be the best sign of the next. It was
 old rule stopped just those searches first. The gap to the lower bound finds them. The product uses the last form with 32 s, which takes about a fifth less CPU time than before and halves the excess price.
 
 The records overstate every rule a little, since a search that a rule has stopped still passed on its later finds. They end at 8 s, which is why one group earns a search no more.
-Groups of one design add their shares, up to 16 groups and 32 s. That part follows the same root, and the records do not test it.
+Groups of one design add their shares, up to 160 s. The records do not test that part. It matters, though: with one group's time, the fleet's five common designs
+came out 28% dearer than when asked alone, and they make up half of it.
 
 Prices still fall by about 1% for each further second, so a much quicker fleet on the same cores means dearer plans, until the search itself is quicker.
 

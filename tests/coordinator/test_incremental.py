@@ -3,20 +3,22 @@
 import asyncio
 import random
 from collections import Counter
-from itertools import islice
+from itertools import count, islice
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import Aim, LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
+from rbfoundry.coordinator.stretches import MOST_GROUPS, is_ripe
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
+from rbfoundry.net.messages import JobReport
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
@@ -110,6 +112,35 @@ def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
         world.run(TICK)
     assert [job.source for job in world.finished(PlanJob)] == [GOOD]
     assert world.prices("r0") == everywhere(price(GOOD)) and len(networks) == 20
+
+
+@pytest.mark.parametrize("found_at", [0.5, 2.5])
+def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
+    world = Networked(1)
+    fleet(world, 20)
+    report, slow_until = world.report, timing.PLAN_STRETCH + 2
+
+    def slowly(name, order):
+        is_slow = isinstance(order.job, PlanJob) and order.job.source == GOOD and world.now < slow_until
+        return JobReport(order.handed) if is_slow else report(name, order)
+
+    world.report = slowly
+    world.find_plan(DEAR)
+    world.run(found_at)
+    world.find_plan(GOOD, checked=False)
+    world.run(slow_until + 3)
+    assert world.prices("r0") == everywhere(price(GOOD))
+
+
+def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
+    def owed(groups, gap):
+        aims = (Aim(99, tenths / 10, found_at=0) for tenths in count())
+        return next(aim.cpu_seconds for aim in aims if is_ripe(aim, 16, groups, gap, 99))
+
+    assert owed(1 / 16, 0.01) == timing.STRETCH_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
+    assert (
+        owed(1, 0.9) == timing.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
+    )
 
 
 def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_again():

@@ -267,7 +267,8 @@ class PlanSearch(Search[PlanWaiter]):
             if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(waiter.rank, proven))[1])
         ]
         since = self.record.effort - self._proved_at
-        may_wait = moment.has_backlog and waiter.record.question.seconds is None and self._best_for(waiter)
+        is_default = waiter.record.question.seconds is None
+        may_wait = moment.has_backlog and is_default and all(one.checked for one in hopeful[:1])
         least = timing.BACKLOG_SAVE_CPU if may_wait else timing.SAVE_CPU
         is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= least
         is_due = waiter.finds_until is not None or not (proven or may_wait) or is_worth_saving
@@ -282,7 +283,7 @@ class PlanSearch(Search[PlanWaiter]):
                 and (waiter.finds_until is not None or not is_busy)
             ):
                 self._proved_at = self.record.effort
-                self._start(best, local=has_plan)
+                self._start(best, local=any(waiter.limits.admit(charges) for charges, _ in self.best))
         for one in (one for one in waiter.installed if not one.job):
             self._start(one, local=False)
         return bool(hopeful)

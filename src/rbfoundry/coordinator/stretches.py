@@ -18,8 +18,8 @@ NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
 FAR = 0.15
 """One that is this far below is out of reach even of a search that still gains, unless that is young."""
-MOST_GROUPS = 16
-"""More groups that wait for one search earn it no more time."""
+MOST_GROUPS = 20
+"""A search is owed at most what this many groups could earn apart. A lone request gets as much on 32 cores."""
 STALLED = 4
 """An origin's search may end early once it has had this many times the CPU time of its last gain."""
 
@@ -66,7 +66,7 @@ def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float) -> b
     """
     size = min(1, nodes / timing.PLAN_NODES) ** 2
     stretch = max(timing.STRETCH, timing.PLAN_STRETCH * size)
-    most = timing.MOST_PLAN_CPU * math.sqrt(min(max(1, groups), MOST_GROUPS))
+    most = timing.MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
     owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.STRETCH_CPU), most)
     owed *= min(1, nodes / timing.PLAN_CPU_NODES) ** 2
     if aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH or aim.cpu_seconds < owed:
