@@ -19,7 +19,7 @@ NEAR = 0.06
 FAR = 0.15
 """One that is this far below is out of reach even of a search that still gains, unless that is young."""
 MOST_GROUPS = 20
-"""A search is owed at most what this many groups could earn apart. A lone request gets as much on 32 cores."""
+"""A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
 STALLED = 4
 """An origin's search may end early once it has had this many times the CPU time of its last gain."""
 
