@@ -1,5 +1,6 @@
 """`rbfoundry fleet`: answer every group of an inventory, and propose or write its rollout."""
 
+import os
 import shlex
 import sys
 from contextlib import ExitStack
@@ -21,6 +22,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
+from rbfoundry.fleet.early_survey import Ask, asking_early
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
 from rbfoundry.fleet.proposal import Places, propose, require_room
@@ -28,6 +30,7 @@ from rbfoundry.fleet.questions import mapping_path
 from rbfoundry.fleet.report import write_report
 from rbfoundry.fleet.rollout import Decision
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first
+from rbfoundry.fleet.status.objections import objections
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
@@ -47,6 +50,8 @@ class _Fleet(click.Command):
         if args and args[0] in _SUBCOMMANDS:
             other: click.Command = import_module(f"rbfoundry.cli.fleet_{args[0].replace('-', '_')}").command
             return other.make_context(f"{info_name} {args[0]}", args[1:], parent, **extra)
+        if args[1:] and not (any(word.startswith("-") for word in args[:2]) or os.path.exists(args[0])):
+            raise InputError(f"`fleet` has no command {args[0][:80]!r}: expected {', '.join(_SUBCOMMANDS)}")
         return super().make_context(info_name, args, parent, **extra)
 
     def format_options(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
@@ -133,10 +138,13 @@ def command(
             signer = epochs.stand_in(rollout, key_file, public := epochs.expected_key(rollout, key_file))
         elif rollout:
             signer = stack.enter_context(epochs.opened(rollout, key_file))
+        ask: Ask = objections
+        if rollout and dry_run and not offline:
+            ask = stack.enter_context(asking_early(rollout, orders))
         client = stack.enter_context(connected(cluster, data, workers))
         show = stack.enter_context(status_line())
         if rollout and signer:
-            writer = rollouts.make_rollout(client, rollout, signer, offline, show)
+            writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask)
         installed = rollouts.installed_plans(writer, groups, orders) if writer else {}
         answer = partial(fleet_answers.answer, client, seed, installed, prefer or "cheapest", offered)
         results = ledger_first(groups, answer) if dry_run and seconds is None else answer(groups, seconds)
@@ -196,7 +204,8 @@ def _check_options(context: click.Context) -> None:
 
 def _print_proposal(decision: Decision, saved: str | None, arguments: list[str]) -> None:
     count, states = len(decision.epochs), tally(step.state for step in decision.steps)
-    click.secho(f"DRY RUN: {counted(count, 'group')} would get a new epoch. Nothing was signed.", bold=True)
+    verdict = f"{counted(count, 'group')} would get a new epoch.{rollouts.blocked_in(decision.steps)}"
+    click.secho(f"DRY RUN: {verdict} Nothing was signed.", bold=True)
     click.echo(f"Rollout: {states}.")
     if saved:
         click.echo(f"Saved as proposal {saved}. To carry it out, run:")
