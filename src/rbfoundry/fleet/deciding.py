@@ -70,6 +70,7 @@ class Decider:
         self._monitor = monitor
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
+        self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
 
     def trusts(self, bundle: Bundle) -> set[Trust]:
         return set(map(self._trust, {proof.key for proof in bundle.proofs}))
@@ -117,7 +118,7 @@ class Decider:
             _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
-        needs_all_up = orders.close or (is_renewing and bool(record.keys_due))
+        needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
         return epoch._replace(
             before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
         )
@@ -249,9 +250,9 @@ class Decider:
         if roster.foundry != self._signer.public and not any_key:
             raise InputError(
                 f"{epoch} was signed with another key; "
-                "name that one with --key, or move to this one with --renew"
+                "name that one with --key, or move to this one with --renew-protocol"
             )
-        return roster, epochs.bundle_of(epoch, roster)
+        return roster, self.bundle_of(epoch)
 
 
 def _models(group: Group) -> tuple[Model, ...]:
@@ -307,15 +308,15 @@ def _hints(
     elif orders.roll_back is not None:
         yield f"it runs the protocol of epoch {orders.roll_back} already"
     elif running.is_pinned:
-        yield "it keeps the protocol that was put back, until you --renew it"
+        yield "it keeps the protocol that was put back, until you pass --renew-protocol"
     elif winner and result.preference == "fastest" and winner.steps < max(one.steps or 0 for one in proofs):
-        yield f"--renew would move it to {winner.steps} steps and {winner.messages} messages"
+        yield f"--renew-protocol would move it to {winner.steps} steps and {winner.messages} messages"
     elif winner and winner.messages < proofs[0].messages:
-        yield f"--renew would move it to {winner.messages} messages"
+        yield f"--renew-protocol would move it to {winner.messages} messages"
     elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
         yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}"
     if not isinstance(before, Certified):
-        yield "its files are for rbfoundry 0.5.0 or earlier, until you --renew it or --upgrade all"
+        yield "its files are for rbfoundry 0.5.0 or earlier, until you pass --upgrade"
 
 
 def _require_continuity(running: list[Path], before: Certified, roster: Certified) -> None:

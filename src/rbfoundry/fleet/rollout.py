@@ -153,7 +153,7 @@ class Rollout:
         """What an epoch runs, which need not be the best protocol known."""
         with suppress(InputError):  # Its group has been told so.
             if epoch:
-                return epochs.bundle_of(epoch, self._roster_of(epoch))
+                return self._decider.bundle_of(epoch)
         return None
 
     def _standing(self, group: Group, coming: NextEpoch | None = None, hints: str = "") -> Change:
@@ -191,7 +191,7 @@ class Rollout:
         doubt = "" if DOUBTED in str(error) else self._doubt_of(file_name(group.name))
         kept = ""
         if bundle := self.deployed(last):
-            what = f"the key {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
+            what = f"the protocol {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
             kept = f"its latest epoch has {'plans' if bundle.origins else what}"
         return Change(group.name, "blocked", last, joined([str(error), kept, doubt]))
 
