@@ -3,20 +3,22 @@
 import asyncio
 import random
 from collections import Counter
-from itertools import islice
+from itertools import count, islice
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.records import LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
+from rbfoundry.catalog.records import Aim, LiveJob, PlanJob, PlansLiveJob, PriceJob, ProveJob
 from rbfoundry.coordinator.backlog import Kind
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
+from rbfoundry.coordinator.stretches import MOST_GROUPS, is_ripe
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
+from rbfoundry.net.messages import JobReport
 from tests.catalog.bench import committee
 from tests.coordinator.test_closing import EVERYTHING, FAIR, TWO_STEP
 from tests.coordinator.test_networks import DEAR, GOOD, LOCAL, PAIR, SPREAD, Networked, everywhere, price
@@ -110,6 +112,35 @@ def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
         world.run(TICK)
     assert [job.source for job in world.finished(PlanJob)] == [GOOD]
     assert world.prices("r0") == everywhere(price(GOOD)) and len(networks) == 20
+
+
+@pytest.mark.parametrize("found_at", [0.5, 2.5])
+def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
+    world = Networked(1)
+    fleet(world, 20)
+    report, slow_until = world.report, timing.PLAN_STRETCH + 2
+
+    def slowly(name, order):
+        is_slow = isinstance(order.job, PlanJob) and order.job.source == GOOD and world.now < slow_until
+        return JobReport(order.handed) if is_slow else report(name, order)
+
+    world.report = slowly
+    world.find_plan(DEAR)
+    world.run(found_at)
+    world.find_plan(GOOD, checked=False)
+    world.run(slow_until + 3)
+    assert world.prices("r0") == everywhere(price(GOOD))
+
+
+def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
+    def owed(groups, gap):
+        aims = (Aim(99, tenths / 10, found_at=0) for tenths in count())
+        return next(aim.cpu_seconds for aim in aims if is_ripe(aim, 16, groups, gap, 99))
+
+    assert owed(1 / 16, 0.01) == timing.STRETCH_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
+    assert (
+        owed(1, 0.9) == timing.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
+    )
 
 
 def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_again():
@@ -261,6 +292,23 @@ def test_a_worker_keeps_a_search_that_the_new_coordinator_has_yet_to_load():
     world.cursor, world.silent, world.orders = changes.cursor, set(world.stamps), {}
     world.run(TICK)
     assert {name: orders.search.id for name, orders in world.orders.items()} == before
+
+
+def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_searches():
+    world = World(1)
+    for n in range(8, 32):
+        world.submit(f"r{n}", faults=("byzantine:2",), budget=999, n=n, seconds=99)
+    while 31 not in world.sizes():
+        world.run(TICK)
+    held = world.orders["w0"].search.problem_id
+    world.fail_over()
+    for _ in range(2):
+        changes = world.ask(c.GetChanges(world.cursor, world.scheduler.searches.wanted()[0]))
+        at_once(world.scheduler.update(changes, world.now))
+        world.cursor = changes.cursor
+    world.scheduler.heard(replace(world.poll("w0"), holding=(held,)), world.now)
+    (worker,) = world.scheduler.plan(world.now, lambda steps: islice(steps, 1))
+    assert worker.orders.search.problem_id == held
 
 
 def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
