@@ -316,6 +316,7 @@ async def test_backup_and_restore(rig, client):
     await start_settled(rig, client, *ALL)
     assert await read(client, saved | later) == saved | dict.fromkeys(later)
     assert json.loads((await command("status", "--json", *rig.options)).output)["margin"] == 2
+    assert (await command("status", *rig.options)).output.startswith("5 of 5 replicas are current")
 
     largest = max(backup.rglob("*.sst"), key=lambda path: path.stat().st_size)
     largest.write_bytes(b"damage" + largest.read_bytes()[6:])

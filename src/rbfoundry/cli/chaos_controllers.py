@@ -20,7 +20,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.live import Group, Keys
 
 
-@click.command()
+@click.command(short_help="Test a group of controllers under load and faults.")
 @click.argument("file", type=FILE)
 @size_option
 @network_option

@@ -49,7 +49,7 @@ def command(
         raise click.ClickException(str(error)) from error
 
 
-@command.command()
+@command.command(short_help="Load a running cluster, and record its clients' history.")
 @click.argument("file", type=FILE)
 @replicas_option
 @credentials_option
@@ -65,7 +65,7 @@ def record(file: Path, replicas: str, credentials: Path, cluster: str, load: Loa
     uvloop.run(recording.record(layout, cluster.split(","), load, file))
 
 
-@command.command()
+@command.command(short_help="Check a recorded history against each promise.")
 @click.argument("files", nargs=-1, required=True, type=FILE)
 @json_option
 def check(files: tuple[Path, ...], as_json: bool) -> None:

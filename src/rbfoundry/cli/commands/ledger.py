@@ -39,7 +39,7 @@ def format_(data: Path) -> None:
     click.echo(f"Made an empty ledger in {data}/replica-1 to replica-5")
 
 
-@command.command()
+@command.command(short_help="Show each replica, and what to do if there is no quorum.")
 @ledger_options
 @json_option
 def status(as_json: bool, **where: Any) -> None:
@@ -48,14 +48,14 @@ def status(as_json: bool, **where: Any) -> None:
     if as_json:
         print_json(health)
     else:
+        click.echo(health.explanation)
         for r in health.replicas:
             progress = f"view {r.view}, entry {r.applied} of {r.head}, {r.free_bytes >> 20} MiB free"
             click.echo(f"replica {r.number}  {r.address}  {r.state:<11}  {progress * r.running}".rstrip())
-        click.echo(health.explanation)
     sys.exit(0 if health.available else 1)
 
 
-@command.command()
+@command.command(short_help="Restart a ledger that cannot have all five replicas.")
 @ledger_options
 @click.option("--current", metavar="1,2,3", required=True, help="Three or more replicas with current disks.")
 def attest(current: str, **where: Any) -> None:
@@ -74,7 +74,7 @@ def attest(current: str, **where: Any) -> None:
     )
 
 
-@command.command()
+@command.command(short_help="Give a replica a new address.")
 @click.argument("number", type=click.IntRange(1, 5))
 @click.argument("address", metavar="HOST:PORT")
 @ledger_options
@@ -95,7 +95,7 @@ def move(number: int, address: str, **where: Any) -> None:
     _as_operator(where, work)
 
 
-@command.command()
+@command.command(short_help="Copy the running ledger into a new folder.")
 @click.argument("destination", type=click.Path(path_type=Path))
 @ledger_options
 def backup(destination: Path, **where: Any) -> None:
@@ -104,7 +104,7 @@ def backup(destination: Path, **where: Any) -> None:
     click.echo(f"Backed up and verified the ledger through entry {entries} in {destination}")
 
 
-@command.command()
+@command.command(short_help="Make a new ledger from a backup or a replica's folder.")
 @click.argument("source", type=click.Path(path_type=Path))
 @_data_option
 def restore(source: Path, data: Path) -> None:
