@@ -53,3 +53,16 @@ So a dry run that changes every group missed the target. Its profile is flat: re
 The first version, which the second column timed, signed and verified whole chains anew. It now does so for the latest certificate alone.
 After the third column, a dry run stopped asking the ledger twice for each key, which was 0.6 s of a profiled 11.7 s. Parsing each text once, and not verifying a key's record that equals the folder's chain, then took the command's own CPU time
 from 4.7, 5.2 and 5.5 s to 4.1, 4.8 and 4.9 s, at six epochs a group and a load average of 60. In the profile each of those two was 0.7 s.
+
+## Commands that once replaced every key
+
+In 0.5.0, `fleet --renew`, `keys --after` and `make_group(after=...)` each replaced all of a group's keys. With certificates, all three kept the keys and succeeded.
+A script that ran one of them after a theft would have left the thief a member. Following the old manual's table of changes with today's `keys` showed it: "replace a dead one" printed `kept` for that member's key.
+
+| Option | Why it lost or won |
+|---|---|
+| Replace every key again | One epoch cannot, [as above](#renewing-keys). |
+| Let `--renew` take the first step of a renewal | It would succeed with most keys still valid, which is the same trap. |
+| A warning, or a line in the changelog | A script reads neither. |
+| Refuse only a change that changes nothing else | Adding a member or changing the protocol also replaced every key, and a script may have relied on that. |
+| Refuse every call that does not say what becomes of the keys | No old call can succeed with a key that it would have replaced. It costs `--keep-keys` in an ordinary change, and the new name `--renew-protocol`. |
