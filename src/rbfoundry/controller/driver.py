@@ -180,7 +180,9 @@ class Driver:
             error.__cause__ = self._failure
             return error
         if hasattr(self, "machine") and self.machine.removed:
-            return Removed(f"{self._keys.member} has been removed from group {self._group.name}")
+            if (name := self._keys.member) in self.machine.chain.latest.names:
+                return Removed(f"the key of {name} has been replaced: restart it with its new key")
+            return Removed(f"{name} has been removed from group {self._group.name}")
         return ControllerStopped("the controller is not running")
 
     def _check_running(self) -> None:

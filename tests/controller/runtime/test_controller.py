@@ -369,3 +369,13 @@ async def test_whichever_call_meets_a_failed_disk_says_that_the_controller_faile
         monkeypatch.setattr(Positions, "find", fail)
         with pytest.raises(ControllerStopped, match="the controller failed: disk I/O error"):
             await calls[call]()
+
+
+async def test_a_member_whose_key_is_replaced_is_told_to_restart_with_the_new_one(tmp_path):
+    async with Rig(tmp_path) as rig:
+        rig.stop_reading("d")
+        rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        with pytest.raises(Removed, match="has been replaced: restart it with its new key"):
+            await rig.nodes["d"].ended()
