@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.fleet import early_survey
-from tests.fleet.desk import desk, edit  # noqa: F401
+from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
 from tests.fleet.test_status_command import devices, install, rolled, shows  # noqa: F401
 
@@ -67,3 +67,11 @@ def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence
     for device in devices:
         device.stop()
     assert "no controller of west answered" in rolled.run(*DRY_RUN, "--renew-keys", "all")
+
+
+def test_a_group_that_recovers_after_the_dry_run_stays_as_it_was_and_holds_up_no_other(desk, monkeypatch):
+    desk.roll()
+    monkeypatch.setattr(early_survey, "objections", lambda *_: {"moor": "a is not up"})
+    desk.run(*DRY_RUN, "--save", "change.json", "--renew-keys", "all")
+    assert desk.apply(code=20).startswith("APPLIED: wrote 1 epoch. 1 group is blocked.")
+    assert (certificate("north").number, certificate("moor").number) == (2, 1)

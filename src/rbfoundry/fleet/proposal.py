@@ -174,7 +174,9 @@ def decide_again(proposal: Proposal, results: Sequence[Result], rollout: Rollout
     # Reporting the whole may have unblocked a group, which must wait for another proposal.
     is_whole = bool(done) and len(done) == len(writing)
     left = [Result(one.group, None) if file_name(one.group.name) in done else one for one in results]
-    decision = rollout.decide(left, orders)
+    # Controllers come and go. A group that has recovered since was not approved, but need not stop the rest.
+    blocked = {file_name(step.group) for step in proposal.steps if step.state == "blocked"}
+    decision = rollout.decide(left, orders, blocked)
     moved = []
     for then, step in zip(proposal.steps, decision.steps[: len(results)], strict=False):
         if file_name(then.group) in done:

@@ -70,7 +70,10 @@ class Rollout:
         self._roster_of = self._decider.roster_of
         self._told: list[Path] = []
 
-    def decide(self, results: Sequence[Result], orders: Mapping[str, Orders]) -> Decision:
+    def decide(
+        self, results: Sequence[Result], orders: Mapping[str, Orders], waiting: Collection[str] = ()
+    ) -> Decision:
+        """The groups whose folders are named in `waiting` get no epoch, even if they could have one."""
         names = Counter(file_name(result.group.name) for result in results)
         addresses = Counter(member.address for result in results for member in result.group.roster)
         coming, changes = dict[Group, NextEpoch](), dict[Group, Change]()
@@ -86,6 +89,8 @@ class Rollout:
                     raise InputError(f"two controllers have the address {shared[0]}; give each its own port")
                 decided = self._decider.decide(result, orders.get(name, Orders()))
                 if isinstance(decided, NextEpoch):
+                    if name in waiting:
+                        raise InputError("it waits for another proposal")
                     coming[group] = decided
                 else:
                     changes[group] = self._standing(group, hints=decided)
