@@ -29,6 +29,7 @@ Problems now take turns, by a hash of their id and the wall clock. The clock onl
 
 The allowance counts a verdict's compressed size. `benchmarks/training_cost.py` ran 500 allowances against a real ledger for ten simulated hours. At 8 kB a second the state grew by 27.9 MB an hour, or 0.67 GB a day,
 as intended. I had forgotten the log, which keeps a quarter of the state's size up to 1 GiB. With it and a young policy's extra notes, a first day came to 1.1 GB on paper. The rate is now 6.5 kB a second.
+Four hours with a young policy then gave 164 MB in the first and 21.3 MB in each later one, which makes 0.65 GB for that day, or about 0.83 with the log.
 
 ## The guard
 
@@ -44,7 +45,16 @@ It costs about 40 bytes on a verdict that is saved anyway, and rests only on pro
 A fixed test would raise a false alarm sooner or later if it were repeated for ever, and a test over all history would be slow to see a policy that has changed. A CUSUM has a known rate of false alarms and forgets by itself.
 The manual's table comes from 200 simulated runs for each column, and 30 for the last. The price of a false switch is small, since the arms are then alike.
 
+## Drifting from the shipped tables
+
+A fleet of 400 groups on 504 workers closed 16 rounds, and its curve went 1.1, 1.1, 0.8 and 0.56 (0.29 to 1.08). That proves no loss, but nothing would have bounded one: each round keeps only 93 to 99.5% of a table,
+so a narrow load wears down what it does not use, and the guard acts only once the policy is worse than none. A table that came trained is now published within a quarter of its length from where it began.
+That quarter is a guess, and neither its cost nor its gain was measured. A third arm on the shipped tables would test for such a loss, but would need about 8,000 wins to see one of 10%.
+
 ## What the fault test missed at first
 
 Of four bugs planted in training, `chaos` caught three: an open round lost at a restart, a note one round too old, and a second build's note on the same key. A learner that ignored disputes passed.
 The run's disputes all come early, and the learner was being killed and cut off at that time. A run now ends by disputing a verdict that has certainly been learned, with no fault after it.
+
+The made-up notes are faint, and move no weight by more than about 0.01. I expected that to leave the real searches alone, but one dial was a switch that flipped at any weight above zero. It put off the first plan on a
+5-node network from 0.01 to 0.13 CPU-seconds, and a request with `--time 0.5` found none.

@@ -1,6 +1,7 @@
 """The policy is a function of the verdicts that stand, and the guard switches it only on real evidence."""
 
 import asyncio
+import math
 import threading
 from random import Random
 from types import SimpleNamespace
@@ -17,7 +18,7 @@ from rbfoundry.net.training import Training
 from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import UNIT, Lesson, Note, Sample
-from rbfoundry.search.policy.weights import UNTRAINED, Policy
+from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
 from tests.catalog.bench import Bench, altered
 from tests.learner.test_learner_feed import caught_up, page, verdicts
 
@@ -92,6 +93,14 @@ def test_a_note_from_old_weights_teaches_nothing(rounds_old, teaches):
         twin.learn(replace(record, note=note(500 + at, before.rounds - rounds_old)))
     assert (twin.progress().version != before.version) == teaches
     assert teaches or (twin.progress().stale, twin.progress().heads) == (8, before.heads)
+
+
+def test_no_flood_of_notes_takes_a_trained_table_far_from_where_it_began():
+    first = (-4000, 4000) * 4
+    twin = calm(noted() * 5, Training("file", Policy({"test": Table(3, first)}).to_bytes()))
+    table = Policy.from_bytes(twin.policy().tables).tables["test"]
+    assert table.rounds > 25
+    assert math.dist(table.weights, first) / math.hypot(*first) == pytest.approx(0.25, abs=0.001)
 
 
 def test_junk_in_notes_teaches_nothing_and_survives_a_checkpoint():
