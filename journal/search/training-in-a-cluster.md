@@ -47,7 +47,7 @@ The manual's table comes from 200 simulated runs for each column, and 30 for the
 
 ## Drifting from the shipped tables
 
-A fleet of 400 groups on 504 workers closed 16 rounds, and its curve went 1.1, 1.1, 0.8 and 0.56 (0.29 to 1.08). That proves no loss, but nothing would have bounded one: each round keeps only 93 to 99.5% of a table,
+A fleet of 400 groups on 504 workers closed 16 rounds, and its curve went 1.1, 1.1, 0.8 and 0.56 (0.29 to 1.08). It began untrained, and its trained searches all explored, so that proves no loss. But nothing would have bounded one: each round keeps only 93 to 99.5% of a table,
 so a narrow load wears down what it does not use, and the guard acts only once the policy is worse than none. A table that came trained is now published within a quarter of its length from where it began.
 That quarter is a guess, and neither its cost nor its gain was measured. A third arm on the shipped tables would test for such a loss, but would need about 8,000 wins to see one of 10%.
 
