@@ -82,6 +82,11 @@ class PlanWaiter(Waiter):
         return Limits(None, *self.limits[1:])
 
     @property
+    def share(self) -> float:
+        """Of its request's origins."""
+        return len(self.origins) / len(self.record.origins.each) if self.record.origins else 1.0
+
+    @property
     def wants_speed(self) -> bool:
         return self.record.question.prefer == "fastest"
 
@@ -119,7 +124,12 @@ class PlanSearch(Search[PlanWaiter]):
 
     @property
     def is_timed(self) -> bool:
-        return self.running or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
+        """A proof that changes no front brings no news when the catalog's version reaches it."""
+        return (
+            self.running
+            or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
+            or any(one.saved_at is not None for one in self._all_candidates())
+        )
 
     def searching(self) -> list[PlanWaiter]:
         return [waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING]
@@ -222,8 +232,9 @@ class PlanSearch(Search[PlanWaiter]):
         now = moment.clock
         self._prune(moment.version)
         self._has_begun |= self.running
+        groups = sum(waiter.share for waiter in self.waiters.values())
         for waiter in self.waiters.values():
-            if self._needs_search(waiter, moment):
+            if self._needs_search(waiter, moment, groups):
                 waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
             elif waiter.finds_until is None:
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
@@ -256,7 +267,8 @@ class PlanSearch(Search[PlanWaiter]):
             if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(waiter.rank, proven))[1])
         ]
         since = self.record.effort - self._proved_at
-        may_wait = moment.has_backlog and waiter.record.question.seconds is None and self._best_for(waiter)
+        is_default = waiter.record.question.seconds is None
+        may_wait = moment.has_backlog and is_default and all(one.checked for one in hopeful[:1])
         least = timing.BACKLOG_SAVE_CPU if may_wait else timing.SAVE_CPU
         is_worth_saving = since.seconds >= timing.SAVE and since.cpu_seconds >= least
         is_due = waiter.finds_until is not None or not (proven or may_wait) or is_worth_saving
@@ -271,7 +283,7 @@ class PlanSearch(Search[PlanWaiter]):
                 and (waiter.finds_until is not None or not is_busy)
             ):
                 self._proved_at = self.record.effort
-                self._start(best, local=has_plan)
+                self._start(best, local=any(waiter.limits.admit(charges) for charges, _ in self.best))
         for one in (one for one in waiter.installed if not one.job):
             self._start(one, local=False)
         return bool(hopeful)
@@ -342,7 +354,7 @@ class PlanSearch(Search[PlanWaiter]):
                 for source, order in islice((plan for cost, plan in other.best if within.admit(cost)), 1):
                     yield source, tuple(nodes.index(theirs[place]) for place in order)
 
-    def _needs_search(self, waiter: PlanWaiter, moment: Moment) -> bool:
+    def _needs_search(self, waiter: PlanWaiter, moment: Moment, groups: float) -> bool:
         question, request = waiter.record.question, waiter.request
         met = any(waiter.limits.admit(charges) for charges, _ in self.best)
         if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
@@ -354,9 +366,8 @@ class PlanSearch(Search[PlanWaiter]):
         aim = self._with_gain(name, earlier, cost)
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
-            aim = replace(
-                aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, len(request.searches), waited)
-            )
+            gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)
+            aim = replace(aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, groups, gap, waited))
         elif question.seconds is None and aim.seconds >= timing.PATIENCE:
             lacking = sum(
                 isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches

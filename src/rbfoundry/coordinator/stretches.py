@@ -16,10 +16,12 @@ from rbfoundry.net import timing
 
 NEAR = 0.06
 """A budget this share below the cheapest protocol is often met long after the last gain."""
-LEEWAY = 1.5
-"""An origin is owed twice the CPU time of its last gain, within this factor of the usual."""
+FAR = 0.15
+"""One that is this far below is out of reach even of a search that still gains, unless that is young."""
+MOST_GROUPS = 20
+"""A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
 STALLED = 4
-"""Its search may end early once it has had this many times the CPU time of its last gain."""
+"""An origin's search may end early once it has had this many times the CPU time of its last gain."""
 
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
@@ -41,11 +43,13 @@ def left(aim: Aim, stretch: float) -> float:
 
 def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
     gaining = aim.gained_at > aim.cpu_seconds / 2
-    stalled = not gaining and aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
+    grown = aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU
+    stalled, slowed = grown and not gaining, grown and (aim.found_at or 0) <= aim.seconds / 2
     enough = timing.PATIENCE_CPU if gaining or cheapest is None else timing.BARREN_CPU
     tired = aim.seconds >= timing.PATIENCE and aim.cpu_seconds >= enough
     exhausted = stalled and (cheapest is None or aim.cpu_seconds >= timing.NEAR_CPU)
-    near = math.floor((1 - NEAR) * cheapest) if stalled and cheapest else 0
+    reach = NEAR if stalled else FAR if slowed else 1
+    near = math.floor((1 - reach) * (cheapest or 0))
     return replace(
         aim,
         ripe=aim.ripe or optimal or improved,
@@ -54,12 +58,17 @@ def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Ai
     )
 
 
-def is_ripe(aim: Aim, nodes: int, problems: int, waited: float) -> bool:
-    """Whether an origin with a plan has had enough. Its request has `waited`, and has so many `problems`."""
+def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float) -> bool:
+    """Whether a search that has a plan has had enough, for a request that has `waited`.
+
+    Its origins make up so many `groups`, or such a part of one, and a `gap` of the plan's price is above the
+    lower bound. It is owed more for each of these, since they say what a cheaper plan could save.
+    """
     size = min(1, nodes / timing.PLAN_NODES) ** 2
     stretch = max(timing.STRETCH, timing.PLAN_STRETCH * size)
-    usual = min(stretch, timing.PLAN_CPU * size / problems)
-    owed = min(max(2 * aim.gained_at, usual / LEEWAY), usual * LEEWAY)
+    most = timing.MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
+    owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.STRETCH_CPU), most)
+    owed *= min(1, nodes / timing.PLAN_CPU_NODES) ** 2
     if aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH or aim.cpu_seconds < owed:
         return False
     is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size)

@@ -125,9 +125,8 @@ class JobReport(Struct, array_like=True, frozen=True):
 
     def shown(self) -> dict[str, Any]:
         """What an engineer sees of a running check."""
-        own = {} if self.states is None else {"states": self.states, "seconds": round(self.computed, 1)}
-        figures = self.progress or own
-        return figures and {"phase": self.phase, **figures}
+        own = {"phase": self.phase, "states": self.states or 0, "seconds": round(self.computed, 1)}
+        return own | self.progress if self.progress or self.states is not None else {}
 
 
 class Orders(Struct, array_like=True, frozen=True):
@@ -163,7 +162,8 @@ class Poll(Message, frozen=True, tag="Poll3"):
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
     that it holds, and its bytes. A worker that is `deaf` has long had no answer, and asks only for one.
-    One that is `draining` finishes its jobs and its shard, and takes no more work.
+    One that is `draining` finishes its jobs and its shard, and takes no more work. `errors` are those
+    that have ended its searches since the last poll.
     """
 
     stamp: Stamp
@@ -179,6 +179,7 @@ class Poll(Message, frozen=True, tag="Poll3"):
     lead: Lead = Lead()
     deaf: bool = False
     draining: bool = False
+    errors: dict[ProblemId, str] = {}
 
 
 class Policy(Struct, array_like=True, frozen=True):

@@ -92,6 +92,8 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case ResizeJob():
                 stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
                 write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
+                if order.awaited and job.quick:
+                    return structs.replace(done, finds=await prover.offload.on_thread(write))
                 finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice)
                 return structs.replace(done, finds=finds)
             case PolishJob():
@@ -120,7 +122,7 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
     """Returns the version of the catalog that holds the result, and whether that decides the text."""
 
     async def prove(model: Model) -> Evidence:
-        quick = await prover.quick_evidence(job.source, model, job.note) if job.quick else None
+        quick = await prover.quick_evidence(job.source, model, job.note) if job.quick and not nice else None
         return quick or await prover.evidence(job.source, model, job.note, nice=nice, local=job.local)
 
     models = job.problem.thresholds
