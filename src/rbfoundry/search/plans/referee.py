@@ -61,6 +61,10 @@ class PlanReferee:
         bound = self._bound(limits.max_delay, limits.max_sends)
         return bound is None or self.cheapest(limits)[0] <= bound
 
+    def room(self, limits: Limits) -> float:
+        """How many times the lower bound the best plan costs. It is infinite until there is one."""
+        return self.cheapest(limits)[0] / (self._bound(limits.max_delay, limits.max_sends) or 1)
+
     def is_met(self, limits: Limits) -> bool:
         return any(map(limits.admit, self.points.values()))
 
