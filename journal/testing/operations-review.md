@@ -1,0 +1,60 @@
+# A second reading of moves, probes and restarts
+
+Moves of replicas, resizing, probes, the scrub, paged alarms and training were read and attacked by a model that had written none of them.
+It extended the [separate recorder](cluster-promises.md) to cover them. Everything ran on one shared machine, with a load average of 30 to 100 on 32 cores.
+
+## What was found
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A replica that went on after a clean stop could vote saved records away | Reading, then real processes | [The design was taken out](../bugs/two-lost-and-a-restart.md#why-it-was-taken-out-again) |
+| A replaced process could count again after a cold start | Reading, then the simulator and real processes | [Fixed](../bugs/twin-across-a-cold-start.md) |
+| A request with a wrong installed plan stayed open until the coordinators restarted. The worker's report came before the ledger's change, and a failed proof changes no front, so nothing looked at the search again | The recorder | Fixed, with `tests/coordinator/test_late_changes.py` |
+| A follower passed `/readyz` with a hung disk, a hung loop, or a link that lost its acknowledgements, while `status` did not count it | Reading | The leader now tells each follower what `status` would say, and a loop that has not ticked for 2.4 s fails the probe. See `tests/ledger/test_readiness.py` |
+| A check that waited for shards showed no states or seconds, and `down` left a false warning about semaphores in the log | The recorder | Both fixed, with tests |
+
+The judge had passed the record with the open request, because the recorder's own restart at the end closed it. Only the run's length gave it away. The judge now demands that each job ends before that.
+
+Three smaller things were left. A worker once kept a shard that no check owned for about a minute after both coordinators were killed, and so took that long to drain. A kill of a role's whole process group
+leaves its pools' semaphores in `/dev/shm`. And moves name no ledger, so by the code, a surviving replica of the old cluster could pass its moves to a restored one at the same addresses. That was not tried.
+
+## What the recorder now does
+
+| Stage | Faults and tests |
+|---|---|
+| Faults | The earlier 30, and five more: roles that are cut off must fail their probes; all five disks are emptied by a script that trusts only the probes; listed tasks are cancelled across four kinds of takeover; the learner is paused and killed; a cleanly closed folder is renamed back |
+| Moves | Moves of empty and old folders, with no quorum, of all five, and back again. An old leader wakes up, roles restart with outdated lists, and a manifest rots |
+| Learning | The same 1,440 verdicts go to a calm cluster and to one under ten faults, which also gets repeats, stale writes and 24 withdrawn builds. Their weights must be equal byte for byte, and `--policy none` must learn nothing from them. An alarm with 2,300 requests is then paged under faults |
+| Resizing | `up --workers` runs 15 times under load, while roles are killed |
+
+The learning stage makes its verdicts and notes with the product's own code. The records were spoiled in 15 ways, and the judge named the right promise for each.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 79845531 | 3541483, which had once failed on a cancel | No listed task was refused as unknown. One cancel got a 409, which the judge wrongly refused |
+| 347a95d7 | Faults 8241360, moves 6102485, learning 1165122, resizing 4770899 | The open request, and the check without figures |
+| 06813ade | Faults 6502518, moves 5798388, learning 12458896, resizing 15808656 | All held, over 43,000 calls and 80 faults |
+
+## Changes to the judge
+
+Its earlier changes, for offers, preferences and live runs of plans, only add tests. Requests that prefer the cheapest are judged as before. These later ones have had no second reader:
+
+- A cancel may get a 409, but only if it names a request for that size and those models which could still be open. The manual now says so. In return, listed work for the atlas may never get a 404.
+- A worker that drains and names no job is not busy. A replica that has a twin may log that.
+- The test of upgrades was wrong twice about a restored ledger, which proves everything again. A repeated check has 16 ranges for each worker that was free, so its rows must now balance and have the same sums.
+  And an answer shows the new build's proof, whose count of states may differ. A ledger that is only upgraded must still show the very same figures.
+
+## Changed tests in the repository
+
+| Change | Is it as strict? |
+|---|---|
+| Two expected failures were removed, on a set-aside folder that takes the room and on reads with full disks | No passing test was lost, and the same faults are tested for what happens. But these are limits that were accepted, and not faults that were fixed |
+| A sharded check whose workers all restart need no longer keep its progress | No, that demand was dropped. The new test compared only the outcome and the count. It now compares the checksums too |
+| An alarm's requests are read through HTTP and the client | Yes, and it also tests the first page |
+| The probes need no token | Yes, only those two paths are exempt |
+| The operator who moves all five replicas uses the current list | Yes. The manual asks for that, and the clients keep the old list |
+| An expected failure's mark, the calls of `resume`, and the simulator's rule for stale memories | They went with the design, and are as they were before it. That rule was fair, but the simulator never used one memory twice |
+
+## What is not covered
+
+The moves met no cuts between machines, since the proxies give each role other addresses. No real snapshot of a virtual machine was taken. With a dead learner, work had to end within 40 s, but its speed was not compared.
