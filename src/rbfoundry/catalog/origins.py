@@ -1,6 +1,6 @@
 """Turns a question on a network into the command that saves it. It may compute for seconds."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -66,8 +66,12 @@ class _Shaped:
 def _shape(problem: Problem) -> Hashable:
     """All that a problem's id and bounds depend on. It holds no node's name."""
     network, (digest, nodes) = problem.network, problem.identity
-    sites = (frozenset(map(nodes.index, network.names(site))) for site in network.sites.values())
-    return digest, problem.faults, frozenset(sites)
+
+    def unnamed(sets: Iterable[int]) -> frozenset[frozenset[int]]:
+        return frozenset(frozenset(map(nodes.index, network.names(one))) for one in sets)
+
+    units = (unnamed(term.units) for model in problem.adversary.models for term in model.terms if term.domain)
+    return digest, problem.faults, unnamed(network.sites.values()), tuple(units)
 
 
 @lru_cache(maxsize=2048)

@@ -19,7 +19,7 @@ RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awai
 
 def begun(tables: Tables, origins: Origins) -> Origins:
     each = (replace(one, began=problems.load(tables, one.problem_id).effort) for one in origins.each)
-    return replace(origins, each=tuple(each))
+    return replace(origins, each=tuple(each), generation=tables.meta.generation)
 
 
 def may_close(tables: Tables, origins: Origins) -> bool:

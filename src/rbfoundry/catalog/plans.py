@@ -7,7 +7,7 @@ nodes and what the plan costs in one problem. Whether its proof still stands is 
 from collections.abc import Iterable
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, problems
+from rbfoundry.catalog import fronts, problems, repeats
 from rbfoundry.catalog.commands import GetStarts, OfferPlan, PlanState, Starts
 from rbfoundry.catalog.records import IndexedPlan, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
@@ -43,6 +43,7 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
         family, latest = family_of(command.problem_id), (digest, command.bearings)
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
+        repeats.note_plan(tables, command.problem_id)
     if tables.plan_homes.get(command.key) is None:
         tables.plan_homes.put(command.key, (command.problem_id, command.problem.ranks[0]))
     tables.touch("plans", command.problem_id)

@@ -1,14 +1,15 @@
 """Which questions on networks have been answered with all that the atlas can offer them.
 
 A new request has workers price other tariffs' plans and the threshold protocols of its size. If none has come
-since the same question was answered, that would find nothing, and the ledger can answer by itself.
+since the same question was last asked, that would find nothing, and the ledger can answer by itself.
 """
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.records import RequestRecord, encode, text_digest
+from rbfoundry.catalog.records import Origins, RequestRecord, encode, text_digest
 from rbfoundry.catalog.tables import Tables
-from rbfoundry.core.problem import family_of
+from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.problem import ProblemId, family_of
 
 
 def note_protocol(tables: Tables, size: int) -> None:
@@ -16,12 +17,26 @@ def note_protocol(tables: Tables, size: int) -> None:
         tables.last_proved.put(str(size), tables.counts.requests)
 
 
+def note_plan(tables: Tables, problem_id: ProblemId) -> None:
+    """It keeps more problems than one request has, so the latest that is not a request's own is there."""
+    family = family_of(problem_id)
+    others = [one for one in tables.last_planned.get(family) or () if one[0] != problem_id]
+    tables.last_planned.put(family, [(problem_id, tables.counts.requests), *others[:MAX_NETWORK_NODES]])
+
+
 def note_answer(tables: Tables, record: RequestRecord) -> None:
-    """A protocol that came while the request was open may not have been priced for it."""
     question = record.question
     is_whole = record.outcome == "found" and question.seconds is None and not question.offered
-    if is_whole and (tables.last_proved.get(str(question.n)) or 0) < record.number:
+    if is_whole and record.origins and not _has_had_news(tables, record, record.origins):
         tables.repeats.put(_name(record), _offerings(tables, record))
+
+
+def _has_had_news(tables: Tables, record: RequestRecord, origins: Origins) -> bool:
+    """What came from elsewhere or was doubted while a request was open, its pricing may not have seen."""
+    own, counts = origins.by_problem(), [tables.last_proved.get(str(record.question.n)) or 0]
+    for family in dict.fromkeys(map(family_of, own)):
+        counts += [count for problem, count in tables.last_planned.get(family) or () if problem not in own]
+    return max(counts) >= record.number or origins.generation != tables.meta.generation
 
 
 def is_repeat(tables: Tables, record: RequestRecord) -> bool:

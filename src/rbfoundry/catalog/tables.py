@@ -130,6 +130,7 @@ class Tables:
         "recent"
     )  # "": the families that requests have waited for, latest first
     last_proved = _Declared[int]("last-proved")  # size: the count of requests at its latest protocol
+    last_planned = _Declared[list[tuple[ProblemId, int]]]("last-planned")  # family: the same, by problem
     repeats = _Declared[str]("repeat")  # a question's digest: one of all that its answer drew on
     requests = _Declared[RequestRecord]("request")
     open = _Declared[str]("open")  # problem/id, or network/id: an open request

@@ -47,6 +47,8 @@ class Origins(Record, frozen=True):
     ruled_out: str | None = None
     run: str | None = None
     """While the request is `confirming`, the id of the job that runs its plans."""
+    generation: int = 0
+    """The catalog's, when the request's search began."""
 
     def by_problem(self) -> dict[ProblemId, list[Origin]]:
         alike: dict[ProblemId, list[Origin]] = {}
