@@ -98,6 +98,7 @@ def compare(arms: Sequence[str], seconds: float, seeds: int, kind: str, number: 
     means = {
         arm: [fmean(seconds_to(goal, one) for one in runs[arm]) for goal in (early, late)] for arm in arms
     }
+    if os.environ.get('V'): print(number,request.problem.n,*request.problem.faults,request.limits[1:],early,late,{a[-9:]:[(round(seconds_to(late,o),2),min(o,default=0)) for o in r] for a,r in runs.items()},flush=True) #DBG
     return Timed(kind, network_family(request.problem.adversary).removeprefix("network, "), means)
 
 
