@@ -20,30 +20,53 @@ from statistics import fmean, median
 from typing import NamedTuple
 
 import click
+from msgspec.structs import replace
 
 from benchmarks.network_requests import SETS, Request, drawn_request
 from benchmarks.ratios import by_family, speed_up
+from rbfoundry.search.nodes.layout import Layout
+from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
 from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.plans.tactics import PlanTactics
+from rbfoundry.search.policy import plan_heads
 from rbfoundry.search.policy.families import network_family
+from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 
 HELD_OUT = ("new networks", "new sizes", "new faults")
-SEARCHES, SEARCHES_A_REQUEST, NOTE_PERIOD = 4000, 6, 0.08
-TRAINING_SECONDS = (0.55, 1.05, 0.55, 2.05, 1.05)
+SEARCHES, SEARCHES_A_REQUEST, NOTE_PERIOD = 7800, 6, 0.08
+TRAINING_SECONDS = (0.55, 1.05, 0.55, 2.05, 1.05, 0.55, 4.05)
+PRACTICE_SECONDS = 0.5
+PRACTICE = PlanTactics(
+    anneals_first=True, annealed_share=1, idle_share=1, first_slices=12, lengthening=1, fresh_share=1
+)
+"""Nothing but short runs from new starts, which teach motifs and votes much faster than a search does."""
 
 
 def training_notes(number: int, policy: Policy) -> list[bytes]:
     problem, limits = drawn_request("training", request := number // SEARCHES_A_REQUEST)
-    searcher, notes = PlanSearcher(problem, number, policy=policy), []
+    lies, writers = any(problem.adversary.liar_sets), fewest_writers(Layout(problem))
+    is_practice = request % 2 and not (lies and writers >= DENSE_WRITERS)
+    skipped = plan_heads.SEARCHES.name if is_practice else ""
+    searcher = PlanSearcher(
+        problem, number, policy=without(policy, skipped), tactics=PRACTICE if is_practice else None
+    )
     searcher.aim([limits])
     searcher.take_notes(NOTE_PERIOD)
-    is_easy = not any(problem.adversary.liar_sets) or len(problem.adversary.placements) < 25
-    end = time.process_time() + TRAINING_SECONDS[request % len(TRAINING_SECONDS)] / (1 + is_easy)
+    seconds = PRACTICE_SECONDS if is_practice else TRAINING_SECONDS[request % len(TRAINING_SECONDS)]
+    end, notes = time.process_time() + seconds / (1 if lies and writers > 3 else 2), []
     while not searcher.settled:
-        notes += (latest := searcher.run(0).notes)
+        notes += map(Note.from_bytes, latest := searcher.run(0).notes)
         if latest and time.process_time() > end:
             break
-    return notes
+    return [
+        replace(note, lessons=[one for one in note.lessons if one.head != skipped]).to_bytes()
+        for note in notes
+    ]
+
+
+def without(policy: Policy, heads: str) -> Policy:
+    return Policy({head: table for head, table in policy.tables.items() if head not in heads.split(",")})
 
 
 class Timed(NamedTuple):
@@ -55,7 +78,7 @@ class Timed(NamedTuple):
 def policy_of(arm: str) -> Policy:
     name, _, heads = arm.partition(":")
     if name in ("trained", "exploring", "without"):
-        return Policy({head: one for head, one in shipped().tables.items() if head not in heads.split(",")})
+        return without(shipped(), heads)
     if name != "untrained" and not Path(arm).is_dir():
         raise click.BadParameter(f"there is no arm or folder {arm}")
     return UNTRAINED if name == "untrained" else Policy.load(Path(arm))
@@ -98,7 +121,6 @@ def compare(arms: Sequence[str], seconds: float, seeds: int, kind: str, number: 
     means = {
         arm: [fmean(seconds_to(goal, one) for one in runs[arm]) for goal in (early, late)] for arm in arms
     }
-    if os.environ.get('V'): print(number,request.problem.n,*request.problem.faults,request.limits[1:],early,late,{a[-9:]:[(round(seconds_to(late,o),2),min(o,default=0)) for o in r] for a,r in runs.items()},flush=True) #DBG
     return Timed(kind, network_family(request.problem.adversary).removeprefix("network, "), means)
 
 

@@ -60,7 +60,12 @@ def main(folder, requests, cores) -> None:
         tables = dict(shipped().tables)
         for head, first in FIRST_TRACED.items():
             end = first * lib.TRAIT_VALUES if arm == "blind" else head.features
-            lessons = [cut(one, end) for note in notes for one in Note.from_bytes(note).lessons if one.head == head.name]
+            lessons = [
+                cut(one, end)
+                for note in notes
+                for one in Note.from_bytes(note).lessons
+                if one.head == head.name
+            ]
             taught = [("", lesson) for lesson in lessons[: 3 * len(lessons) // 4]]
             tables[head.name] = fitted(head, fitted(head, None, taught), taught)
             print(f"{head.name}, {arm}: {skill(Policy(tables), head, lessons[len(taught) :])}")

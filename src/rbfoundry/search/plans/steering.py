@@ -27,6 +27,7 @@ from rbfoundry.search.policy.notes import UNIT, Sample
 from rbfoundry.search.policy.plan_heads import (
     AUDITS,
     EDITS,
+    HEADS,
     MOTIFS,
     RUN_DIALS,
     RUNS,
@@ -39,9 +40,10 @@ _CHANCES = ("_share", "again", "focus", "restraint", "hope")
 _MOST_TURN = 8
 _SPARSE_WRITERS = 3  # as one liar needs
 _MOST_FORGERIES = 2000  # of all the votes that are drawn for one start
-_FIRST_AGE, _AGES = 1 / 16, 8  # CPU seconds: a search is scored each time that its age has doubled
+_FIRST_AGE, _AGES = 1 / 4, 6  # CPU seconds: a search is scored each time that its age has doubled
 _NO_PLAN = 12  # counts as this many times the lower bound
 _HASTE = 0.05  # a run that takes 1% longer must end 0.05% cheaper, as a longer cooling would
+_PROMPTNESS = 0.005  # likewise for a search's finds, so that of equal prices the earlier is better
 _FAILURE = 0.2  # of the price, for a run that could have led but was never right
 _SCALE = 10  # of the targets, which are logarithms of prices
 
@@ -53,18 +55,18 @@ class Steering:
         self, guide: Guide, problem: Problem, layout: Layout, tactics: PlanTactics, random: Random
     ) -> None:
         self._guide, self._random, self._bound = guide, random, floors(problem).price
-        self._context = _context(layout)
+        self._contexts = _contexts(layout)
         self._votes = VoteFeatures(layout, self._bound)
         self._search_turns = self._draw_turns(SEARCHES)
         self.tactics = self._turned(tactics, SEARCHES, SEARCH_DIALS, self._search_turns)
         self._run_turns: dict[int, float] = {}
-        self._seconds, self._ages, self._runs, self._price = 0.0, 0, 0, _NO_PLAN * self._bound
+        self._seconds, self._ages, self._runs, self._score = 0.0, 0, 0, -math.log(_NO_PLAN)
 
     def advice(self) -> Advice:
         """For the annealer's next run."""
         self._run_turns = self._draw_turns(RUNS)
         tables = [
-            self._guide.weights(head, self._context[: head.contexts]).astype(np.float32)
+            self._guide.weights(head, self._contexts[head]).astype(np.float32)
             for head in (EDITS, AUDITS, MOTIFS)
         ]
         cooling = self._turned(self.tactics.cooling, RUNS, RUN_DIALS, self._run_turns)
@@ -72,7 +74,7 @@ class Steering:
 
     def draw_vote(self, voting: Voting) -> Generator[None, None, Vote]:
         """The most promising of a few. Later starts have fewer to choose from, so that they differ more."""
-        weights = self._guide.weights(VOTES, self._context[: VOTES.contexts])
+        weights = self._guide.weights(VOTES, self._contexts[VOTES])
         votes = [(yield from voting.draw())]
         if not (weights.any() and votes[0].voters):
             return votes[0]
@@ -116,29 +118,26 @@ class Steering:
             )
 
     def found(self, price: int) -> None:
-        self._price = min(self._price, price)
+        lateness = math.log(max(self._seconds, 0.001))
+        self._score = max(self._score, math.log(self._bound / price) - _PROMPTNESS * lateness)
 
     def spent(self, seconds: float) -> None:
         """Of CPU time, which is infinite once the search has settled. Only the notes use it."""
         self._seconds += seconds
         while self._ages < _AGES and self._seconds >= _FIRST_AGE * 2**self._ages:
-            self._record(SEARCHES, self._search_turns, math.log(self._bound / self._price), self._ages)
+            self._record(SEARCHES, self._search_turns, self._score, self._ages)
             self._ages += 1
 
     def _record(self, head: Head, features: Mapping[int, float], target: float, group: int) -> None:
         if features:
-            self._guide.record(
-                head, self._context[: head.contexts], Sample.of(features, _SCALE * target, group)
-            )
+            self._guide.record(head, self._contexts[head], Sample.of(features, _SCALE * target, group))
 
     def _record_tries(
         self, edits: Iterator[tuple[bytes, bool]], audits: Iterator[tuple[bytes, bool]]
     ) -> None:
         for head, tries in ((EDITS, edits), (AUDITS, audits)):
             for features, success in tries:
-                self._guide.record(
-                    head, self._context[: head.contexts], Sample(features, b"", UNIT * success)
-                )
+                self._guide.record(head, self._contexts[head], Sample(features, b"", UNIT * success))
 
     def _draw_turns(self, head: Head) -> dict[int, float]:
         explores = self._guide.period and self._guide.policy.tables
@@ -147,7 +146,7 @@ class Steering:
     def _turned(
         self, constants: Constants, head: Head, dials: Mapping[str, float], turns: Mapping[int, float]
     ) -> Constants:
-        weights = self._guide.weights(head, self._context).tolist()
+        weights = self._guide.weights(head, self._contexts[head]).tolist()
         for dial, (name, spread) in enumerate(dials.items()):
             if turn := max(min(weights[dial], _MOST_TURN), -_MOST_TURN) + turns.get(dial, 0):
                 constants = _scaled(constants, name, math.exp(spread * turn))
@@ -166,14 +165,15 @@ def _scaled(constants: Constants, path: str, factor: float) -> Constants:
     return replace(constants, **{name: value})
 
 
-def _context(layout: Layout) -> Sequence[float]:
-    """Each but the first is about 0 for a usual request, and at most 1."""
-    writers, lies = fewest_writers(layout), layout.covering.liars > 0
-    return (
-        1,
-        not lies,
-        lies and writers <= _SPARSE_WRITERS,
-        lies and writers >= DENSE_WRITERS,
-        max((layout.n - 11) / 6, -1),
-        (layout.limit is not None) - 0.5,
+def _contexts(layout: Layout) -> dict[Head, Sequence[float]]:
+    """Sparse faults, and crashes alone, need their own motifs and cooling, so they share no weight there."""
+    writers, is_honest = fewest_writers(layout), not layout.covering.liars
+    is_sparse, is_dense = (
+        not is_honest and writers <= _SPARSE_WRITERS,
+        not is_honest and writers >= DENSE_WRITERS,
     )
+    others = is_honest, is_sparse, is_dense, max((layout.n - 11) / 6, -1), (layout.limit is not None) - 0.5
+    return {
+        head: (head not in (MOTIFS, RUNS) or not (is_honest or is_sparse), *others)[: head.contexts]
+        for head in HEADS
+    }

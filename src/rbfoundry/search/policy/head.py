@@ -16,7 +16,7 @@ class Fit(Enum):
 class Head(Struct, frozen=True):
     """Its table has a weight for each pair of a context and a feature, and all zeros when it is untrained.
 
-    A *context* is a few numbers that describe the request, of which the first is 1. A search must behave
+    A *context* is a few numbers that describe the request. A search must behave
     as its tuned constants say when the weights are zero. Give a head a new name when its features change.
     """
 
