@@ -216,6 +216,7 @@ def _tactics(advice: Advice) -> Any:
     names = "again starving decay promotion focus restraint hope proof_states"
     fields = {
         "edits": edits,
+        "stakes": astuple(cooling.stakes),
         "audit_states": round(cooling.audit_states),
         "reweigh_period": round(cooling.reweigh_period),
         "edit_bar": [math.log(cooling.near_edit_odds), math.log(cooling.far_edit_odds)],

@@ -69,10 +69,20 @@ class EditOdds(Struct, frozen=True):
     forward: float = 1
 
 
+class Stakes(Struct, frozen=True):
+    """How much a scenario counts, by what its trace showed. In the order of native/annealer.h."""
+
+    one_left_out: float = 1
+    many_left_out: float = 1
+    one_delivers: float = 1
+    origin_correct: float = 1
+
+
 class Cooling(Struct, frozen=True):
     """Of one run of the annealer. Heats and weights are in *units*: the price of a message between sites."""
 
     odds: EditOdds = EditOdds()
+    stakes: Stakes = Stakes()
     again: float = 0.35
     spread: float = 0.15  # of a run's unit
     first_heat: float = 0.23

@@ -22,13 +22,40 @@
 
 #include "pool.h"
 
+/* The trace of the run in one lane. */
+static Flaw flaw_in(const Annealer *a, const Pool *pool, const Lanes *fired, int lane) {
+    Placement placement = pool->entry[lane].scenario.placement;
+    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
+    EACH (slot, a->circuit.version.derived)
+        sent |= (Slots)has_lane(&fired[slot], lane) << slot;
+    Slots unique = sent & of_kind(UNIQUE);
+    Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
+    sent |= unique >> 1 | unique >> 2;
+    unsigned starved = owners(correct & ~sent & of_kind(FINAL)), witnesses = 0;
+    EACH (slot, unique << 1 & counted)
+        witnesses |= holds(&rule_at(&a->circuit, slot)->when, sent) << slot / KINDS;
+    return (Flaw){starved & ~(unsigned)a->network->sure_of_itself, witnesses, correct & sent,
+                  correct & ~sent};
+}
+
+static void classify(Annealer *a, int place) {
+    Pool *pool = &a->pools[place / LANES];
+    replay(&pool->block, &a->circuit, &a->editor.wiring, pool->fired[a->current], &pool->trial);
+    Flaw flaw = flaw_in(a, pool, pool->fired[a->current], place % LANES);
+    entry_at(a, place)->sort = flaw.sent & BROADCAST          ? ORIGIN_CORRECT
+                               : size_of(flaw.starved) == 1   ? ONE_LEFT_OUT
+                               : size_of(flaw.witnesses) == 1 ? ONE_DELIVERS
+                                                              : MANY_LEFT_OUT;
+    add_up_penalty(a);
+}
+
 /* Whether the search of one placement ends within these states, and finds no flaw. */
 static bool passes(Annealer *a, int placement, int states) {
     a->refuter.states = states;
     bool is_refuted = refute(&a->refuter, a->network->placements[placement]);
     states -= a->refuter.states;
     a->progress->states += states, a->progress->work += STATE_WORK * states;
-    if (is_refuted) remember(a, placement);
+    if (is_refuted) classify(a, remember(a, placement));
     return !is_refuted && a->refuter.states >= 0;
 }
 
@@ -132,22 +159,6 @@ static void copy_nodes(Wiring *to, const Wiring *from, unsigned nodes) {
         to->heard[node] = from->heard[node];
         memcpy(&to->flipped[KINDS * node], &from->flipped[KINDS * node], KINDS * sizeof(Slots));
     }
-}
-
-/* The trace of the run in one lane. */
-static Flaw flaw_in(const Annealer *a, const Pool *pool, const Lanes *fired, int lane) {
-    Placement placement = pool->entry[lane].scenario.placement;
-    Slots correct = a->circuit.all & ~slots_of(placement.liars | placement.crashers), sent = BROADCAST;
-    EACH (slot, a->circuit.version.derived)
-        sent |= (Slots)has_lane(&fired[slot], lane) << slot;
-    Slots unique = sent & of_kind(UNIQUE);
-    Slots counted = correct & BROADCAST ? 0 : placement.uniform ? ~slots_of(placement.liars) : correct;
-    sent |= unique >> 1 | unique >> 2;
-    unsigned starved = owners(correct & ~sent & of_kind(FINAL)), witnesses = 0;
-    EACH (slot, unique << 1 & counted)
-        witnesses |= holds(&rule_at(&a->circuit, slot)->when, sent) << slot / KINDS;
-    return (Flaw){starved & ~(unsigned)a->network->sure_of_itself, witnesses, correct & sent,
-                  correct & ~sent};
 }
 
 /* One of the scenarios that beat the wiring, by its weight. */
@@ -326,7 +337,8 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     }
     if (network->sure_of_itself) a->editor.audible[0] = 0;
     for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
-        Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
+        Entry entry = {
+            {network->placements[index], .blocked = LOCKED}, .placement = index, .sort = ORIGIN_CORRECT};
         store(a, a->filled++, &entry, 0, false, 0), a->pinned++;
     }
     EACH_TIME (lane)

@@ -44,7 +44,11 @@ typedef struct {
     const uint16_t *silent_sets;
 } Network;
 
-/* The traits that advice.h shows the policy. Those from a FIRST_TRACED on are read from counterexamples. */
+/* What the trace of a scenario showed when it was found. */
+enum { ONE_LEFT_OUT, MANY_LEFT_OUT, ONE_DELIVERS, ORIGIN_CORRECT, SCENARIO_SORTS };
+
+/* The traits that advice.h and motifs.h show the policy. Those from a FIRST_TRACED on are read from
+ * counterexamples. */
 enum { TRAIT_VALUES = 128, MOST_FEATURES = 64, SAMPLES = 3 };
 enum {
     EDIT_KIND,
@@ -93,6 +97,7 @@ typedef struct {
     float heat, again;                /* again: the odds of one more edit */
     float toll, flip_toll, step_toll; /* for each message, each exception, and each step of a rule */
     float weight, rise;               /* of a scenario: at first, and more for each period in which it wins */
+    float stakes[SCENARIO_SORTS];     /* that weight counts this many times */
     float late_weight, late_rise;     /* the same for each part by which a limit is missed */
     float growth, decay;    /* a share of a weight that it gains besides, and its return to the first */
     float starving;         /* a share more, for each vote or delivery that a correct origin's run lacks */

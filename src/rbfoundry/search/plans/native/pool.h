@@ -15,7 +15,7 @@ enum { EDIT_WORK = 1, STATE_WORK = 2, DERIVE_WORK = 4, STORE_WORK = 10, ADVICE_W
 typedef struct {
     Scenario scenario;
     int64_t useful; /* the last edit that it beat */
-    int placement;
+    int placement, sort;
 } Entry;
 
 /* The first has the scenarios that have stopped edits lately, so that most edits need no other. */
@@ -133,7 +133,8 @@ static inline int count_lack(const Annealer *a, const Pool *pool, const Lanes *f
 }
 
 static inline float weight_of(const Annealer *a, const Pool *pool, int side, int lane) {
-    return pool->weight[lane] * (1 + a->tactics->starving * pool->lack[side][lane]);
+    return a->tactics->stakes[pool->entry[lane].sort] * pool->weight[lane] *
+           (1 + a->tactics->starving * pool->lack[side][lane]);
 }
 
 /* The penalty of the edited wiring, or anything over `limit` once that is passed. */
@@ -200,7 +201,7 @@ static void promote(Annealer *a, int place) {
     store(a, place, &entry, weight, is_broken, lack);
 }
 
-static void remember(Annealer *a, int placement) {
+static int remember(Annealer *a, int placement) {
     int room = BLOCKS * LANES, place = a->filled;
     if (a->filled < room)
         a->filled++;
@@ -209,5 +210,6 @@ static void remember(Annealer *a, int placement) {
             place = idle_place(a, a->filled);
         while ((unsigned)(entry_at(a, place)->placement - a->network->hostile) < (unsigned)a->pinned);
     store(a, place, &(Entry){a->refuter.found, a->progress->edits, placement}, a->tactics->weight, true, 0);
-    a->progress->refutations++, add_up_penalty(a);
+    a->progress->refutations++;
+    return place;
 }
