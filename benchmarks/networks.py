@@ -5,7 +5,7 @@ python -m benchmarks.networks drawn FIRST LAST    drawn networks, against their 
 
 A team of searchers shares its finds, as the workers of a cluster do. They take turns on a few cores, and each
 has the same CPU time, so the seconds shown are those of a machine with one core for each searcher. Every plan
-that counts is proved again by both checkers.
+that counts is proved again by both checkers. With RBFOUNDRY_POLICY=none they run on the tuned constants.
 """
 
 import json
@@ -26,6 +26,7 @@ from rbfoundry.language.plan_bounds import lowest_price
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.goal import Found, Limits
 from rbfoundry.search.plans.searcher import PlanSearcher
+from rbfoundry.search.policy.weights import UNTRAINED
 from testbed.networks.known import FIGURES, FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import SHAPES, drawn_network
 
@@ -51,7 +52,10 @@ class Result(NamedTuple):
 
 
 def _enlist(members: Sequence[tuple[int, Problem, int]], limits: Limits) -> None:
-    _SEARCHERS[:] = [(origin, PlanSearcher(problem, seed), [0.0]) for origin, problem, seed in members]
+    policy = UNTRAINED if os.environ.get("RBFOUNDRY_POLICY") == "none" else None
+    _SEARCHERS[:] = [
+        (origin, PlanSearcher(problem, seed, policy=policy), [0.0]) for origin, problem, seed in members
+    ]
     for _, searcher, _ in _SEARCHERS:
         searcher.aim([limits])
 

@@ -1,13 +1,18 @@
 """The learned policy in the search on networks."""
 
+from random import Random
+
+import pytest
+
 from rbfoundry.check import check
 from rbfoundry.language.parse import parse
+from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.plans._native import lib
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
 from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS
 from rbfoundry.search.policy.training import Folded, Trainer
-from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
+from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table
 from testbed.networks.known import problem_of
 
 
@@ -46,3 +51,16 @@ def test_notes_teach_every_head_and_come_with_failed_verdicts():
 def test_the_heads_have_a_weight_for_each_native_feature():
     traits = {EDITS: lib.EDIT_TRAITS, AUDITS: lib.AUDIT_TRAITS, MOTIFS: lib.MOTIF_TRAITS}
     assert all(head.features == count * lib.TRAIT_VALUES for head, count in traits.items())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_wildest_weights_cost_only_time(seed):
+    random, problem = Random(seed), problem_of("mesh-12-outage")
+    tables = {
+        head.name: Table(1, tuple(random.choices([-100 * ONE, 100 * ONE], k=head.contexts * head.features)))
+        for head in HEADS
+    }
+    taken = harvests(Policy(tables), 0.1, steps=150)
+    assert all(harvest.screened for harvest in taken)
+    for found in plans(taken):
+        assert prove_plan(found.source, problem.ranked(found.ranks)).verdict.outcome == "verified"

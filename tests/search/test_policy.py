@@ -73,6 +73,14 @@ def test_notes_from_old_weights_teach_nothing():
     assert trainer.fold(notes_for(VALUE, 1, trainer.policy())[0]) is Folded.LEARNED
 
 
+def test_a_note_that_closes_one_head_and_feeds_another_counts_as_closing():
+    guide, heads = Guide("some", 0, UNTRAINED), [VALUE, replace(ODDS, round_size=1, request_share=1)]
+    guide.period = 1
+    for head in heads:
+        guide.record(head, (1, 1), Sample.of({0: 1}, 1))
+    assert Trainer(UNTRAINED, heads).fold(*guide.notes(1)) is Folded.CLOSED
+
+
 def test_one_request_cannot_fill_a_round():
     trainer, results = trained(VALUE, notes_for(VALUE, 40, requests=1))
     assert results[-1] is Folded.UNUSED

@@ -72,7 +72,9 @@ class Annealing:
             yield from self._take_up_leader(annealer)
             annealer.take(advice := self._steering.advice())
             lineage, warmth = yield from self._choose(advice.cooling)
-            ended = yield from annealer.run(lineage.best, length := round(min(slices, tactics.most_slices)) or 1, warmth, bar)
+            ended = yield from annealer.run(
+                lineage.best, length := round(min(slices, tactics.most_slices)) or 1, warmth, bar
+            )
             self._steering.ran(annealer, lineage.best, ended, length, bar())
             failure = _SMALL_FAILURE + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 4
             self._failures += -math.inf if ended.charges else failure

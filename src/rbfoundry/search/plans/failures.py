@@ -9,7 +9,7 @@ from rbfoundry.search.plans.referee import PlanReferee
 from rbfoundry.search.plans.search import PlanSearch
 
 _CHECK_SECONDS, _CHECK_STATES = 0.1, 100_000
-_REST = 20  # times the CPU time that the last one took
+_REST = 12  # times the CPU time that the last one took
 
 
 class FailureReferee(PlanReferee):
