@@ -81,6 +81,13 @@ def test_a_note_that_closes_one_head_and_feeds_another_counts_as_closing():
     assert Trainer(UNTRAINED, heads).fold(*guide.notes(1)) is Folded.CLOSED
 
 
+def test_a_head_that_has_settled_takes_smaller_steps():
+    head = replace(GAIN, settling=10)
+    trainer = Trainer(start := Policy({"gain": Table(20, (0,) * 8)}), [head])
+    assert [trainer.fold(note) for note in notes_for(head, 20, start)][-1] is Folded.CLOSED
+    assert 4 * Guide("some", 0, trainer.policy()).weights(head, (1, 1)) == pytest.approx(TRUTH, abs=0.1)
+
+
 def test_one_request_cannot_fill_a_round():
     trainer, results = trained(VALUE, notes_for(VALUE, 40, requests=1))
     assert results[-1] is Folded.UNUSED

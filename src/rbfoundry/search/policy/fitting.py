@@ -16,13 +16,16 @@ from rbfoundry.search.policy.weights import ONE, Table
 
 Vector = NDArray[np.float64]
 _GRADIENT_STEPS, _NEWTON_STEPS = 30, 4
+_LEAST_PACE = 0.45
 _LEAST_CURVATURE = 0.01  # of a sample's loss, or a rare event that was thought impossible would overshoot
 
 
 def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]]) -> Table:
     """Each lesson comes with its request."""
     rows, size = _Rows(head, lessons), head.contexts * head.features
-    start = head.keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    pace = max(head.settling / max(old.rounds, head.settling), _LEAST_PACE) if old and head.settling else 1
+    step, keep = head.step * pace * pace, 1 - (1 - head.keep) * pace * pace
+    start = keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
     change = np.zeros(size)
     for _ in range(_NEWTON_STEPS if head.fit is Fit.ODDS else 1):
         expected = np.zeros(len(rows.targets)) if head.fit is Fit.GAIN else rows.scores(start + change)
@@ -32,7 +35,7 @@ def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]])
             curvature = curvature * np.maximum(expected * (1 - expected), _LEAST_CURVATURE)
         slope = rows.pull(rows.weights * (rows.targets - expected)) - head.damping * change
         change = change + _solved(rows, curvature, head.damping, slope)
-    weights = np.clip(np.nan_to_num(start + head.step * change), -head.limit, head.limit)
+    weights = np.clip(np.nan_to_num(start + step * change), -head.limit, head.limit)
     return Table(old.rounds + 1 if old else 1, tuple(np.rint(weights * ONE).astype(np.int64).tolist()))
 
 

@@ -202,7 +202,8 @@ static bool survives(Annealer *a, float limit) {
     float slack = (limit - a->penalty) / tactics->weight;
     Sample sample;
     bool is_far = is_watched(tactics) && show_edit(&a->adviser, &a->editor, progress, slack, &sample);
-    if (tactics->edit_weights) {
+    bool is_stuck = slack < 0 && a->penalty > STUBBORN * progress->flaws * tactics->weight;
+    if (tactics->edit_weights && !is_stuck) {
         progress->work += ADVICE_WORK;
         if (!is_promising(a, score(&sample, tactics->edit_weights) - tactics->edit_bar[is_far])) return false;
     }

@@ -4,6 +4,7 @@ enum {
     MOST_WEIGHTS = 20, /* first weights, beyond which a weight grows no faster */
     BLOCKS = 6,
     MOST_WORTH = 8, /* heats, that an edit may gain by its motifs */
+    STUBBORN = 8, /* first weights, of a flaw that the likely edits have not mended, so that all are tried */
     AUDIT_CHOICES = 3,
     EVICTION_DRAWS = 8,
     LATE_SHARES = 16, /* lateness is counted in these parts of the limit */
