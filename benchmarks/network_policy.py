@@ -72,7 +72,7 @@ def without(policy: Policy, heads: str) -> Policy:
 class Timed(NamedTuple):
     kind: str
     family: str
-    seconds: dict[str, list[float]]  # for each arm, the mean to the early goal and to the late one
+    seconds: dict[str, list[float]]  # for each arm, the mean to a first plan, the early goal and the late one
 
 
 def policy_of(arm: str) -> Policy:
@@ -119,7 +119,8 @@ def compare(arms: Sequence[str], seconds: float, seeds: int, kind: str, number: 
         return min([2 * seconds, *(at for price, at in reached.items() if price <= goal)])
 
     means = {
-        arm: [fmean(seconds_to(goal, one) for one in runs[arm]) for goal in (early, late)] for arm in arms
+        arm: [fmean(seconds_to(goal, one) for one in runs[arm]) for goal in (math.inf, early, late)]
+        for arm in arms
     }
     return Timed(kind, network_family(request.problem.adversary).removeprefix("network, "), means)
 
@@ -142,16 +143,16 @@ def main(arms, kinds, requests, first, seconds, seeds, cores) -> None:
     def both_goals(control: str, some: Sequence[str] = kinds) -> str:
         chosen = [one.seconds for one in timed if one.kind in some]
         return "; ".join(
-            speed_up([(one[control][goal], one[arm][goal]) for one in chosen]) for goal in (0, 1)
+            speed_up([(one[control][goal], one[arm][goal]) for one in chosen]) for goal in range(3)
         )
 
-    print(f"{len(timed)} of {len(cases)} requests have a goal. Times as fast, to the early and the late one:")
+    print(f"{len(timed)} of {len(cases)} requests have a goal. Times as fast, to a first plan and each goal:")
     print(f"all: {both_goals('untrained')}")
     for kind in kinds:
         print(f"{kind}: {both_goals('untrained', [kind])}")
     for other in others:
         print(f"against {other}: {both_goals(other)}")
-    print(by_family((one.family, one.seconds["untrained"][1], one.seconds[arm][1]) for one in timed))
+    print(by_family((one.family, one.seconds["untrained"][-1], one.seconds[arm][-1]) for one in timed))
 
 
 if __name__ == "__main__":

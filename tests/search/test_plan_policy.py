@@ -5,14 +5,15 @@ from random import Random
 import pytest
 
 from rbfoundry.check import check
+from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.plans._native import lib
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
-from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS
+from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS, SEARCH_DIALS, SEARCHES
 from rbfoundry.search.policy.training import Folded, Trainer
-from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table
+from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table, shipped
 from testbed.networks.known import problem_of
 
 
@@ -64,3 +65,29 @@ def test_the_wildest_weights_cost_only_time(seed):
     assert all(harvest.screened for harvest in taken)
     for found in plans(taken):
         assert prove_plan(found.source, problem.ranked(found.ranks)).verdict.outcome == "verified"
+
+
+@pytest.mark.parametrize(("size", "length", "most_later"), [(2, -3, 0), (4, 6, 0), (4, -6, 30)])
+def test_no_policy_holds_up_the_first_plan_for_long(size, length, most_later):
+    sites = "".join(f"{site} = {[f'{site}{i}' for i in range(size)]}\n" for site in "abc")
+    links = ", ".join(f"{{ between = {list(pair)}, price = 10, delay = 5 }}" for pair in ("ab", "bc", "ac"))
+    network = f"lan = {{ price = 1, delay = 1 }}\nlinks = [{links}]\n[sites]\n{sites}"
+    turns = {"anneals_first": 6, "first_slices": length, "thinning": 6}
+    weights = [
+        ONE * turns.get(name, 0) * (not row) for row in range(SEARCHES.contexts) for name in SEARCH_DIALS
+    ]
+
+    def steps_to_a_plan(policy):
+        problem = Problem.on_network(network, ["crash:1@site,uniform"])
+        searcher = PlanSearcher(problem, 1, policy=policy, checker=patient_check)
+        return next(step for step in range(1000) if searcher.run(0).found)
+
+    eager = Policy({SEARCHES.name: Table(1, tuple(weights))})
+    assert steps_to_a_plan(eager) <= steps_to_a_plan(UNTRAINED) + most_later
+
+
+def test_the_shipped_policy_matches_the_tuned_constants_in_half_the_steps():
+    def total(policy, steps):
+        return sum(plans(harvests(policy, None, steps, seed))[-1].charges.price for seed in range(4))
+
+    assert total(shipped(), 100) <= total(UNTRAINED, 200)

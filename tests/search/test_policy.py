@@ -12,7 +12,7 @@ from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note, Sample
 from rbfoundry.search.policy.training import Folded, Trainer
-from rbfoundry.search.policy.weights import HEADS, UNTRAINED, Policy, Table, shipped
+from rbfoundry.search.policy.weights import HEADS, ONE, UNTRAINED, Policy, Table, shipped
 
 TRUTH = (1.0, -2.0, 0.0, 0.5)
 VALUE = Head("value", 4, Fit.VALUE, contexts=2, centred=True, round_size=2000, damping=1)
@@ -86,6 +86,20 @@ def test_a_head_that_has_settled_takes_smaller_steps():
     trainer = Trainer(start := Policy({"gain": Table(20, (0,) * 8)}), [head])
     assert [trainer.fold(note) for note in notes_for(head, 20, start)][-1] is Folded.CLOSED
     assert 4 * Guide("some", 0, trainer.policy()).weights(head, (1, 1)) == pytest.approx(TRUTH, abs=0.1)
+
+
+def test_no_flood_of_notes_takes_a_mature_table_far_or_wears_it_away():
+    head, start = (
+        replace(GAIN, mature=5, keep=0.9, round_size=800),
+        Policy({"gain": Table(5, (ONE,) * 4 + (0,) * 4)}),
+    )
+    trainer = Trainer(start, [head])
+    for note in notes_for(head, 8, Policy({"gain": Table(1000, ())})) * 100:
+        trainer.fold(note)
+    guide = Guide("some", 0, Trainer.restore(trainer.checkpoint(), [head]).policy())
+    assert guide.policy.rounds("gain") == 105
+    assert (guide.weights(head, (1, 1)) - 1) / 3 == pytest.approx(TRUTH, abs=0.1)
+    assert guide.weights(head, (1, -1)) == pytest.approx([1] * 4, abs=0.1)
 
 
 def test_one_request_cannot_fill_a_round():

@@ -22,6 +22,8 @@ from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
 _STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
+_OPENING = 30  # the most steps by which any policy can let the annealer hold up the first build
+_QUICK_BUILD = 6  # nodes, for which a build is over before even a short run
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -48,6 +50,8 @@ class PlanSearch:
         self._committee_due = 0.0
         self._writers = fewest_writers(layout)
         self._walk_steps = self._run()
+        is_quicker = self._tactics.first_slices <= _OPENING / 3 and layout.n > _QUICK_BUILD
+        self._opening = _OPENING * (self._tactics.anneals_first and is_quicker)
         self._owed = 0.0  # the walks' work, in the annealer's slices, that the annealer has yet to match
         self._idle = 0  # the annealer's slices since it, or another worker, last gained
 
@@ -64,12 +68,10 @@ class PlanSearch:
         if self._committee_due >= 1 and next(self._committee_steps, True) is None:
             self._committee_due -= 1
             return
-        share, is_opening = (
-            self._annealed_share(),
-            self._tactics.anneals_first and not self._annealing.has_run,
-        )
-        if is_opening and share and next(self._annealer_steps, True) is None:
+        if self._opening and not self._annealing.has_run and next(self._annealer_steps, True) is None:
+            self._opening -= 1
             return
+        share = self._annealed_share()
         if share * self._owed > 0 and next(self._annealer_steps, True) is None:
             self._owed, self._idle = self._owed - (1 - share) / share, self._idle + 1
         else:

@@ -37,6 +37,7 @@ from rbfoundry.search.policy.plan_heads import (
 )
 
 _CHANCES = ("_share", "again", "focus", "restraint", "hope")
+_WAITS = ("first_slices", "thinning", "committee.first_slices")  # for a first plan, which may only shorten
 _MOST_TURN = 8
 _SPARSE_WRITERS = 3  # as one liar needs
 _MOST_FORGERIES = 2000  # of all the votes that are drawn for one start
@@ -149,7 +150,9 @@ class Steering:
         weights = self._guide.weights(head, self._contexts[head]).tolist()
         for dial, (name, spread) in enumerate(dials.items()):
             if turn := max(min(weights[dial], _MOST_TURN), -_MOST_TURN) + turns.get(dial, 0):
-                constants = _scaled(constants, name, math.exp(spread * turn))
+                constants = _scaled(
+                    constants, name, math.exp(spread * (min(turn, 0) if name in _WAITS else turn))
+                )
         return constants
 
 

@@ -165,7 +165,7 @@ class PlanTactics(Struct, frozen=True):
     least_committee_share: float = 0.02
 
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
-    anneals_first: bool = False  # one run comes before any start is built
+    anneals_first: bool = False  # a short first run comes before any start is built
     annealed_share: float = 0.88
     idle_share: float = 0.5
     patience: float = 300  # slices

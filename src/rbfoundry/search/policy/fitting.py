@@ -17,15 +17,21 @@ from rbfoundry.search.policy.weights import ONE, Table
 Vector = NDArray[np.float64]
 _GRADIENT_STEPS, _NEWTON_STEPS = 30, 4
 _LEAST_PACE = 0.45
+_FREEDOM = 0.93  # the share of a table's distance from its anchor that a round leaves
 _LEAST_CURVATURE = 0.01  # of a sample's loss, or a rare event that was thought impossible would overshoot
 
 
-def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]]) -> Table:
-    """Each lesson comes with its request."""
+def fitted(
+    head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]], anchor: Table | None = None
+) -> Table:
+    """Each lesson comes with its request. With an `anchor`, the table stays within a few steps of that."""
     rows, size = _Rows(head, lessons), head.contexts * head.features
     pace = max(head.settling / max(old.rounds, head.settling), _LEAST_PACE) if old and head.settling else 1
     step, keep = head.step * pace * pace, 1 - (1 - head.keep) * pace * pace
     start = keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    if old and anchor:
+        start = (_FREEDOM * np.array(old.weights) + (1 - _FREEDOM) * np.array(anchor.weights)) / ONE
+        step = head.step * _LEAST_PACE * _LEAST_PACE
     change = np.zeros(size)
     for _ in range(_NEWTON_STEPS if head.fit is Fit.ODDS else 1):
         expected = np.zeros(len(rows.targets)) if head.fit is Fit.GAIN else rows.scores(start + change)

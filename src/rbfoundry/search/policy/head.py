@@ -32,5 +32,6 @@ class Head(Struct, frozen=True):
     step: float = 1  # the share of that change which is made
     keep: float = 1  # the share of the old table which stays
     settling: int = 0  # if not 0, later rounds change less and less, so that their noise averages out
+    mature: int = 0  # if not 0, later rounds keep the table near where it was after this many
     limit: float = 100  # on the size of a weight
     about: str = ""  # what it decides, in a few plain words for operators

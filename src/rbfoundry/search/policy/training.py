@@ -33,6 +33,7 @@ class _Round(Struct, array_like=True):
 class _State(Struct, array_like=True):
     tables: dict[str, Table]
     rounds: dict[str, _Round] = field(default_factory=dict)  # those that are open
+    anchors: dict[str, Table] = field(default_factory=dict)  # the first mature table of each head
 
 
 class Trainer:
@@ -103,5 +104,8 @@ class Trainer:
         current.counts[request], state.rounds[head.name] = had + len(samples), current
         if sum(current.counts.values()) < head.round_size:
             return Folded.LEARNED
-        state.tables[head.name] = fitted(head, table, state.rounds.pop(head.name).lessons)
+        if table and 0 < head.mature <= table.rounds:
+            state.anchors.setdefault(head.name, table)
+        lessons = state.rounds.pop(head.name).lessons
+        state.tables[head.name] = fitted(head, table, lessons, state.anchors.get(head.name))
         return Folded.CLOSED
