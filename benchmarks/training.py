@@ -10,7 +10,7 @@ import click
 
 from rbfoundry.search.policy import plan_heads, threshold_heads
 from rbfoundry.search.policy.training import Trainer
-from rbfoundry.search.policy.weights import TABLES, UNTRAINED
+from rbfoundry.search.policy.weights import TABLES, UNTRAINED, Policy
 
 KINDS = {
     "networks": ("benchmarks.network_policy", plan_heads.HEADS),
@@ -21,16 +21,18 @@ KINDS = {
 @click.command(help=__doc__)
 @click.argument("kinds", nargs=-1, type=click.Choice(list(KINDS)))
 @click.option("--out", type=click.Path(path_type=Path), default=TABLES, help="A folder for the tables.")
+@click.option("--start", type=click.Path(exists=True, path_type=Path), help="Tables to go on from.")
+@click.option("--first", default=0, help="The number of the first search.")
 @click.option("--searches", type=int, help="In place of the number that the shipped tables had.")
 @click.option("--cores", default=os.cpu_count())
-def main(kinds, out, searches, cores) -> None:
+def main(kinds, out, start, first, searches, cores) -> None:
     for name, heads in (KINDS[kind] for kind in kinds or KINDS):
         module, trainer = (
             importlib.import_module(name),
-            Trainer(UNTRAINED, heads),
+            Trainer(Policy.load(start) if start else UNTRAINED, heads),
         )
         numbers, running, folded = (
-            deque(range(searches or module.SEARCHES)),
+            deque(range(first, first + (searches or module.SEARCHES))),
             deque(),
             Counter(),
         )
