@@ -22,6 +22,7 @@ from rbfoundry.search.plans.voting import Voting
 
 _BUILD_EFFORT = 60  # about what building a start takes, in the annealer's slices
 _STEP_EFFORT = 0.5  # and one step of that, or the upkeep of a walk's slice
+_ROOM = 1.6  # times the lower bound
 _LINES = 8  # kept, at half a megabyte each
 _OLD, _BUILT, _ADAPTED = "old", "built", "adapted"  # the kinds of line that share the time
 
@@ -85,10 +86,14 @@ class PlanSearch:
         return self._referee.cheapest(self._limits)[0] < math.inf
 
     def _committee_share(self) -> float:
-        """Under dense faults they are the quickest way to a first plan, and usually to the best."""
+        """Under dense faults they are the quickest way to a first plan, and usually to the best.
+
+        Under others they wait until the annealer's first run has left room for them.
+        """
         tactics, own = self._tactics, self._committees.cheapest
         is_dense, is_thin = self._writers >= DENSE_WRITERS, self._writers < DENSE_WRITERS - 1
-        if not self._layout.covering.liars or (is_thin and self._has_plan):
+        has_room = not self._has_plan if is_thin else self._referee.room(self._limits) > _ROOM
+        if not (self._layout.covering.liars and (is_dense or (has_room and self._annealing.has_run))):
             return 0
         if is_dense and self._committees.is_in_first_run:
             return 1
