@@ -26,7 +26,7 @@ Each is one run for one origin. I tuned on these requests, and the last column i
 ## Starts from the search over crowds
 
 I expected these to win, since they have up to 40% fewer messages. A second of that search and 200 descents over the assignment of ranks (`benchmarks/alternatives/crowd_starts.py`) beat five seconds of the
-old search on only three of eight. Their dense parts need links that sparse networks lack, they save cheap and dear messages alike, and they say nothing of sites that fail. Reassigning the ranks of the old
+old search on only four of eight, two of them by under 5%, with the limits on delay ignored. Their dense parts need links that sparse networks lack, they save cheap and dear messages alike, and they say nothing of sites that fail. Reassigning the ranks of the old
 search's own plans gained 23 and 38% on two requests, and under 3% on the other six.
 
 The cheap plans from the long runs showed what matters instead: which nodes vote, and spare nodes that bring a member's messages into a site once and pass them on.
@@ -46,8 +46,8 @@ Its first, untuned runs of one second made 0.2 to 1.6 million edits, and were wi
 | An edit by which two nodes exchange what they hear | 6% on one request, and within the noise overall |
 | Heats from 0.6 to 2.5 units, and tolls from 0 to 2.5 heats | Under 2% |
 | Timing 32 more silent sets after each kept edit, and going back to the best plan when it stays late | On the request within 96 ms, from 1 timely run in 13 to a plan in 0.2 s |
-| The origin tells of its own delivery | Starts on three of ten requests that had none in time. Its broadcast is no such word, since it may crash. |
-| Mending a start with forwarders | A start on one of ten such requests, and committees with missing links that were 12% cheaper on another |
+| The origin tells of its own delivery | Starts on three of seven requests that seldom or never had one in time. Its broadcast is no such word, since it may crash. |
+| Mending a start with forwarders | A start on one of ten requests that lacked links and had none, and committees with missing links that were 12% cheaper on another |
 | Two more sets of inputs for a delivery's terms | None. Not kept. |
 | One type for a node's signals that have different readers | 5% fewer lines, and slower re-checks. Not kept. |
 | Leaving out rules that another implies | 3 to 15% fewer lines |
