@@ -37,7 +37,7 @@ def test_an_untrained_search_goes_the_same_way_with_notes():
 
 def test_notes_teach_every_head_and_come_with_failed_verdicts():
     policy = Policy({head.name: Table(1, (0,) * head.contexts * head.features) for head in HEADS})
-    taken, trainer = harvests(policy, 0.1), Trainer(policy)
+    taken, trainer = harvests(policy, 0.1, steps=500), Trainer(policy)
     notes = [note for harvest in taken for note in harvest.notes]
     assert Folded.MALFORMED not in map(trainer.fold, notes)
     assert {lesson.head for note in notes for lesson in Note.from_bytes(note).lessons} == set(policy.tables)

@@ -46,6 +46,7 @@ _NO_PLAN = 12  # counts as this many times the lower bound
 _HASTE = 0.05  # a run that takes 1% longer must end 0.05% cheaper, as a longer cooling would
 _PROMPTNESS = 0.005  # likewise for a search's finds, so that of equal prices the earlier is better
 _FAILURE = 0.2  # of the price, for a run that could have led but was never right
+_RARE_MOTIF = 0.25  # one with a lower mean count is left out of a note
 _SCALE = 10  # of the targets, which are logarithms of prices
 
 Constants = TypeVar("Constants", bound=Struct)
@@ -89,34 +90,18 @@ class Steering:
         self._runs += 1
         if not (self._guide.period and annealer.slices):
             return
-        doubt, haste = self.tactics.cooling.doubt, math.log(annealer.slices / slices)
-        energy = ended.energy
-        if not ended.charges and (
-            energy < bar * doubt**2 or annealer.flaws_left > self.tactics.cooling.most_flaws
-        ):
-            energy = max(energy, min(bar, 3 * self._bound)) * (
-                1 + _FAILURE * math.log2(2 + annealer.flaws_left)
-            )
-        if start.is_new:
-            target, group = (
-                math.log(self._bound / energy) - _HASTE * math.log(annealer.slices),
-                self._runs > 1,
-            )
-            motifs = annealer.motifs
-            (seen,) = np.nonzero(motifs >= 0.25)
-            self._record(
-                MOTIFS, dict(zip(seen.tolist(), motifs[seen].tolist(), strict=True)), target, int(group)
-            )
-            self._record(RUNS, self._run_turns, target, int(group))
-            if start.vote.voters:
-                self._record(VOTES, dict(enumerate(self._votes.of(start.vote))), target, 0)
-        else:
-            self._record(
-                RUNS,
-                self._run_turns,
-                max(math.log(start.energy / energy), 0) / math.exp(haste),
-                2 + self._runs.bit_length() // 2,
-            )
+        price = self._price_of(ended, annealer.flaws_left, bar)
+        if not start.is_new:
+            gain = max(math.log(start.energy / price), 0) * slices / annealer.slices
+            self._record(RUNS, self._run_turns, gain, 2 + self._runs.bit_length() // 2)
+            return
+        target = math.log(self._bound / price) - _HASTE * math.log(annealer.slices)
+        group = int(self._runs > 1)  # The first run has no scenarios to begin with.
+        motifs = {motif: mean for motif, mean in enumerate(annealer.motifs.tolist()) if mean >= _RARE_MOTIF}
+        self._record(MOTIFS, motifs, target, group)
+        self._record(RUNS, self._run_turns, target, group)
+        if start.vote.voters:
+            self._record(VOTES, dict(enumerate(self._votes.of(start.vote))), target, 0)
 
     def found(self, price: int) -> None:
         lateness = math.log(max(self._seconds, 0.001))
@@ -128,6 +113,13 @@ class Steering:
         while self._ages < _AGES and self._seconds >= _FIRST_AGE * 2**self._ages:
             self._record(SEARCHES, self._search_turns, self._score, self._ages)
             self._ages += 1
+
+    def _price_of(self, ended: Annealed, flaws: int, bar: float) -> float:
+        """A wiring that was too dear to be worth a proof is taken at its word, if it has few flaws."""
+        cooling = self.tactics.cooling
+        if ended.charges or (ended.energy >= bar * cooling.doubt**2 and flaws <= cooling.most_flaws):
+            return ended.energy
+        return max(ended.energy, min(bar, 3 * self._bound)) * (1 + _FAILURE * math.log2(2 + flaws))
 
     def _record(self, head: Head, features: Mapping[int, float], target: float, group: int) -> None:
         if features:
@@ -171,10 +163,8 @@ def _scaled(constants: Constants, path: str, factor: float) -> Constants:
 def _contexts(layout: Layout) -> dict[Head, Sequence[float]]:
     """Sparse faults, and crashes alone, need their own motifs and cooling, so they share no weight there."""
     writers, is_honest = fewest_writers(layout), not layout.covering.liars
-    is_sparse, is_dense = (
-        not is_honest and writers <= _SPARSE_WRITERS,
-        not is_honest and writers >= DENSE_WRITERS,
-    )
+    is_sparse = not is_honest and writers <= _SPARSE_WRITERS
+    is_dense = not is_honest and writers >= DENSE_WRITERS
     others = is_honest, is_sparse, is_dense, max((layout.n - 11) / 6, -1), (layout.limit is not None) - 0.5
     return {
         head: (head not in (MOTIFS, RUNS) or not (is_honest or is_sparse), *others)[: head.contexts]
