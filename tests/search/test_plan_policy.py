@@ -86,8 +86,11 @@ def test_no_policy_holds_up_the_first_plan_for_long(size, length, most_later):
     assert steps_to_a_plan(eager) <= steps_to_a_plan(UNTRAINED) + most_later
 
 
-def test_the_shipped_policy_matches_the_tuned_constants_in_half_the_steps():
-    def total(policy, steps):
-        return sum(plans(harvests(policy, None, steps, seed))[-1].charges.price for seed in range(4))
+def test_the_shipped_policy_gets_from_a_first_plan_to_a_cheap_one_in_a_third_of_the_steps():
+    def steps(policy, seed):
+        taken = enumerate(harvests(policy, None, seed=seed))
+        prices = {step: found.charges.price for step, harvest in taken for found in harvest.found}
+        return next((step for step, price in prices.items() if price < 700), 300) - min(prices)
 
-    assert total(shipped(), 100) <= total(UNTRAINED, 200)
+    trained, untrained = (sum(steps(policy, seed) for seed in range(4)) for policy in (shipped(), UNTRAINED))
+    assert 3 * trained <= untrained
