@@ -33,6 +33,9 @@ We let the judge demand true counts in forked lanes for 28,000 seeds. Apart from
 
 It stays, as a strict expected failure. Seeded runs now end by demanding true counts where the model has no liars. Demanding them at every rest would have added the second `missed`, which waits ten seconds, to the times that scripts measure.
 
+Seed 80098408, of 100,000 fresh ones, shows the opposite fault, under the old judge too. In an epoch that was outside its model, a member believed a false count of 63. In the next epoch it passed that to a new member that lacked 12 lines.
+Passing on only what a member has counted itself would cure that, but counts would then die with the folders that made them, and be too low within the model. We did not try it. This is a strict expected failure too, and the judge does not excuse it.
+
 ## Faults found
 
 | Fault | Evidence | Cure |

@@ -7,6 +7,7 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
+from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -78,6 +79,11 @@ def test_a_member_ends_its_start_though_a_liar_serves_a_gap_slowly():
 
 def test_asking_again_does_not_renew_the_time_that_a_liar_gets_for_one_body():
     assert simulate(61005923)["delivery"]
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a member passes on a count that it has believed")
+def test_a_false_count_from_an_epoch_with_too_many_liars_reaches_no_new_member():
+    simulate(80098408)
 
 
 def test_a_seed_tells_the_same_story_again():
