@@ -115,8 +115,16 @@ def lone(names: tuple[str, ...], workers: int | None, keep: Path | None) -> None
 @click.option("--others", is_flag=True, help="Other engineers ask new questions meanwhile, and repeat them.")
 @click.option("--strike", is_flag=True, help="Freeze the leader, the coordinator and a fifth of the workers.")
 @click.option("--alone", default=0, help="Then compare this many groups' prices with what each gets alone.")
+@click.option("--seconds", "limit", default=math.inf, help="Cancel the groups that are still open by then.")
 def fleet(
-    groups: int, workers: int | None, keep: Path | None, first: int, others: bool, strike: bool, alone: int
+    groups: int,
+    workers: int | None,
+    keep: Path | None,
+    first: int,
+    others: bool,
+    strike: bool,
+    alone: int,
+    limit: float,
 ) -> None:
     bench, draw = _bench(workers, keep), random.Random(first)
     designs = [number if number % 3 else draw.randrange(COMMON_DESIGNS) for number in range(groups)]
@@ -127,10 +135,11 @@ def fleet(
         def visit(client: Client, question: api.Question) -> tuple[bool, float, float]:
             return question.is_on_network, _ask(client, question)[0], _ask(client, question)[0]
 
+        until = time.monotonic() + limit
         calls = [pool.submit(_ask, own, question) for question in asked]
         visits, questions, busy, memory = [], _visits(bench, 40 * first), [], 0
         for second in itertools.takewhile(
-            lambda _: not all(call.done() for call in calls), itertools.count(1)
+            lambda _: time.monotonic() < until and not all(call.done() for call in calls), itertools.count(1)
         ):
             time.sleep(1)
             status, memory = own.status(), max(memory, _largest_worker(cluster))
@@ -140,10 +149,15 @@ def fleet(
                 visits.append(pool.submit(visit, draw.choice(engineers), question))
             if strike and second == 30:
                 cluster.strike(own, draw)
-        answers, visited = [call.result() for call in calls], [one.result() for one in visits]
-    click.echo(f"seconds to an answer: {_spread([seconds for seconds, _ in answers])}")
-    click.echo(f"groups with an unserved origin: {sum(bool(request.unserved) for _, request in answers)}")
-    click.echo(f"CPU-seconds of search: {_spread([request.effort.cpu_seconds for _, request in answers])}")
+        visited = [one.result() for one in visits]
+        while left := own.requests(open_only=True):
+            for request in left:
+                own.cancel(request.id)
+        answers = [call.result() for call in calls]
+    done = [(seconds, request) for seconds, request in answers if request.state == "done"]
+    click.echo(f"seconds to an answer: {_spread([seconds for seconds, _ in done])}")
+    click.echo(f"groups with an unserved origin: {sum(bool(request.unserved) for _, request in done)}")
+    click.echo(f"CPU-seconds of search: {_spread([request.effort.cpu_seconds for _, request in done])}")
     click.echo(f"workers with work while some was queued: {statistics.fmean(busy or [math.nan]):.1%}")
     click.echo(f"largest worker: {memory} MiB")
     for kind, on_network in (("sizes", False), ("networks", True)) if others else ():

@@ -109,3 +109,10 @@ wait in a further phase, with its plans fixed so that a cheaper find does not st
 on a network proves its best find every second instead, so such a loss costs about a second of progress.
 
 **Idle work.** Idle workers do not improve plans or shorten their texts, and the atlas's pages do not list them.
+
+## Repeats, and the first request
+
+A repeated question took 0.2 to 0.9 s, because workers priced the atlas again for each of its origins. That can find something only if a protocol of its size or a plan for its placements has been proved since.
+The ledger now keeps a digest of those with each answered question, and closes a repeat in the write that saves it. Skipping the pricing always would be simpler, but an answer could then be dearer than a covering protocol.
+
+A coordinator's first question on a network waited about 0.3 s for a process to start. While no request is open, a small network is now prepared on a thread.

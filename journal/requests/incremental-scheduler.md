@@ -79,3 +79,24 @@ the order of arrival, at 0.5 s each, so one engineer's 500 would have held up an
 It is no faster that I could measure. On four workers, alternately, the p99 was 26, 48, 17 and 38 s for 0.5.0, and 21, 25, 25 and 40 s now. The dearest answer was 7.5 to 22.5% over its
 record, and now 10 to 12.5%. In the last pair both ran nearly the same jobs: about 90 s of live runs, 26 s of proofs and 28 s of resizing. That alone is 4.5 s on 32 workers
 at that day's speed, before any search. A p99 of 2.5 s needs cheaper live runs, and no order of jobs gives it.
+
+## On idle cores
+
+All rows are single runs of `stand_ins` on 32 idle cores, with 2,000 workers and 5,000 searches. Memory stayed under 270 MiB.
+
+| Each on top of the last | Longest turn as requests arrive | When steady | In a takeover | Takeover |
+|---|---|---|---|---|
+| As above | 28 ms | 20 ms | 45 ms | 4.5 s |
+| 1,000 polls a second, at most 96 taken in a turn, and no automatic search for cycles | 29 | 21 | 47 | 4.9 |
+| Pages of changes four times as large (dropped) | 28 | 20 | 61 | 5.6 |
+| With those, 12 answers in a turn | 21 | 14 | 37 | 9.3 |
+| Small pages again, four slices for news, 300 moves a second, and the takeover's order below | 26 | 18 | 23 | 5.3 |
+
+The turns of 45 ms and more were a search for cycles. A new coordinator knew of no workers yet, so it took itself for idle, and let young objects pile up.
+
+I had blamed the takeover on round trips to the ledger, but larger pages gained nothing. Workers waited for the review of their own search, which stood in line among 5,000, and after 2 s they were given whichever was ready.
+A new coordinator now reads what is open before it takes polls, and reviews a worker's search when that worker arrives. A worker whose poll is already there sends no second one.
+
+Twelve answers in a turn shorten the turns, but they also halve what a starved coordinator can answer. At a load of 160 on 32 cores, 500 stand-ins dropped out of such a run, most likely because one lost its lease. So it is 24 again.
+
+A takeover at this size costs the coordinator 3 to 4 CPU-seconds in a flat profile. Two seconds would need a standby that keeps the searches loaded, which was not built. Workers go on searching meanwhile.
