@@ -24,6 +24,7 @@ from rbfoundry.catalog.records import (
     PlanJob,
     PriceJob,
     ProblemJob,
+    RequestRecord,
     aim_of,
     text_digest,
 )
@@ -138,27 +139,34 @@ class PlanSearch(Search[PlanWaiter]):
 
     def join(self, request: Request) -> None:
         record, question, inherited = request.record, request.record.question, request.inherited
-        each, nodes = (record.origins.each, record.origins.nodes) if record.origins else ((), ())
+        each = record.origins.each if record.origins else ()
         origins = [origin for origin in each if origin.problem_id == self.id]
-        own = Problem(question.n, question.faults, question.network or "", origins[0].nodes)
+        pricing = self._pricing(record, origins)
         if self.problem is None:
-            self.problem, self.opened_by = own, record.id
+            self.problem, self.opened_by = pricing.problem, record.id
         # Sites are no part of a problem, so alike origins can have unequal bounds. Each of them holds.
         self.floor = max(self.floor, *(origin.lower_bound or 0 for origin in origins))
         self._least_delay = max(self._least_delay, *(origin.least_delay for origin in origins))
-        rotations = tuple(
-            tuple(map(origin.nodes.index, nodes[(at := nodes.index(origin.name)) :] + nodes[:at]))
-            for origin in origins
-        )
-        pricing = PriceJob(f"price/{record.id}/{self.id[-16:]}", self.id, own, question.limits, rotations)
         began = self.record.effort if self._is_known and not inherited else origins[0].began
         waiter = PlanWaiter(record, began, inherited, request, origins, question.limits, pricing)
         self.waiters[record.id] = waiter
         sources = {plan.ranks[0]: plan.source for plan in question.installed or ()}
         waiter.installed = [Candidate(sources[o.name], o.installed[1], None) for o in origins if o.installed]
 
+    def _pricing(self, record: RequestRecord, origins: list[Origin], again: str = "") -> PriceJob:
+        question, nodes = record.question, record.origins.nodes if record.origins else ()
+        own = Problem(question.n, question.faults, question.network or "", origins[0].nodes)
+        rotations = tuple(
+            tuple(map(origin.nodes.index, nodes[(at := nodes.index(origin.name)) :] + nodes[:at]))
+            for origin in origins
+        )
+        return PriceJob(f"price/{record.id}/{self.id[-16:]}{again}", self.id, own, question.limits, rotations)
+
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
+        if self._is_known and generation != self.record.generation:  # The cheapest start may have gone.
+            for waiter in self.waiters.values():
+                waiter.pricing = self._pricing(waiter.record, waiter.origins, f"/{generation}")
         self.record = current(self.record if self._is_known else state.record, generation)
         if not self._is_known:  # If all that a search had found was lost unproven, it starts again.
             aims = {name: aim for name, aim in self.record.aims.items() if self.front or aim.found_at is None}
