@@ -12,7 +12,7 @@ from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note, Sample
 from rbfoundry.search.policy.training import Folded, Trainer
-from rbfoundry.search.policy.weights import HEADS, UNTRAINED, Policy, Table, shipped
+from rbfoundry.search.policy.weights import HEADS, ONE, UNTRAINED, Policy, Table, shipped
 
 TRUTH = (1.0, -2.0, 0.0, 0.5)
 VALUE = Head("value", 4, Fit.VALUE, contexts=2, centred=True, round_size=2000, damping=1)
@@ -71,6 +71,35 @@ def test_notes_from_old_weights_teach_nothing():
     assert trainer.fold(notes_for(VALUE, 1)[0]) is Folded.STALE
     assert trainer.checkpoint() == before
     assert trainer.fold(notes_for(VALUE, 1, trainer.policy())[0]) is Folded.LEARNED
+
+
+def test_a_note_that_closes_one_head_and_feeds_another_counts_as_closing():
+    guide, heads = Guide("some", 0, UNTRAINED), [VALUE, replace(ODDS, round_size=1, request_share=1)]
+    guide.period = 1
+    for head in heads:
+        guide.record(head, (1, 1), Sample.of({0: 1}, 1))
+    assert Trainer(UNTRAINED, heads).fold(*guide.notes(1)) is Folded.CLOSED
+
+
+def test_a_head_that_has_settled_takes_smaller_steps():
+    head = replace(GAIN, settling=10)
+    trainer = Trainer(start := Policy({"gain": Table(20, (0,) * 8)}), [head])
+    assert [trainer.fold(note) for note in notes_for(head, 20, start)][-1] is Folded.CLOSED
+    assert 4 * Guide("some", 0, trainer.policy()).weights(head, (1, 1)) == pytest.approx(TRUTH, abs=0.1)
+
+
+def test_no_flood_of_notes_takes_a_mature_table_far_or_wears_it_away():
+    head, start = (
+        replace(GAIN, mature=5, keep=0.9, round_size=800),
+        Policy({"gain": Table(5, (ONE,) * 4 + (0,) * 4)}),
+    )
+    trainer = Trainer(start, [head])
+    for note in notes_for(head, 8, Policy({"gain": Table(1000, ())})) * 100:
+        trainer.fold(note)
+    guide = Guide("some", 0, Trainer.restore(trainer.checkpoint(), [head]).policy())
+    assert guide.policy.rounds("gain") == 105
+    assert (guide.weights(head, (1, 1)) - 1) / 3 == pytest.approx(TRUTH, abs=0.1)
+    assert guide.weights(head, (1, -1)) == pytest.approx([1] * 4, abs=0.1)
 
 
 def test_one_request_cannot_fill_a_round():

@@ -69,10 +69,20 @@ class EditOdds(Struct, frozen=True):
     forward: float = 1
 
 
+class Stakes(Struct, frozen=True):
+    """How much a scenario counts, by what its trace showed. In the order of native/annealer.h."""
+
+    one_left_out: float = 1
+    many_left_out: float = 1
+    one_delivers: float = 1
+    origin_correct: float = 1
+
+
 class Cooling(Struct, frozen=True):
     """Of one run of the annealer. Heats and weights are in *units*: the price of a message between sites."""
 
     odds: EditOdds = EditOdds()
+    stakes: Stakes = Stakes()
     again: float = 0.35
     spread: float = 0.15  # of a run's unit
     first_heat: float = 0.23
@@ -155,7 +165,7 @@ class PlanTactics(Struct, frozen=True):
     least_committee_share: float = 0.02
 
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
-    anneals_first: bool = False  # one run comes before any start is built
+    anneals_first: bool = False  # a short first run comes before any start is built
     annealed_share: float = 0.88
     idle_share: float = 0.5
     patience: float = 300  # slices

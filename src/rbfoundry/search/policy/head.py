@@ -16,7 +16,7 @@ class Fit(Enum):
 class Head(Struct, frozen=True):
     """Its table has a weight for each pair of a context and a feature, and all zeros when it is untrained.
 
-    A *context* is a few numbers that describe the request, of which the first is 1. A search must behave
+    A *context* is a few numbers that describe the request. A search must behave
     as its tuned constants say when the weights are zero. Give a head a new name when its features change.
     """
 
@@ -31,5 +31,7 @@ class Head(Struct, frozen=True):
     damping: float = 30  # the penalty on the square of a round's change
     step: float = 1  # the share of that change which is made
     keep: float = 1  # the share of the old table which stays
+    settling: int = 0  # if not 0, later rounds change less and less, so that their noise averages out
+    mature: int = 0  # if not 0, later rounds keep the table near where it was after this many
     limit: float = 100  # on the size of a weight
     about: str = ""  # what it decides, in a few plain words for operators
