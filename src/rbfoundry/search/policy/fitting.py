@@ -16,13 +16,22 @@ from rbfoundry.search.policy.weights import ONE, Table
 
 Vector = NDArray[np.float64]
 _GRADIENT_STEPS, _NEWTON_STEPS = 30, 4
+_LEAST_PACE = 0.45
+_FREEDOM = 0.93  # the share of a table's distance from its anchor that a round leaves
 _LEAST_CURVATURE = 0.01  # of a sample's loss, or a rare event that was thought impossible would overshoot
 
 
-def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]]) -> Table:
-    """Each lesson comes with its request."""
+def fitted(
+    head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]], anchor: Table | None = None
+) -> Table:
+    """Each lesson comes with its request. With an `anchor`, the table stays within a few steps of that."""
     rows, size = _Rows(head, lessons), head.contexts * head.features
-    start = head.keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    pace = max(head.settling / max(old.rounds, head.settling), _LEAST_PACE) if old and head.settling else 1
+    step, keep = head.step * pace * pace, 1 - (1 - head.keep) * pace * pace
+    start = keep * np.array(old.weights, np.float64) / ONE if old else np.zeros(size)
+    if old and anchor:
+        start = (_FREEDOM * np.array(old.weights) + (1 - _FREEDOM) * np.array(anchor.weights)) / ONE
+        step = head.step * _LEAST_PACE * _LEAST_PACE
     change = np.zeros(size)
     for _ in range(_NEWTON_STEPS if head.fit is Fit.ODDS else 1):
         expected = np.zeros(len(rows.targets)) if head.fit is Fit.GAIN else rows.scores(start + change)
@@ -32,7 +41,7 @@ def fitted(head: Head, old: Table | None, lessons: Sequence[tuple[str, Lesson]])
             curvature = curvature * np.maximum(expected * (1 - expected), _LEAST_CURVATURE)
         slope = rows.pull(rows.weights * (rows.targets - expected)) - head.damping * change
         change = change + _solved(rows, curvature, head.damping, slope)
-    weights = np.clip(np.nan_to_num(start + head.step * change), -head.limit, head.limit)
+    weights = np.clip(np.nan_to_num(start + step * change), -head.limit, head.limit)
     return Table(old.rounds + 1 if old else 1, tuple(np.rint(weights * ONE).astype(np.int64).tolist()))
 
 
