@@ -22,6 +22,10 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     close: bool = False  # the epochs before its latest
     upgrade: bool = False  # if its files are an earlier release's
 
+    def needs_all_up(self, is_amid_renewal: bool) -> bool:
+        """Whether the next epoch must wait until every controller is up in the latest."""
+        return self.close or (is_amid_renewal and (self.renew_keys or self.continue_keys))
+
 
 def orders_for(
     groups: Iterable[str],
@@ -44,14 +48,16 @@ def orders_for(
         names = set(map(file_name, words))
         return names if names <= known else names | known.intersection(rolled_out)
 
-    renewed, closed = named("--renew", *renew), named("--close", *close)
+    renewed, closed = named("--renew-protocol", *renew), named("--close", *close)
     rekeyed = named("--renew-keys", *renew_keys)
     lost = {(name, file_name(one)) for group, one in new_keys for name in named("--new-key", group)}
     earlier: dict[str, Earlier] = {}
     for group, epoch in roll_back:
         for name in named("--roll-back", group):
             if name in renewed or earlier.setdefault(name, _epoch(epoch)) != _epoch(epoch):
-                raise InputError(f"{name} is given two protocols: expected one --renew or --roll-back for it")
+                raise InputError(
+                    f"{name} is given two protocols: expected one --renew-protocol or --roll-back for it"
+                )
     orders = {
         name: Orders(
             name in renewed,

@@ -158,7 +158,8 @@ def _edits(old: Group, new: Group) -> Iterator[str]:
     for field, words in _REQUIREMENTS.items():
         if getattr(old, field) != (value := getattr(new, field)):
             yield f"its {words} is now {'blank' if value is None else value}"
-    if old.network != new.network and old.network_file == new.network_file and old.faults == new.faults:
+    was, now = (one.network and one.network.network for one in (old, new))  # as read, and not as spelled
+    if was != now and old.network_file == new.network_file and old.faults == new.faults:
         yield f"{new.network_file} was edited"
 
 
@@ -173,7 +174,9 @@ def decide_again(proposal: Proposal, results: Sequence[Result], rollout: Rollout
     # Reporting the whole may have unblocked a group, which must wait for another proposal.
     is_whole = bool(done) and len(done) == len(writing)
     left = [Result(one.group, None) if file_name(one.group.name) in done else one for one in results]
-    decision = rollout.decide(left, orders)
+    # Controllers come and go. A group that has recovered since was not approved, but need not stop the rest.
+    blocked = {file_name(step.group) for step in proposal.steps if step.state == "blocked"}
+    decision = rollout.decide(left, orders, blocked)
     moved = []
     for then, step in zip(proposal.steps, decision.steps[: len(results)], strict=False):
         if file_name(then.group) in done:

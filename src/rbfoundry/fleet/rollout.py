@@ -70,7 +70,10 @@ class Rollout:
         self._roster_of = self._decider.roster_of
         self._told: list[Path] = []
 
-    def decide(self, results: Sequence[Result], orders: Mapping[str, Orders]) -> Decision:
+    def decide(
+        self, results: Sequence[Result], orders: Mapping[str, Orders], waiting: Collection[str] = ()
+    ) -> Decision:
+        """The groups whose folders are named in `waiting` get no epoch, even if they could have one."""
         names = Counter(file_name(result.group.name) for result in results)
         addresses = Counter(member.address for result in results for member in result.group.roster)
         coming, changes = dict[Group, NextEpoch](), dict[Group, Change]()
@@ -86,6 +89,8 @@ class Rollout:
                     raise InputError(f"two controllers have the address {shared[0]}; give each its own port")
                 decided = self._decider.decide(result, orders.get(name, Orders()))
                 if isinstance(decided, NextEpoch):
+                    if name in waiting:
+                        raise InputError("it waits for another proposal")
                     coming[group] = decided
                 else:
                     changes[group] = self._standing(group, hints=decided)
@@ -153,7 +158,7 @@ class Rollout:
         """What an epoch runs, which need not be the best protocol known."""
         with suppress(InputError):  # Its group has been told so.
             if epoch:
-                return epochs.bundle_of(epoch, self._roster_of(epoch))
+                return self._decider.bundle_of(epoch)
         return None
 
     def _standing(self, group: Group, coming: NextEpoch | None = None, hints: str = "") -> Change:
@@ -191,7 +196,7 @@ class Rollout:
         doubt = "" if DOUBTED in str(error) else self._doubt_of(file_name(group.name))
         kept = ""
         if bundle := self.deployed(last):
-            what = f"the key {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
+            what = f"the protocol {bundle.proofs[0].key[:12]}, at {bundle.proofs[0].messages} messages"
             kept = f"its latest epoch has {'plans' if bundle.origins else what}"
         return Change(group.name, "blocked", last, joined([str(error), kept, doubt]))
 
