@@ -31,8 +31,8 @@ from rbfoundry.core.verdict import Outcome
 from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Found
 from rbfoundry.search.policy.families import threshold_family
-from rbfoundry.search.policy.threshold_heads import EXCURSION_DIALS, EXCURSIONS, HEADS
-from rbfoundry.search.policy.weights import TABLES, UNTRAINED, Policy, Table
+from rbfoundry.search.policy.threshold_heads import EXCURSION_DIALS, EXCURSIONS
+from rbfoundry.search.policy.weights import TABLES, UNTRAINED, Policy
 from rbfoundry.search.searcher import Searcher
 
 SEARCHES, TRAINING_SECONDS, BUDGET_SECONDS = 7500, 2.82, 3.0
@@ -42,9 +42,8 @@ FROM_TRACES = ("promotion", "suspects", "probes", "patience", "flaw")
 
 
 def training_notes(number: int, policy: Policy) -> list[bytes]:
-    """A search with no tables at all would try no turns of the dials."""
-    asked, empty = drawn_request("training", number), {head.name: Table(0, ()) for head in HEADS}
-    searcher = Searcher(replace(asked, max_steps=None), number, policy=Policy(empty | policy.tables))
+    asked = drawn_request("training", number)
+    searcher = Searcher(replace(asked, max_steps=None), number, policy=policy)
     searcher.aim([(0, asked.max_steps)])
     searcher.sample_failures(False)
     searcher.take_notes(0.01)

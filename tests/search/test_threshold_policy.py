@@ -51,15 +51,16 @@ def trained_on(search, head):
     return dials
 
 
-def test_an_untrained_search_keeps_the_tuned_constants_even_while_it_takes_notes():
-    _, dials = noting_dials(UNTRAINED, 1)
+def test_an_untrained_search_keeps_the_tuned_constants():
+    dials = Dials(GOAL, Guide("family", 1, UNTRAINED), TABLE, Tactics(), 1)
+    dials.prepare(is_new=True)
     assert (dials.table, dials.tactics, dials.for_excursion(TACTICS)) == (TABLE, Tactics(), (TACTICS, []))
 
 
-def test_a_search_whose_policy_is_taken_away_drops_its_random_turns():
-    guide, dials = noting_dials(ZEROS, 1)
+def test_a_search_tries_random_turns_from_the_first_round_and_only_while_it_takes_notes():
+    guide, dials = noting_dials(UNTRAINED, 1)
     assert dials.table != TABLE
-    guide.set_policy(UNTRAINED)
+    guide.period = None
     dials.prepare(is_new=False)
     assert dials.table == TABLE
 

@@ -1,6 +1,6 @@
 """Turns the tuned constants of a threshold search as the policy says, and notes what came of that.
 
-While notes are taken, a trained search may also turn each dial up or down at random: some for the whole
+While notes are taken, a search may also turn each dial up or down at random: some for the whole
 search, and the others for each excursion. The trainer then moves each dial the way that did better.
 """
 
@@ -28,7 +28,7 @@ from rbfoundry.search.policy.threshold_heads import (
 from rbfoundry.search.policy.weights import Policy
 
 _MOMENTS = (0.7, 1.4, 2.8, 5.6)  # the CPU seconds at which a search's cost is noted
-_YOUNG_ROUNDS, _LATER_TRIALS = 22, 0.25  # after so many rounds, only this share of searches try random turns
+_LATER_TRIALS = 0.25  # the share of searches and excursions that try random turns once a head is mature
 _CONTROL_SECONDS = 0.15  # an excursion that takes this long is sure to be noted, as a control for the gains
 _EARLY_SECONDS = 0.2  # before this, any excursion gains
 _NODES = "nodes."
@@ -63,7 +63,7 @@ class Dials:
         guide, turns = self._guide, self._turns
         if is_new and self._tries(SEARCHES):
             self._turns = self._random.choices((-1, 1), k=SEARCHES.features)
-        elif not (guide.period and guide.policy.tables) or self._moment == len(_MOMENTS):
+        elif not guide.period or self._moment == len(_MOMENTS):
             self._turns = []
         if guide.policy is self._policy and turns == self._turns:
             return
@@ -111,8 +111,8 @@ class Dials:
 
     def _tries(self, head: Head) -> bool:
         policy = self._guide.policy
-        share = 1 if policy.rounds(head.name) < _YOUNG_ROUNDS else _LATER_TRIALS
-        return bool(self._guide.period and policy.tables) and self._random.random() < share
+        share = 1 if policy.rounds(head.name) < head.mature else _LATER_TRIALS
+        return bool(self._guide.period) and self._random.random() < share
 
     def _weights(self, head: Head) -> list[float]:
         return list(self._guide.weights(head, self.context).clip(-head.limit, head.limit).tolist())

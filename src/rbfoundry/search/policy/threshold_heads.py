@@ -63,6 +63,7 @@ SEARCHES = Head(
     damping=1000,
     step=6,
     keep=0.93,
+    mature=15,
     limit=2.5,
     about="the sizes of starts, which circuits get another try, and how the two searches share time",
 )
@@ -76,6 +77,7 @@ EXCURSIONS = Head(
     damping=1000,
     step=24,
     keep=0.95,
+    mature=14,
     limit=4,
     about="the odds of the edits of crowds, the prices of their shapes, and the use of earlier attacks",
 )
@@ -90,6 +92,7 @@ NETS = Head(
     damping=1500,
     step=2.5,
     keep=0.88,
+    mature=15,
     limit=2,
     about="which motifs of a per-node protocol lead to a cheaper one",
 )
