@@ -34,12 +34,14 @@ The learning stage makes its verdicts and notes with the product's own code. The
 | 79845531 | 3541483, which had once failed on a cancel | No listed task was refused as unknown. One cancel got a 409, which the judge wrongly refused |
 | 347a95d7 | Faults 8241360, moves 6102485, learning 1165122, resizing 4770899 | The open request, and the check without figures |
 | 06813ade | Faults 6502518, moves 5798388, learning 12458896, resizing 15808656 | All held, over 43,000 calls and 80 faults |
+| 6639fcb3 | Moves 6102485 again, and faults 9351248 with groups of up to 32 | The moves held. In the other run, 11 of 192 winners had no live run, because the recorder cancelled a queue that was still shrinking by four a second |
 
 ## Changes to the judge
 
 Its earlier changes, for offers, preferences and live runs of plans, only add tests. Requests that prefer the cheapest are judged as before. These later ones have had no second reader:
 
 - A cancel may get a 409, but only if it names a request for that size and those models which could still be open. The manual now says so. In return, listed work for the atlas may never get a 404.
+- The recorder gave the live runs that follow their answers 40 s in all, and then cancelled them. The manual sets no such time. It now gives up once their queue has not shrunk for 40 s, and still demands every run.
 - A worker that drains and names no job is not busy. A replica that has a twin may log that.
 - The test of upgrades was wrong twice about a restored ledger, which proves everything again. A repeated check has 16 ranges for each worker that was free, so its rows must now balance and have the same sums.
   And an answer shows the new build's proof, whose count of states may differ. A ledger that is only upgraded must still show the very same figures.
