@@ -218,6 +218,20 @@ def test_a_dispute_sends_a_closing_request_back_to_its_search():
     assert world.orders["w0"].search.advice.seeds == ()
 
 
+@pytest.mark.parametrize("options", [{}, {"seconds": 30}])
+def test_a_decision_that_a_dispute_overtakes_closes_nothing(options):
+    world = asked(**options)
+    world.quorum = False
+    world.find(OPTIMAL)
+    while not (world.unsaved and world.unsaved.decided):
+        world.unsaved = None
+        world.run(TICK)
+    world.do(c.SaveAudit(world.stamp, "background", 0, 1, (c.Finding(0, flaw="wrong"),)))
+    world.quorum = True
+    world.run(TICK)
+    assert not world.request("r").closed and world.sizes()
+
+
 def test_idle_workers_improve_an_open_cell_yield_at_once_and_back_off():
     world = asked()
     world.find(TWO_STEP)

@@ -259,7 +259,7 @@ def _report(tables: Tables, command: c.Report) -> int:
     for problem_id, record in command.searches.items():
         problems.save(tables, problem_id, record)
     served = Requests(tables, proven := Fronts.remembered(tables))
-    for request_id in command.decided:
+    for request_id in command.decided if command.generation in (None, tables.meta.generation) else ():
         served.decide(request_id)
     withdrawals.review(tables)
     if tables.format >= 5:

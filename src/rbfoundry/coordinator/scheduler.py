@@ -309,7 +309,13 @@ class Scheduler:
         records, decided = self.searches.news(now)
         staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit))
         return Report(
-            self.epoch, tuple(self._expired), records, tuple(decided), all_answers=True, staff=staff
+            self.epoch,
+            tuple(self._expired),
+            records,
+            tuple(decided),
+            all_answers=True,
+            staff=staff,
+            generation=self.searches.generation,
         )
 
     def _searchers(self) -> int:

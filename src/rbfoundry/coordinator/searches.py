@@ -50,7 +50,7 @@ class Searches:
         self.effort_is_due = False
         """A find may answer a `--first` request, which its proof closes if the effort is saved by then."""
         self._backlog, self._shares = backlog, shares
-        self._version = self._generation = 0
+        self._version = self.generation = 0
         self._is_listing = False
         self._attempts: dict[str, int] = {}
         self._awaited: set[ProblemId] = set()
@@ -76,8 +76,8 @@ class Searches:
         for request_id in list(self.requests) if changes.fresh else ():
             self._leave(request_id)
             yield
-        is_doubted = changes.fresh or changes.generation != self._generation
-        self._generation = changes.generation
+        is_doubted = changes.fresh or changes.generation != self.generation
+        self.generation = changes.generation
         self.atlas.update(changes, is_doubted)
         for search in self.active.values() if is_doubted or changes.cancelled else ():
             if is_doubted and isinstance(search, PlanSearch):
@@ -97,7 +97,7 @@ class Searches:
             yield
         for problem_id, state in changes.plans.items():
             if isinstance(known := self.active.get(problem_id), PlanSearch):
-                known.learn(state, self._generation)
+                known.learn(state, self.generation)
                 self._unloaded.pop(problem_id, None)
                 self.stir(known)
         for key, attempt in changes.attempts.items():

@@ -41,6 +41,8 @@ class Report(Command[int], frozen=True):
     decided: tuple[str, ...] = ()
     all_answers: bool = False
     staff: Staff | None = None
+    generation: int | None = None
+    """The one in which it decided. A later dispute may have taken the answers, so then nothing closes."""
 
 
 class Submit(Command[api.Request], frozen=True):
