@@ -54,6 +54,23 @@ The first version, which the second column timed, signed and verified whole chai
 After the third column, a dry run stopped asking the ledger twice for each key, which was 0.6 s of a profiled 11.7 s. Parsing each text once, and not verifying a key's record that equals the folder's chain, then took the command's own CPU time
 from 4.7, 5.2 and 5.5 s to 4.1, 4.8 and 4.9 s, at six epochs a group and a load average of 60. In the profile each of those two was 0.7 s.
 
+## Asking the controllers beside the work
+
+A silent controller added its three seconds after all the rest. A dry run now forks at its start, and the child asks the groups that the options name. An answer counts only for the same certificate,
+addresses, key and question, and any other group is asked afterwards. A thread was not tried, since waiting for the interpreter's lock could make live controllers look silent.
+Each bundle is also read once instead of twice, and the search for an epoch's files stops at the first controller's folder.
+
+These are from `time_silence` in `benchmarks.fleet`, on 32 otherwise idle cores, with a ledger warmed by `--time 20`. Each cell has the median and range of nine dry runs that renew keys in all 389 groups, in three alternating rounds.
+
+| | Without these changes | With them |
+|---|---|---|
+| `--offline`, where only the two changes to reading count | 5.9 s (5.7 to 7.7) | 5.6 s (5.0 to 6.0) |
+| All 4,200 controllers silent | 10.2 s (9.7 to 11.8) | 9.7 s (8.8 to 11.9) |
+
+Both gains are within the noise, and the target is still missed. A dry run of 389 new groups takes 2.9 to 3.4 s, and its apply 12.5 to 15.8 s.
+The guess that the asking is mostly waiting was wrong. On that machine `fleet status` alone takes 7 s, with 4 s of CPU time, so the child is probably the longer of the two paths.
+The runs also kept 12 cores busy on average, though the command uses two at most. The likely cause is the local cluster's background search. Neither stopping that nor spreading the asking over several processes has been measured.
+
 ## Commands that once replaced every key
 
 In 0.5.0, `fleet --renew`, `keys --after` and `make_group(after=...)` each replaced all of a group's keys. With certificates, all three kept the keys and succeeded.
