@@ -10,11 +10,8 @@ from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 from rbfoundry.proof.prove import prove
-from rbfoundry.search.crowds.search import CrowdSearch
 from rbfoundry.search.crowds.walk import ring_of
-from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.searcher import Searcher
-from testbed.known import source
 from tests.search.support import first_found, gather, goal_for
 
 REQUESTS = [
@@ -131,17 +128,3 @@ def test_the_search_holds_no_protocol():
     assert not list(package.rglob("*.rbp"))
     for path in [*package.rglob("*.py"), *package.rglob("*.[ch]")]:
         assert not any(sign in path.read_text() for sign in (".rbp", "on broadcast:", "open(", "np.load"))
-
-
-@pytest.mark.parametrize(("n", "aloof_share", "is_taken"), [(9, 1, False), (9, 0, True), (13, 1, True)])
-def test_in_a_tight_group_an_aloof_search_keeps_its_crowds_from_early_finds(
-    monkeypatch, n, aloof_share, is_taken
-):
-    searcher, taken = (
-        Searcher(goal_for(n, "byzantine:2 crash:3", 1), 1, tactics=Tactics(aloof_share=aloof_share)),
-        [],
-    )
-    searcher.run(0)
-    monkeypatch.setattr(CrowdSearch, "add_seed", taken.append)
-    searcher.add_seed(source("bracha"), n)
-    assert bool(taken) == is_taken

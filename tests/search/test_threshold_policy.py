@@ -12,12 +12,13 @@ from rbfoundry.search.crowds.archive import Archive, Lineage
 from rbfoundry.search.crowds.tactics import TABLE, draw
 from rbfoundry.search.dials import Dials
 from rbfoundry.search.nodes.fitting import to_net
+from rbfoundry.search.nodes.line import SLICE
 from rbfoundry.search.nodes.tactics import Tactics
 from rbfoundry.search.nodes.value import Value
 from rbfoundry.search.nodes.walk import Group, Walk
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.notes import Note
-from rbfoundry.search.policy.threshold_heads import EXCURSIONS, HEADS, NETS, SEARCHES
+from rbfoundry.search.policy.threshold_heads import EXCURSIONS, HEADS, NETS, SEARCH_DIALS, SEARCHES
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table
 from rbfoundry.search.searcher import Searcher
@@ -129,6 +130,16 @@ def test_a_search_has_lessons_for_every_head_and_a_failure_to_carry_them():
     assert Folded.MALFORMED not in map(Trainer(ZEROS).fold, harvest.notes)
     later = gather(searcher, lambda total: len(total.checked) == 5, 8000)
     assert [one.verdict.outcome for one in later.checked] == [Outcome.FAILED] * 5
+
+
+def test_no_policy_starves_the_per_node_search_for_long(monkeypatch):
+    weights = [9 * ONE * name.startswith("time.") for name in SEARCH_DIALS]
+    table = Table(1, (*weights, *[0] * (SEARCHES.contexts - 1) * SEARCHES.features))
+    searcher, slices = Searcher(GOAL, 1, policy=Policy({SEARCHES.name: table})), []
+    monkeypatch.setattr(searcher._nodes, "step", lambda: slices.append(SLICE) or SLICE)
+    gather(searcher, lambda total: total.screened > 2e6)
+    slices.clear()
+    assert gather(searcher, lambda total: total.screened > 5e5).screened < 3 * sum(slices)
 
 
 @pytest.mark.parametrize("seed", range(6))
