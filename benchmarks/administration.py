@@ -179,7 +179,7 @@ class Group:
 
     def next_epoch(self) -> None:
         made = next(_names)
-        run("keys", made, "--after", self._folder / "group.json", "--keep-keys")
+        run("keys", made, "--after", self._folder / "group.json")
         shutil.copytree(made, self._folder, dirs_exist_ok=True)
         epoch = json.loads((self._folder / "group.json").read_text())["epoch"]
         for node in self._nodes.values():

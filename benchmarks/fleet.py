@@ -58,8 +58,8 @@ def time_silence(command: str, folder: Path) -> None:
         dry_run = "silent.csv", "--rollout", "silent", *ledger, "--dry-run", "--save", "change"
         timed("dry run of the copy", *dry_run, runs=1)
         timed("its apply", "apply", "change", *ledger, runs=1)
-        timed("dry run of new keys, offline", *dry_run, "--renew-keys", "all", "--offline")
-        timed("dry run of new keys, all silent", *dry_run, "--renew-keys", "all")
+        timed("dry run of new keys, offline", *dry_run, "--renew", "all", "--offline")
+        timed("dry run of new keys, all silent", *dry_run, "--renew", "all")
 
 
 def time_proposals(command: str, folder: Path) -> None:
@@ -68,7 +68,7 @@ def time_proposals(command: str, folder: Path) -> None:
     for what, orders in (
         ("all groups new", ()),
         ("no change", ()),
-        ("the first step of renewing all keys", ("--renew-keys", "all")),
+        ("the first step of renewing all keys", ("--renew", "all")),
         *((f"step {step}", ("--continue-keys",)) for step in (2, 3, 4)),
     ):
         timed(f"dry run, {what}", *rollout, *ledger, "--offline", "--dry-run", "--save", "change", *orders)

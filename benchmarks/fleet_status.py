@@ -44,13 +44,7 @@ def write_rollout(folder, on_rings, epochs):
         group = None
         for _ in range(epochs):
             group, keys = make_group(
-                f"g{number}",
-                members,
-                faults,
-                after=group,
-                new_keys=(),
-                network=network,
-                monitor=monitor.public,
+                f"g{number}", members, faults, after=group, network=network, monitor=monitor.public
             )
         for own in keys:
             (home := folder / group.name / f"epoch-{epochs}" / own.member).mkdir(parents=True)

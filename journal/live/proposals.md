@@ -79,7 +79,5 @@ A script that ran one of them after a theft would have left the thief a member. 
 | Option | Why it lost or won |
 |---|---|
 | Replace every key again | One epoch cannot, [as above](#renewing-keys). |
-| Let `--renew` take the first step of a renewal | It would succeed with most keys still valid, which is the same trap. |
-| A warning, or a line in the changelog | A script reads neither. |
-| Refuse only a change that changes nothing else | Adding a member or changing the protocol also replaced every key, and a script may have relied on that. |
-| Refuse every call that does not say what becomes of the keys | No old call can succeed with a key that it would have replaced. It costs `--keep-keys` in an ordinary change, and the new name `--renew-protocol`. |
+| Refuse every call that does not say what becomes of the keys | This was built, with an option `--keep-keys`, and taken back. No old call could keep a key unnoticed, but every documented change of a group stopped working. |
+| Keep the calls working, and say what they keep | This won. `--renew` takes the first step of a renewal and counts the old keys that are still trusted, and `keys --after` counts those that it kept. A script that reads no output can still leave a stolen key valid, so the changelog gives the upgrade step. |

@@ -35,7 +35,7 @@ def check(desk, *options, code=0, key="out/foundry.key.pub"):
 def test_a_dossier_leads_from_the_rows_to_the_files_and_holds_no_secret(desk):
     desk.propose()
     desk.apply("--note", '</script><section id="x"><b>order 17')
-    desk.change("--renew-keys", "all")
+    desk.change("--renew", "all")
     assert write(desk).startswith("COMPLETE: the evidence is whole for 2 of 2 groups.")
     page = Path("dossier.html").read_text()
     shown = page.partition('<section id="facts"')[0]

@@ -37,9 +37,9 @@ def asked(desk, monkeypatch):
 
 
 def test_groups_that_an_option_changes_are_asked_early_and_the_rest_afterwards(desk, asked):
-    assert asked("--renew-keys", "all") == {"North": "early", "Moor": "early"}
+    assert asked("--renew", "all") == {"North": "early", "Moor": "early"}
     assert asked("--close", "North") == {"North": "early, all up"}
-    desk.roll("--renew-keys", "North")
+    desk.roll("--renew", "North")
     edit("fleet.csv", "127.9.2.6", "127.9.2.7")
     assert asked("--continue-keys") == {"North": "early, all up", "Moor": "late"}
 
@@ -53,7 +53,7 @@ def test_an_answer_to_another_question_is_not_used(desk, asked):
 
 def test_all_are_asked_again_if_the_process_dies(asked):
     Path("kill").touch()
-    assert asked("--renew-keys", "all") == {"North": "late", "Moor": "late"}
+    assert asked("--renew", "all") == {"North": "late", "Moor": "late"}
 
 
 def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence_is_noted(rolled, devices):
@@ -63,15 +63,15 @@ def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence
     shows("ok")
     shutil.rmtree("out")
     shutil.move("backup", "out")
-    assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew-keys", "all")
+    assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew", "all")
     for device in devices:
         device.stop()
-    assert "no controller of west answered" in rolled.run(*DRY_RUN, "--renew-keys", "all")
+    assert "no controller of west answered" in rolled.run(*DRY_RUN, "--renew", "all")
 
 
 def test_a_group_that_recovers_after_the_dry_run_stays_as_it_was_and_holds_up_no_other(desk, monkeypatch):
     desk.roll()
     monkeypatch.setattr(early_survey, "objections", lambda *_: {"moor": "a is not up"})
-    desk.run(*DRY_RUN, "--save", "change.json", "--renew-keys", "all")
+    desk.run(*DRY_RUN, "--save", "change.json", "--renew", "all")
     assert desk.apply(code=20).startswith("APPLIED: wrote 1 epoch. 1 group is blocked.")
     assert (certificate("north").number, certificate("moor").number) == (2, 1)

@@ -11,11 +11,11 @@ def test_a_key_keeps_its_passphrase_in_every_copy_until_it_is_changed(tmp_path):
         return subprocess.run(command, cwd=tmp_path, env=os.environ | env, input=typed, text=True).returncode
 
     assert run("keys", "one", "a=127.0.0.1:1", "b=127.0.0.1:2", "--fault", "crash:1", secret="old") == 0
-    after = ("keys", "two", "--after", "one/group.json", "--keep-keys")
+    after = ("keys", "two", "--after", "one/group.json")
     assert [run(*after, secret=secret) for secret in ("", "wrong", "old")] == [2, 2, 0]
     assert "ENCRYPTED" in (tmp_path / "two/operator.key").read_text()
     change = ("passphrase", "two/operator.key")
     assert [run(*change, secret="old", typed=typed) for typed in ("\n", "neü\n")] == [2, 0]
     assert [run(*change, "--remove", secret=secret) for secret in ("old", "neü")] == [2, 0]
-    assert run("keys", "three", "--after", "two/group.json", "--keep-keys") == 0
+    assert run("keys", "three", "--after", "two/group.json") == 0
     assert (tmp_path / "two/operator.key").stat().st_mode & 0o077 == 0

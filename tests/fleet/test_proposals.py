@@ -108,12 +108,13 @@ def test_a_network_file_may_have_been_saved_anew(desk):
     assert states(desk.propose()) == ["unchanged"] * 2
 
 
-def test_the_option_that_replaced_every_key_in_0_5_0_is_refused(desk):
+def test_the_option_that_replaced_every_key_in_0_5_0_renews_keys_and_counts_those_left(desk):
     desk.roll()
-    before = files()
-    said = desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", "--renew", "North", code=2)
-    assert all(option in said for option in ("--new-key", "--renew-keys", "--renew-protocol"))
-    assert files() == before
+    before, desk.is_improved = certificate("north"), True
+    said = desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", "--renew", "North")
+    assert "it still trusts 3 old keys, so go on with --continue-keys" in said
+    after = certificate("north")
+    assert (len(set(before.keys) - set(after.keys)), after.bundle) == (1, before.bundle)
 
 
 def test_the_first_line_counts_the_blocked_groups(desk):
@@ -135,7 +136,7 @@ def test_bad_input_loses_nothing(desk):
     )
     assert "would overwrite" in fleet("--dry-run", "--save", "fleet.csv")
     assert "--dry-run" in fleet("--save", "change.json")
-    assert "no such group" in fleet("--renew-keys", "Nowhere")
+    assert "no such group" in fleet("--renew", "Nowhere")
     assert "two protocols" in fleet("--renew-protocol", "North", "--roll-back", "North", "1")
     assert "expected its number" in fleet("--roll-back", "North", "last")
     for file in "fleet.csv", "absent.json":
@@ -179,7 +180,7 @@ def test_an_apply_that_is_killed_at_any_write_can_be_run_again(desk, monkeypatch
         edit("fleet.csv", "127.9.1.4", "127.9.1.9")
         edit("fleet.csv", "127.9.2.6", "127.9.1.4")
         desk.is_improved = True
-    steps = desk.propose("--renew-keys", "all")
+    steps = desk.propose("--renew", "all")
     shutil.copytree("out", "start")
     for number in count():
         shutil.rmtree("out")
@@ -221,7 +222,7 @@ def test_all_keys_are_renewed_in_safe_steps_under_the_same_protocols(desk, stand
     edit("fleet.csv", "1 crash", "2 crashes")
     desk.change()
     first, desk.is_improved, desk.standing = [certificate("north"), certificate("moor")], True, standing
-    assert "has 5 more keys" in desk.change("--renew-keys", "all")["Moor"]["why"]
+    assert "trusts 5 old keys" in desk.change("--renew", "all")["Moor"]["why"]
     assert states(desk.roll()) == ["unchanged"] * 2
     rounds = [desk.change("--continue-keys") for _ in range(5)]
     assert [states(steps) for steps in rounds] == [["changed"] * 2, *[["unchanged", "changed"]] * 4]

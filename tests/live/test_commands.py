@@ -44,7 +44,7 @@ def refusal(protocol, folder="one"):
 
 def test_each_member_has_its_own_key_and_keeps_it(tmp_path):
     provision()
-    run("keys", "two", "e=127.0.0.1:7009", "--after", "one/group.json", "--keep-keys", "--remove", "b")
+    run("keys", "two", "e=127.0.0.1:7009", "--after", "one/group.json", "--remove", "b")
     first = {name: Keys.load(tmp_path / f"one/{name}.keys").public for name in "abcd"}
     assert len({*first.values(), Keys.load(tmp_path / "two/e.keys").public}) == 5
     assert Keys.load(tmp_path / "two/a.keys").public == first["a"]
@@ -90,14 +90,13 @@ def test_a_node_runs_only_what_is_proven_for_its_group(tmp_path):
     assert "it was changed" in refusal("changed")
     run("bundle", BRACHA, *MODEL, "--key", "other.key", "--out", "other.bundle")
     assert "not signed by" in refusal("other.bundle")
-    run("keys", "five", "e=127.0.0.1:7009", "--after", "one/group.json", "--keep-keys")
+    run("keys", "five", "e=127.0.0.1:7009", "--after", "one/group.json")
     assert "needs n=5 with byzantine:1" in refusal("bracha.bundle", "five")
     run(
         "keys",
         "both",
         "--after",
         "one/group.json",
-        "--keep-keys",
         "--fault=byzantine:1",
         "--fault=crash:1",
         "--discard",
@@ -146,7 +145,7 @@ def test_a_group_of_node_processes(tmp_path):
         nodes["d"] = Node(stack, "d", "--after", "2")
         assert nodes["d"].next("delivery")["id"] == accepted["id"]
 
-        run("keys", "two", "--after", "one/group.json", "--keep-keys")
+        run("keys", "two", "--after", "one/group.json")
         (tmp_path / "now").unlink()
         (tmp_path / "now").symlink_to("two")
         for node in nodes.values():

@@ -34,20 +34,9 @@ from rbfoundry.fleet.status.objections import objections
 
 REFUSED, INCOMPLETE = 10, 20
 
-
-def _refuse_renew(context: click.Context, option: click.Parameter, group: str | None) -> None:
-    if group is not None:
-        raise InputError(
-            "--renew replaced a group's protocol and all its keys at once, which this release cannot do. "
-            "Nothing was changed. Use --new-key GROUP CONTROLLER for a lost or stolen key, "
-            "--renew-keys GROUP to replace all keys over several epochs, or --renew-protocol GROUP"
-        )
-
-
 ORDERS = ("renew", "roll_back", "new_keys", "renew_keys", "continue_keys", "close", "upgrade")
 _for_groups = partial(click.option, metavar="GROUP", multiple=True)
 order_options = all_of(
-    click.option("--renew", "ambiguous", hidden=True, expose_value=False, callback=_refuse_renew),
     _for_groups(
         "--renew-protocol",
         "renew",
@@ -67,7 +56,7 @@ order_options = all_of(
         help="Replace this controller's lost or stolen key.",
     ),
     _for_groups(
-        "--renew-keys", help="Begin to replace every key of this group, or of `all`, a few an epoch."
+        "--renew", "renew_keys", help="Begin to replace every key of this group, or of `all`, a few an epoch."
     ),
     click.option("--continue-keys", is_flag=True, help="Take the next step of each renewal of keys."),
     _for_groups("--close", help="Close the earlier epochs of this group, or of `all`. All must be up."),

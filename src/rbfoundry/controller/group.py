@@ -138,7 +138,7 @@ def make_group(
     share: int | None = None,
     prefixes: Mapping[str, Sequence[bytes] | None] | None = None,
     enrolled: Mapping[str, bytes] | None = None,
-    new_keys: Collection[str] | None = None,
+    new_keys: Collection[str] = (),
     close: bool = False,
     operator: Ed25519PrivateKey | None = None,
     monitor: bytes | None = None,
@@ -152,12 +152,7 @@ def make_group(
     ask the members for their health.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
-    if last and new_keys is None and not enrolled:  # Up to 0.5.0 this call replaced every key.
-        raise InputError(
-            "`after` replaces only the keys that you name: expected `new_keys` with each member whose key is "
-            "lost or stolen, or `new_keys=()` if none is"
-        )
-    prefixes, enrolled, new_keys = prefixes or {}, enrolled or {}, new_keys or ()
+    prefixes, enrolled = prefixes or {}, enrolled or {}
     if unknown := {*prefixes, *enrolled, *new_keys} - {member.name for member in members}:
         raise InputError(f"{min(unknown)[:80]!r} is not in the group: expected the name of a member")
     if last is None:

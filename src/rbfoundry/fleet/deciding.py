@@ -292,7 +292,7 @@ def _may_restart(certificate: Certificate, away: list[str], names: list[str]) ->
 
 
 def _keys_left(count: int) -> str:
-    return f"--continue-keys has {counted(count, 'more key')} to renew"
+    return f"it still trusts {counted(count, 'old key')}, so go on with --continue-keys once all are up"
 
 
 def _hints(

@@ -49,7 +49,7 @@ def orders_for(
         return names if names <= known else names | known.intersection(rolled_out)
 
     renewed, closed = named("--renew-protocol", *renew), named("--close", *close)
-    rekeyed = named("--renew-keys", *renew_keys)
+    rekeyed = named("--renew", *renew_keys)
     lost = {(name, file_name(one)) for group, one in new_keys for name in named("--new-key", group)}
     earlier: dict[str, Earlier] = {}
     for group, epoch in roll_back:

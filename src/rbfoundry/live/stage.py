@@ -95,7 +95,7 @@ class Stage:
 
     def change_epoch(self) -> None:
         """One node must be given the new certificate. Those that start again have it."""
-        self.group, _ = self._certify(after=self.group, new_keys=())
+        self.group, _ = self._certify(after=self.group)
 
     async def start(self, node: int, disk: Disk | None = None, *, steered: bool = False) -> None:
         """With a `disk` it is a restart, and a liar comes back honest."""

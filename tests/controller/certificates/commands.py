@@ -35,4 +35,4 @@ def group_in(folder):
 
 
 def follow(folder, before, *options, code=0):
-    return run("keys", folder, "--after", f"{before}/group.json", "--keep-keys", *options, code=code)
+    return run("keys", folder, "--after", f"{before}/group.json", *options, code=code)

@@ -67,26 +67,24 @@ def test_an_unsafe_change_is_refused_with_the_safe_steps(step, message):
 @pytest.mark.parametrize("closes_now", [False, True])
 def test_enough_must_stay_to_vouch_for_closed_epochs(old, old_fault, new, new_fault, is_safe, closes_now):
     group, _ = make_group("test", members(old), [old_fault])
-    group, _ = make_group("test", members(old), [old_fault], after=group, new_keys=(), close=not closes_now)
+    group, _ = make_group("test", members(old), [old_fault], after=group, close=not closes_now)
     with nullcontext() if is_safe else pytest.raises(InputError, match="First add the new members"):
-        make_group("test", members(new), [new_fault], after=group, new_keys=(), close=closes_now)
+        make_group("test", members(new), [new_fault], after=group, close=closes_now)
 
 
 def test_a_program_gets_every_key_in_each_epoch_and_signs_each_number_once():
     first, keys = make_group("test", members("abc"), ["crash:1"])
-    second, later = make_group("test", members("abcd"), ["crash:1"], after=first, new_keys=())
+    second, later = make_group("test", members("abcd"), ["crash:1"], after=first)
     assert (later[:3], later[3].public) == (keys, second.certificate.keys[3])
     with pytest.raises(InputError, match="signed already"):
-        make_group("test", members("abce"), ["crash:1"], after=first, new_keys=())
+        make_group("test", members("abce"), ["crash:1"], after=first)
     save_group(Path("two"), second, later)
     assert (
-        make_group(
-            "test", second.members, second.faults, after=Group.load(Path("two/group.json")), new_keys=()
-        )[1]
+        make_group("test", second.members, second.faults, after=Group.load(Path("two/group.json")))[1]
         == later
     )
     with pytest.raises(InputError, match="signed already"):
-        make_group("test", members("abc"), ["crash:1"], after=Group.load(Path("two/group.json")), new_keys=())
+        make_group("test", members("abc"), ["crash:1"], after=Group.load(Path("two/group.json")))
 
 
 def test_a_group_that_is_sent_to_another_process_carries_no_secret():
@@ -94,7 +92,7 @@ def test_a_group_that_is_sent_to_another_process_carries_no_secret():
     copy = msgspec.msgpack.decode(msgspec.msgpack.encode(first), type=Group)
     assert (copy, copy.keyring) == (first, None)
     with pytest.raises(InputError, match="only the operator's key"):
-        make_group("test", first.members, first.faults, after=copy, new_keys=())
+        make_group("test", first.members, first.faults, after=copy)
 
 
 @pytest.mark.parametrize("n", range(3, 10))
@@ -114,11 +112,3 @@ def test_in_every_group_that_is_served_a_quorum_less_its_faults_cannot_be_all_li
         quorum, liars = n - max(model.f for model in some), max(model.liars for model in some)
         assert all(quorum - model.f > liars for model in some if liars or model.uniform)
     assert served
-
-
-def test_a_program_that_relies_on_new_keys_in_every_epoch_is_refused():
-    first, _ = make_group("test", members("abc"), ["crash:1"])
-    with pytest.raises(InputError, match="new_keys"):
-        make_group("test", first.members, first.faults, after=first)
-    second, _ = make_group("test", first.members, first.faults, after=first, new_keys=())
-    assert second.certificate.keys == first.certificate.keys

@@ -34,7 +34,7 @@ def test_each_member_has_its_own_key_and_keeps_it():
 
 
 ALONE = "g", "a=h:1", "--fault", "crash:0"
-NEXT = "g", "--after", "one/group.json", "--keep-keys"
+NEXT = "g", "--after", "one/group.json"
 
 
 @pytest.mark.parametrize(
@@ -207,9 +207,9 @@ def test_a_file_of_a_later_release_says_so():
 
 
 @pytest.mark.parametrize("change", [[], ["d=127.0.0.1:7009"], ["e=127.0.0.1:7009"]])
-def test_a_change_that_replaced_every_key_in_0_5_0_must_say_what_becomes_of_them(change):
+def test_a_change_that_replaced_every_key_in_0_5_0_says_which_it_keeps(change):
     first = provision()
-    assert "--keep-keys" in run("keys", "two", "--after", "one/group.json", *change, code=2)
-    assert not Path("two").exists()
-    run("keys", "two", "--after", "one/group.json", "--new-key", "d", *change)
+    said = follow("kept", "one", *change)
+    assert "Kept 4 keys" in said and "--new-key NAME" in said
+    assert "Kept 3 keys" in follow("two", "one", "--new-key", "d", "--discard", *change)
     assert len(set(first.certificate.keys) - set(group_in("two").certificate.keys)) == 1

@@ -83,7 +83,6 @@ class Group(Processes):
             faults,
             foundry=public_key(self._foundry).hex() if self._foundry else None,
             after=self._last,
-            new_keys=(),
             bundle=bundle,
             network=network,
             share=self._share_mib << 20,

@@ -22,6 +22,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import read_network
 from rbfoundry.core.problem import Problem
+from rbfoundry.explain.words import counted
 from rbfoundry.language.refusal import impossible_plans
 
 
@@ -43,7 +44,6 @@ from rbfoundry.language.refusal import impossible_plans
 @click.option(
     "--new-key", "new_keys", metavar="NAME", multiple=True, help="Replace this member's lost or stolen key."
 )
-@click.option("--keep-keys", is_flag=True, help="With --after: no member's key is lost or stolen.")
 @click.option(
     "--prefix",
     "prefixes",
@@ -74,7 +74,6 @@ def command(
     bundle: Path | None,
     enrolled: tuple[str, ...],
     new_keys: tuple[str, ...],
-    keep_keys: bool,
     prefixes: tuple[str, ...],
     listeners: tuple[str, ...],
     share: int | None,
@@ -87,20 +86,14 @@ def command(
 
     Writes FOLDER/group.json, which every member gets, FOLDER/NAME.keys, which only NAME may see, and
     FOLDER/operator.key, which no member may see. With --after, what is not given is taken over, and members
-    listed are added or moved. Say then which keys are replaced, with --new-key or --key, or that none is,
-    with --keep-keys. A key that --operator or --new-operator names is made on first use. A group that runs
-    plans needs --network, and its members are that file's nodes.
+    listed are added or moved. Members keep their keys, unless --new-key or --key names them. A key that
+    --operator or --new-operator names is made on first use. A group that runs plans needs --network, and its
+    members are that file's nodes.
     """
     last = load_any_group(after) if after else None
     if not isinstance(last, Group) and (close or new_operator or discard):
         raise InputError(
             "--close, --new-operator and --discard need --after with a group file of this release"
-        )
-    # Up to 0.5.0 every change replaced every key, and a script may still rely on that after a theft.
-    if isinstance(last, Group) and not (new_keys or enrolled or keep_keys):
-        raise InputError(
-            "--after replaces only the keys that you name: expected --new-key NAME for each that is lost or "
-            "stolen, or --keep-keys if none is"
         )
     if last and name not in (None, last.name):
         raise InputError(f"--name is {name!r}: a group keeps its name, which is {last.name}")
@@ -227,6 +220,8 @@ def _report(
             for one in group.certificate.members
         ),
     )
+    if count := sum(key in kept for key in group.certificate.keys):
+        paragraph(f"Kept {counted(count, 'key')}. Replace any that is lost or stolen with --new-key NAME.")
     paragraph(f"Only {operator} can sign the next epoch. Back it up, and give it to no member.")
     if isinstance(last, Group) and group.certificate.bundle is None:
         paragraph(
