@@ -39,3 +39,17 @@ so it is probably slower machines. No run separates that from the change.
 - Repeats are 5.9 to 6.9% when a second set of searches follows the first on one ledger. Gossip keeps 32,768 keys of a family, which is seconds at this rate. Asking the ledger
   before each check would be exact, and is the central question for each candidate that the design avoids.
 - With the leader, the active coordinator and 50 workers killed, the worst of 40 requests took 0.30 s (second trial). With them cut off, it took 1.7 s (third). Each is one run, and requests came 0.75 s apart.
+
+## A mix on 504 workers, in release 0.4.0
+
+The workers ran on 63 virtual machines of 8 cores, with each replica and coordinator on a machine of its own. The machines are joined by tunnels, and
+their processors differ by up to a factor of two. Each row is one run from an empty ledger, and every answer was proved again.
+
+`python benchmarks/mixes.py mix --cluster ADDRESS --credentials DIR`, with the leader, the active coordinator and 13 of the worker machines cut off at the peak:
+
+| Mix | Loose budgets: p99 (target 10 s) | All that got a protocol: p99, worst | All requests: p99 |
+|---|---|---|---|
+| `--unseen --seed 9172`, which includes `byzantine:3` | 4.5 s | 9.99 s, 14 s | 24 s |
+
+The four slowest requests that got a protocol had budgets that the search met late. On an earlier build, with 400 workers searching, a replica's
+state grew by 1.1 MB in 30 s, which is 3.3 GB a day.
