@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from rbfoundry import api
+from rbfoundry.cli.commands.up import _drains_slowly
 from rbfoundry.launch import local
 from testbed.known import source
 from tests.docs.test_alerts import RULES
@@ -99,8 +100,15 @@ def test_a_worker_that_is_one_too_many_stays_until_its_job_has_ended(site):
 def test_a_cluster_that_has_used_a_pool_of_processes_stops_without_a_warning(site):
     network = 'lan = { price = 1, delay = 1 }\n[sites]\na = ["a1", "a2", "a3"]\n'
     with site.up(workers=0) as client:
+        client.submit(EASY)  # A lone small network is worked out on a thread.
         client.submit(api.Question(faults=("crash:1",), network=network))
     helpers = [one for n in (1, 2) for one in psutil.Process(site.pid(f"coordinator-{n}")).children()]
     assert helpers and local.stop(site.data)
     until(lambda: not any(one.is_running() for one in helpers))
     assert (site.data / "logs" / "stderr.log").read_text() == ""
+
+
+def test_up_waits_for_surplus_workers_unless_they_hold_a_check_or_a_shard():
+    brief = ["search crash:1 at n=5, draining", "live, draining", "drained", "check"]
+    slow = ["check, draining", "live, shard, draining", "draining"]
+    assert [one for one in brief + slow if _drains_slowly(api.WorkerStatus("w", one, 1, 0.0, 0))] == slow

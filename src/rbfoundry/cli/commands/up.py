@@ -108,10 +108,15 @@ def command(
 
 
 def _has_workers(status: Status, count: int) -> bool:
-    """Whether that many local ones are there, and any others are only finishing their jobs."""
+    """Whether that many local ones are there, and any others hold work that may last for hours."""
     wanted = {worker_name(number) for number in range(1, count + 1)}
-    are_leaving = all(worker.doing.endswith("draining") for worker in _surplus(status, count))
+    are_leaving = all(map(_drains_slowly, _surplus(status, count)))
     return are_leaving and wanted <= {worker.name for worker in status.workers}
+
+
+def _drains_slowly(worker: WorkerStatus) -> bool:
+    *work, last = worker.doing.split(", ")
+    return last == "draining" and (not work or "check" in work or "shard" in work)
 
 
 def _surplus(status: Status, count: int) -> list[WorkerStatus]:
