@@ -4,11 +4,13 @@
 import os
 import shutil
 import signal
+from multiprocessing import Event
 from pathlib import Path
 
 import pytest
 
 from rbfoundry.fleet import early_survey
+from testbed.rollout import PATIENCE
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
 from tests.fleet.test_status_command import devices, install, rolled, shows  # noqa: F401
@@ -75,3 +77,12 @@ def test_a_group_that_recovers_after_the_dry_run_stays_as_it_was_and_holds_up_no
     desk.run(*DRY_RUN, "--save", "change.json", "--renew", "all")
     assert desk.apply(code=20).startswith("APPLIED: wrote 1 epoch. 1 group is blocked.")
     assert (certificate("north").number, certificate("moor").number) == (2, 1)
+
+
+def test_the_asking_begins_though_nobody_reads_more_questions_than_a_pipe_holds(desk, monkeypatch):
+    desk.roll()
+    begun = Event()
+    monkeypatch.setattr(early_survey, "_question", lambda group, *_: (group.name, bytes(1 << 21)))
+    monkeypatch.setattr(early_survey, "objections", lambda *_: begun.set())
+    with early_survey.asking_early(Path("out"), {"renew_keys": ["all"]}):
+        assert begun.wait(PATIENCE)

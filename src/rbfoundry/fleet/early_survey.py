@@ -10,6 +10,7 @@ that the controllers get to answer.
 import os
 import signal
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from multiprocessing import Pipe
@@ -55,12 +56,15 @@ def _question(group: Group, key: Keys, all_up: Collection[str]) -> tuple[object,
 
 
 def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -> None:
-    """Sends its questions, and then their answers. The dry run itself names any bad option or file."""
-    with suppress(InputError, OSError):
+    """Sends its questions, and then their answers. The dry run itself names any bad option or file.
+
+    A thread sends them, since a large fleet's questions fill the pipe, which the dry run reads last.
+    """
+    with suppress(InputError, OSError), ThreadPoolExecutor(1) as sender:
         names, key, silent = epochs.groups_in(folder), key_for(folder), list[str]()
         groups, all_up = _ordered(folder, orders_for(names, names, **options))
-        writer.send({_question(group, key, all_up) for group in groups})
-        writer.send((objections(groups, key, all_up, silent.extend), silent))
+        sender.submit(writer.send, {_question(group, key, all_up) for group in groups})
+        sender.submit(writer.send, (objections(groups, key, all_up, silent.extend), silent))
 
 
 def _ordered(folder: Path, orders: Mapping[str, Orders]) -> tuple[list[Group], set[str]]:
