@@ -35,11 +35,11 @@ _ONLY_IN_THE_REPORT = (
 
 
 def answer(
-    client: Client,
     seed: int | None,
-    installed: dict[Group, tuple[InstalledPlan, ...]],
     prefer: Preference,
     offered: tuple[OfferedProtocol, ...],
+    client: Client,
+    installed: dict[Group, tuple[InstalledPlan, ...]],
     groups: Sequence[Group],
     seconds: float | None,
 ) -> list[Result]:

@@ -30,6 +30,7 @@ DEFAULT_SECONDS = 48.0
 _SURVEY = 0.15  # the share of the time in which every shape is searched
 _AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
+_WORK = {"none-found": None, "found": _AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
 
 
 def solve(
@@ -123,15 +124,20 @@ def solve(
     return [results[group] for group in groups]
 
 
-def ledger_first(
-    groups: Sequence[Group], answer: Callable[[Sequence[Group], float | None], list[Result]]
+def needs_work(result: Result) -> bool:
+    """Whether it lacks a search or a live run."""
+    return result.outcome in _WORK and not result.is_confirmed
+
+
+def completed(
+    known: Sequence[Result], answer: Callable[[Sequence[Group], float | None], list[Result]]
 ) -> list[Result]:
-    """What the ledger holds. A group waits for a search or for a live run only if it lacks one."""
-    results = {result.group: result for result in answer(groups, 0)}
-    for outcome, seconds in (("none-found", None), ("found", _AGAIN_SECONDS)):
-        if some := [one.group for one in results.values() if one.outcome == outcome and not one.is_confirmed]:
+    """Takes what the ledger holds. A group waits for a search or for a live run only if it lacks one."""
+    results = {result.group: result for result in known}
+    for outcome, seconds in _WORK.items():
+        if some := [one.group for one in results.values() if one.outcome == outcome and needs_work(one)]:
             results |= zip(some, answer(some, seconds), strict=True)
-    return [results[group] for group in groups]
+    return [results[one.group] for one in known]
 
 
 def _one_for_each_speed(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:
