@@ -13,7 +13,7 @@ from rbfoundry.fleet import early_survey
 from testbed.rollout import PATIENCE
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
-from tests.fleet.test_status_command import devices, install, rolled, shows  # noqa: F401
+from tests.fleet.test_status_command import change_and_restore, devices, rolled  # noqa: F401
 
 DRY_RUN = "fleet", "fleet.csv", "--rollout", "out", "--dry-run"
 
@@ -59,12 +59,7 @@ def test_all_are_asked_again_if_the_process_dies(asked):
 
 
 def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence_is_noted(rolled, devices):
-    shutil.copytree("out", "backup")
-    rolled.change("--close", "West")
-    install(devices, 2)
-    shows("ok")
-    shutil.rmtree("out")
-    shutil.move("backup", "out")
+    change_and_restore(rolled, devices, "--close", "West")
     assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew", "all")
     for device in devices:
         device.stop()

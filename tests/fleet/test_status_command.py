@@ -38,6 +38,16 @@ def install(devices, epoch):
         device.install(Path(f"out/west/epoch-{epoch}/{device.name}")).reload()
 
 
+def change_and_restore(rolled, devices, *options):
+    """The controllers take epoch 2, and the folder goes back to epoch 1."""
+    shutil.copytree("out", "backup")
+    rolled.change(*options)
+    install(devices, 2)
+    shows("ok")
+    shutil.rmtree("out")
+    shutil.move("backup", "out")
+
+
 def test_it_follows_a_change_and_finds_a_stale_member_and_a_stopped_one(rolled, devices):
     shows("ok")
     rolled.change("--renew-protocol", "West")
@@ -57,12 +67,7 @@ def test_it_follows_a_change_and_finds_a_stale_member_and_a_stopped_one(rolled, 
 
 
 def test_a_restored_rollout_writes_no_epoch_until_it_has_the_controllers_own(rolled, devices):
-    shutil.copytree("out", "backup")
-    rolled.change("--renew-protocol", "West")
-    install(devices, 2)
-    shows("ok")
-    shutil.rmtree("out")
-    shutil.move("backup", "out")
+    change_and_restore(rolled, devices, "--renew-protocol", "West")
     assert fleet_status("out", PATIENCE).groups[0].verdict == "rollout stale"
     rolled.propose("--renew-protocol", "West")
     before, renew = files(), ("fleet", "fleet.csv", "--rollout", "out", "--renew-protocol", "West")

@@ -10,6 +10,7 @@ from rbfoundry.cli.options import FILE, file_option, json_option, time_option
 from rbfoundry.cli.proofs import Unproven, prove_plans, prove_text
 from rbfoundry.cli.rollouts import refuse
 from rbfoundry.cli.terminal import status_line
+from rbfoundry.controller.files import read_bytes
 from rbfoundry.controller.signing_keys import read_public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
@@ -42,7 +43,7 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
     trusted, findings = read_public_key(key_file), list[Finding]()
     provers = Provers(cache(partial(prove_text, seconds=seconds)), partial(prove_plans, seconds=seconds))
     try:
-        dossier = read_page(_read(file), trusted)
+        dossier = read_page(read_bytes(file, "a dossier", MAX_DOSSIER_BYTES), trusted)
         with status_line() as show:
             for found in examine(dossier, trusted):
                 findings.append(found)
@@ -60,17 +61,6 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
     ]
     fields = {"key": trusted.hex(), "by": dossier.by, "inventory_sha256": dossier.inventory_sha256}
     conclude(findings, lines, fields | {"proved": prove}, as_json)
-
-
-def _read(file: Path) -> bytes:
-    try:
-        with file.open("rb") as stream:
-            data = stream.read(MAX_DOSSIER_BYTES + 1)
-    except OSError as error:
-        raise InputError(f"{file}: cannot read a dossier: {error.strerror}") from None
-    if len(data) > MAX_DOSSIER_BYTES:
-        raise InputError(f"{file}: expected a dossier of at most {MAX_DOSSIER_BYTES >> 20} MiB")
-    return data
 
 
 def _prove(found: Finding, provers: Provers) -> None:

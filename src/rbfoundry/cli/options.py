@@ -56,13 +56,6 @@ def problem_of(
 
 
 time_option = partial(click.option, "--time", "seconds", metavar="SECONDS", callback=_a_number)
-n_option = click.option("--n", type=int, required=True, help=f"Nodes in the group, up to {MAX_NODES}.")
-fault_option = click.option(
-    "--fault", metavar="MODEL", required=True, multiple=True, callback=only_one, help=_FAULT_HELP
-)
-faults_option = click.option(
-    "--fault", "faults", metavar="MODEL", required=True, multiple=True, help=f"{_FAULT_HELP} May be repeated."
-)
 # A command that takes either kind of group has these three, and passes their values to `problem_of`.
 size_option = click.option("--n", type=int, help=f"Nodes in the group, up to {MAX_NODES}. Or give --network.")
 network_option = file_option(

@@ -57,13 +57,7 @@ def answer_json(request: Request) -> dict[str, object]:
         "cheapest_over_budget": entry(over) if over else None,
         "retracted": answer.retracted if answer else (),
         "textbook": [published._asdict() for published in textbook(models)],
-        "id": request.id or None,
-        "state": request.state,
-        "question": request.question,
-        "offers": request.offers,
-        "history": request.history,
-        "effort": request.effort,
-        "searched": answer.searched if answer else None,
+        **plans.request_json(request),
     }
 
 

@@ -63,13 +63,20 @@ def plans_json(request: Request) -> dict[str, object]:
         "unserved": request.unserved,
         "warnings": request.warnings,
         "retracted": answer.retracted if answer else (),
+        **request_json(request),
+    }
+
+
+def request_json(request: Request) -> dict[str, object]:
+    """The last fields of `search --json`, with or without a network."""
+    return {
         "id": request.id or None,
         "state": request.state,
         "question": request.question,
         "offers": request.offers,
         "history": request.history,
         "effort": request.effort,
-        "searched": answer.searched if answer else None,
+        "searched": request.answer.searched if request.answer else None,
     }
 
 
