@@ -71,6 +71,34 @@ Both gains are within the noise, and the target is still missed. A dry run of 38
 The guess that the asking is mostly waiting was wrong. On that machine `fleet status` alone takes 7 s, with 4 s of CPU time, so the child is probably the longer of the two paths.
 The runs also kept 12 cores busy on average, though the command uses two at most. The likely cause is the local cluster's background search. Neither stopping that nor spreading the asking over several processes has been measured.
 
+## A full pipe and idle workers
+
+The silent run took as long as the offline run and `fleet status` together, so the two were not overlapping at all. The child sent its questions before it asked. Those of 389 groups
+fill the pipe, and the dry run reads it last. The tests' two groups always fitted. A thread of the child now sends them.
+
+The guess about the cluster was right: `--workers 1` took an offline run from 41 s of CPU time to 8 s. A dry run without `--time` now starts one worker. If the ledger lacks a protocol or a live run,
+it stops that cluster and starts a full one. Offers and groups on networks get the full one at once, since their texts may need proofs.
+
+Each row adds one change to the one above it. Each cell has the median and range of five alternating dry runs that renew keys in all 389 groups, in seconds. CPU time includes the cluster's.
+The 32 cores were shared, at a load average of 40 to 50, and no idle machine was measured.
+
+| | All silent, wall | All silent, CPU | Offline, wall | Offline, CPU |
+|---|---|---|---|---|
+| Before | 10.1 (7.4 to 11.6) | 61 (57 to 68) | as below | as below |
+| The asking does not wait for the pipe | 5.9 (4.7 to 6.4) | 32 (27 to 37) | 5.6 (4.5 to 6.3) | 25 (20 to 35) |
+| One worker | 5.0 (4.5 to 5.9) | 11.1 (7.4 to 11.7) | 4.3 (3.8 to 5.4) | 8.3 (7.4 to 9.1) |
+
+The silent run is at the target with nothing to spare. Three of its seconds are the time that a controller gets to answer.
+
+| Option that was left out | Why |
+|---|---|
+| Stop at a group's first signed answer | It was not built. A member that lags or lies signs a valid answer with the old epoch, and only another may show the later one. It would also save nothing when all are silent. |
+| Read each key file once instead of twice | Offline CPU time was 8.0 s (6.6 to 8.9), which is within the noise. |
+| Cache 8,192 parsed addresses instead of 256 | Offline CPU time was 8.6 s (6.7 to 9.6), which is also within the noise. |
+
+The check for an outdated folder was then tried on stand-ins for the whole fleet. A tenth were silent, and in 50 groups a single member had a later epoch. The dry run blocked exactly those 50,
+also on one core, and when the asking process, a coordinator, a replica or the worker was killed. Without a fault it took about 7 s, beside the stand-ins and a test run on the same loaded machine.
+
 ## Commands that once replaced every key
 
 In 0.5.0, `fleet --renew`, `keys --after` and `make_group(after=...)` each replaced all of a group's keys. With certificates, all three kept the keys and succeeded.

@@ -117,7 +117,7 @@ def run(text, *options, extra="", live="confirmed", outcome="found"):
     client = Mock(submit=submit, request=lambda request_id: saved[request_id], show=lambda key: report)
     Path("fleet.csv").write_text(text)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(fleet, "connected", lambda *_: nullcontext(client))
+        patch.setattr(fleet, "connected", lambda *_, **__: nullcontext(client))
         arguments = ["fleet.csv", "--out", "report", "--rollout", "out", "--offline", "--json", *options]
         printed = json.loads(CliRunner().invoke(fleet.command, arguments, catch_exceptions=False).stdout)
     *_, last = saved.values()

@@ -54,26 +54,6 @@ def test_each_member_has_its_own_key_and_keeps_it(tmp_path):
         assert stat.S_IMODE((tmp_path / secret).stat().st_mode) == 0o600
 
 
-@pytest.mark.parametrize(
-    ("arguments", "message"),
-    [
-        (["g", "a=h:1"], "--fault is missing"),
-        (["g", "a", "--fault", "crash:0"], "NAME=HOST:PORT"),
-        (["g", "../a=h:1", "--fault", "crash:0"], "the name is '../a'"),
-        (["g", "a=h:99999", "--fault", "crash:0"], "expected HOST:PORT"),
-        (["g", "a=h:1", "b=h:1", "--fault", "crash:0"], "listed twice"),
-        (["g", "a=h:1", "--fault", "crash:2"], "expected at most n = 1"),
-        (["g", *MEMBERS, "--fault", "byzantine:2"], "no protocol can serve this group"),
-        (["g", "--after", "missing.json"], "cannot read a group file"),
-        (["one", "a=h:1", "--fault", "crash:0"], "is not empty"),
-        (["g", "a=h:1", "--fault", "crash:0", "--foundry", "foundry.key"], "is a private key"),
-    ],
-)
-def test_keys_refuses(arguments, message):
-    provision()
-    assert message in run("keys", *arguments, code=2).output
-
-
 def test_only_a_verified_protocol_is_signed(tmp_path):
     wrong = DATA / "protocols/wrong-single-value.rbp"
     assert "not verified" in run("bundle", wrong, *MODEL, "--key", "k", "--out", "b", code=10).output

@@ -129,15 +129,17 @@ def needs_work(result: Result) -> bool:
     return result.outcome in _WORK and not result.is_confirmed
 
 
-def completed(
-    known: Sequence[Result], answer: Callable[[Sequence[Group], float | None], list[Result]]
+def ledger_first(
+    groups: Sequence[Group],
+    answer: Callable[[Sequence[Group], float | None], list[Result]],
+    known: Sequence[Result] | None = None,
 ) -> list[Result]:
-    """Takes what the ledger holds. A group waits for a search or for a live run only if it lacks one."""
-    results = {result.group: result for result in known}
+    """What the ledger holds, which may be `known` already. A group waits only for work that it needs."""
+    results = {result.group: result for result in known or answer(groups, 0)}
     for outcome, seconds in _WORK.items():
         if some := [one.group for one in results.values() if one.outcome == outcome and needs_work(one)]:
             results |= zip(some, answer(some, seconds), strict=True)
-    return [results[one.group] for one in known]
+    return [results[group] for group in groups]
 
 
 def _one_for_each_speed(requests: dict[api.Question, api.Request]) -> Iterator[api.Question]:

@@ -45,6 +45,7 @@ NEXT = "g", "--after", "one/group.json"
         (["g", "../a=h:1", "--fault", "crash:0"], "the name is '../a'"),
         (["g", "a=h:99999", "--fault", "crash:0"], "expected HOST:PORT"),
         (["g", "a=127.000.000.010:1", "--fault", "crash:0"], "without leading zeros"),
+        ([*ALONE, "b=h:1"], "listed twice"),
         ([*ALONE, "b=H:1"], "listed twice"),
         ([*ALONE, "a=h:2"], "listed twice"),
         (["g", "a=h:1", "--fault", "crash:2"], "expected at most n = 1"),

@@ -29,7 +29,7 @@ from rbfoundry.fleet.proposal import Places, propose, require_room
 from rbfoundry.fleet.questions import mapping_path
 from rbfoundry.fleet.report import write_report
 from rbfoundry.fleet.rollout import Decision
-from rbfoundry.fleet.solve import DEFAULT_SECONDS, completed, needs_work
+from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first, needs_work
 from rbfoundry.fleet.status.objections import objections
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
@@ -142,9 +142,9 @@ def command(
         elif rollout:
             signer = stack.enter_context(epochs.opened(rollout, key_file))
         answer = partial(fleet_answers.answer, seed, prefer or "cheapest", offered)
-        ledger_first, known = dry_run and seconds is None, None
+        is_lookup, known = dry_run and seconds is None, None
         # A cluster's spare workers search in the background. Offers and installed plans need them for proofs.
-        small = ledger_first and not (cluster or workers or offered or any(one.network for one in groups))
+        small = is_lookup and not (cluster or workers or offered or any(one.network for one in groups))
         connection = stack.enter_context(ExitStack())
         client = connection.enter_context(connected(cluster, data, workers, small=small))
         if small and any(map(needs_work, known := answer(client, {}, groups, 0))):
@@ -154,7 +154,7 @@ def command(
         if rollout and signer:
             writer = rollouts.make_rollout(client, rollout, signer, offline, show, ask)
         answer = partial(answer, client, rollouts.installed_plans(writer, groups, orders) if writer else {})
-        results = completed(known or answer(groups, 0), answer) if ledger_first else answer(groups, seconds)
+        results = ledger_first(groups, answer, known) if is_lookup else answer(groups, seconds)
         if writer:
             decision = writer.decide(results, orders)
         said["rollout"] = rollouts.steps_to_json(decision.steps, rollout) if rollout else []
