@@ -87,6 +87,33 @@ def test_nobody_delivers_a_fork_if_all_have_skipped_its_place():
     assert accounted(world, "f", "g") == 100
 
 
+def test_a_forks_count_outlives_the_members_that_made_it():
+    world, fork = a_fork_after_refills("")
+    for roster in "ahcdefg", "ahidefg", "ahijefg", "ahijkfg":
+        world.change("two-liars-7", roster)
+        world.rest()
+        world.run(40)
+    assert [label for label in world.honest if fork in world.got(label)] == ["a"]
+    assert [accounted(world, label, "g") for label in "hijk"] == [101] * 4
+
+
+@pytest.mark.parametrize("liars", ["ab", "abc"])
+def test_a_false_count_takes_too_many_liars_and_costs_no_broadcast(liars):
+    world = short("two-liars-7")
+    world.stop("f")
+    world.send("g", 100)
+    world.rest()
+    got, missed = world.got("f"), world.missed("f")
+    [lane] = {header.lane for header in world.tap.headers.values()}
+    for label in liars:
+        liar_in(world, label, quiet=False).say("f", wire.Loss(lane, False, 1, False))
+    world.run(30)
+    assert world.missed("f") == missed + [("g", 1)] * (len(liars) > 2)
+    world.change("liar-4", "defg")
+    later = world.send("g", 3)
+    world.run_until(lambda: world.got("f") == got + later)
+
+
 def a_lagging_member_gets_a_fork():
     """b and c skip 8 of a liar's 12 lines. a was away, and gets a fork of the first before the 12."""
     world = short("liar-4")

@@ -1,0 +1,30 @@
+# Looking for a rule that makes every count of `missed` exact
+
+[The fourth reading](../testing/fourth-reading-of-the-controller.md) left two expected failures: a count that omits a fork which one member delivered, and a false count in seed 80098408.
+Both come from taking the size of other branches on the peers' word, so we looked for a rule that needs no such word. There is none for a bounded disk, and [the rules](../../docs/internals/controller.md#why-counts-cannot-always-be-exact) now give the argument. The machine is unchanged.
+
+## What we tried
+
+We built four variants. Each ran that seed and the 125 cases of `test_exact_outcomes.py` and `test_sleepers.py`.
+
+| Variant | The omitted fork | Seed 80098408 | Price |
+|---|---|---|---|
+| Count only from signed headers, and believe nobody | Fails | Passes | Seven cases that demand a fork's count fail |
+| State only what a member has counted itself | Fails | Fails | When four of a fork's five witnesses are replaced in turn, the last two new members account for 100 of 101 broadcasts |
+| Pass a count on only under the certificate in which it was heard | Fails | Fails | The same |
+| Believe any one member | Passes | Fails | One other case fails, and a liar could invent a count in any lane |
+
+We had guessed that the seed failed only because a member passed a false count on. But the judge stops at its first finding. Once the count is kept back, it finds that the member which believed it lacks one broadcast and was told of 64.
+So the seed demands that a member disbelieve an honest set, and seven scripted cases demand that it believe one. We ran both situations on the real machine, with a true fork and with three liars beside a correct origin. The member reported 88 and then 1 in each.
+
+No scripted case in those two files had noticed the price of the second and third variants. One does now. Another checks that two liars among seven cannot cause a false count, and that a false count from three costs no broadcast.
+
+## What we did not build
+
+| Option | Why not |
+|---|---|
+| Mark each event as exact or as a least value | A member that skips can never rule out a fork, so no count would be exact. A count from peers is not even a least value |
+| Prove a branch with the headers that rule 9 bounds | Those are heads. A head proves that a batch was signed, but not that it is off the skipped branch. That takes the other header at its place, which may have been pruned long before |
+| Keep two conflicting headers when a member happens to see both, and then believe it alone | It would cure the scripted case and not the kind. After one lost folder, a liar could invent counts for a correct origin |
+| Keep every header | Counts could be exact, with about 6 GB a year at one batch a second |
+| Have each header sign a Merkle root of its ancestors, so that a member can prove from their hashes what was at a place | This is the cheapest way that we see to do without the peers' word. The hashes could no longer be keyed, so they would need 32 bytes to resist a search for collisions. It changes the header and the folder, still grows without end, and proves nothing after closing |
