@@ -137,3 +137,16 @@ def test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one()
         world.restart(address)
     assert not world.stored
     assert_like_one_process(world)
+
+
+@pytest.mark.xfail(strict=True, reason="shards keep no checkpoint, so a check that loses all starts again")
+def test_a_check_keeps_its_progress_when_all_its_workers_restart():
+    world = World(GRAPH, 3, slice_states=1)
+    while world.stored < alone(GRAPH).states // 2:
+        world.step()
+    before = world.stored
+    for address in world.addresses:
+        world.restart(address)
+    while not world.stored:
+        world.step()
+    assert world.stored > before // 2
