@@ -1,7 +1,8 @@
 """Measures what the traces of counterexamples tell the heads that choose edits and audits on networks.
 
 It refits both heads on the same notes, with and without the features that are read from traces, and scores
-them on the notes of other requests. It writes both policies under FOLDER, so that they can be timed:
+them on the notes of other requests. The blind policy also gives every sort of trace the same stake. It writes
+both policies under FOLDER, so that they can be timed:
 
 \b
 python -m benchmarks.network_policy FOLDER/traces FOLDER/blind
@@ -22,8 +23,8 @@ from rbfoundry.search.policy.fitting import fitted
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.head import Head
 from rbfoundry.search.policy.notes import UNIT, Lesson, Note, Sample
-from rbfoundry.search.policy.plan_heads import AUDITS, EDITS
-from rbfoundry.search.policy.weights import Policy, shipped
+from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, RUN_DIALS, RUNS
+from rbfoundry.search.policy.weights import Policy, Table, shipped
 
 FIRST_TRACED = {EDITS: lib.FIRST_TRACED_OF_EDITS, AUDITS: lib.FIRST_TRACED_OF_AUDITS}
 
@@ -35,6 +36,13 @@ def features(sample: Sample) -> np.ndarray:
 def cut(lesson: Lesson, end: int) -> Lesson:
     samples = (replace(one, features=features(one)[features(one) < end].tobytes()) for one in lesson.samples)
     return replace(lesson, samples=tuple(samples))
+
+
+def with_even_stakes(table: Table) -> Table:
+    weights = np.array(table.weights).reshape(RUNS.contexts, -1)
+    traced = [name.startswith("stakes.") and name != "stakes.origin_correct" for name in RUN_DIALS]
+    weights[:, traced] = weights[:, traced].mean(1, keepdims=True)
+    return replace(table, weights=tuple(weights.ravel().tolist()))
 
 
 def skill(policy: Policy, head: Head, lessons: list[Lesson]) -> str:
@@ -69,6 +77,8 @@ def main(folder, requests, cores) -> None:
             taught = [("", lesson) for lesson in lessons[: 3 * len(lessons) // 4]]
             tables[head.name] = fitted(head, fitted(head, None, taught), taught)
             print(f"{head.name}, {arm}: {skill(Policy(tables), head, lessons[len(taught) :])}")
+        if arm == "blind":
+            tables[RUNS.name] = with_even_stakes(tables[RUNS.name])
         Policy(tables).save(folder / arm)
 
 

@@ -11,7 +11,7 @@ from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.plans._native import lib
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
-from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS, SEARCH_DIALS, SEARCHES
+from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS, RUN_DIALS, RUNS, SEARCH_DIALS, SEARCHES
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table, shipped
 from testbed.networks.known import problem_of
@@ -94,3 +94,9 @@ def test_the_shipped_policy_gets_from_a_first_plan_to_a_cheap_one_in_a_third_of_
 
     trained, untrained = (sum(steps(policy, seed) for seed in range(4)) for policy in (shipped(), UNTRAINED))
     assert 3 * trained <= untrained
+
+
+def test_a_search_whose_trained_runs_prove_nothing_goes_on_with_the_tuned_annealer():
+    lax = [-6 * ONE * name.startswith(("weight", "rise", "growth", "stakes.")) for name in RUN_DIALS]
+    policy = Policy({RUNS.name: Table(1, (*lax, *[0] * (RUNS.contexts - 1) * RUNS.features))})
+    assert plans(harvests(policy, None, steps=600))[-1].charges.price < 700

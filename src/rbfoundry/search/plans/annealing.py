@@ -28,6 +28,7 @@ _SMALL_FAILURE = 0.2  # what a run with a small vote counts as
 class _Lineage:
     best: Annealed
     idle: int = 0  # runs since it last gained
+    is_seed: bool = False
 
 
 class Annealing:
@@ -85,6 +86,9 @@ class Annealing:
             lineage.idle = 0 if ended.energy < lineage.best.energy else lineage.idle + 1
             lineage.best = min(ended, lineage.best, key=lambda one: one.energy)
             self._keep(lineage)
+            if self._steering.has_failed and tactics is not self._steering.tuned:
+                tactics = self._tactics = self._steering.tuned
+                slices, self._lineages = tactics.first_slices, [one for one in self._lineages if one.is_seed]
 
     def last_refuted(self) -> Net | None:
         """Each comes once. One with long rules, which are slow to write, does not come."""
@@ -144,7 +148,7 @@ class Annealing:
             vote = yield from self._voting.draw(wiring.likely_voters(), by_units=by_units)
             starts.append(self._start(wiring, vote).best._replace(energy=leader[0]))
         if annealer.flaws(start := min(starts, key=annealer.flaws)) <= self._tactics.cooling.most_flaws:
-            self._keep(_Lineage(start))
+            self._keep(_Lineage(start, is_seed=True))
 
     def _start(self, wiring: Wiring, vote: Vote) -> _Lineage:
         return _Lineage(Annealed(vote, fitted(wiring, vote.voters, self._layout, self._random)))

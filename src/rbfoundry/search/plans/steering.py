@@ -39,6 +39,7 @@ from rbfoundry.search.policy.plan_heads import (
 _CHANCES = ("_share", "again", "focus", "restraint", "hope")
 _WAITS = ("first_slices", "thinning", "committee.first_slices")  # for a first plan, which may only shorten
 _MOST_TURN = 8
+_TRIALS, _TRIAL_OVERTIME = 2, 3  # trained runs that may fail before one is proved, and their most endings
 _SPARSE_WRITERS = 3  # as one liar needs
 _MOST_FORGERIES = 2000  # of all the votes that are drawn for one start
 _FIRST_AGE, _AGES = 1 / 4, 6  # CPU seconds: a search is scored each time that its age has doubled
@@ -61,18 +62,33 @@ class Steering:
         self._votes = VoteFeatures(layout, self._bound)
         self._search_turns = self._draw_turns(SEARCHES)
         self.tactics = self._turned(tactics, SEARCHES, SEARCH_DIALS, self._search_turns)
+        self.tuned, self._failed_trials = tactics, 0.0
         self._run_turns: dict[int, float] = {}
         self._seconds, self._ages, self._runs, self._score = 0.0, 0, 0, -math.log(_NO_PLAN)
 
+    @property
+    def has_failed(self) -> bool:
+        """Whether the policy has shown that it does not suit this request's annealer."""
+        return self._failed_trials >= _TRIALS
+
+    @property
+    def _is_on_trial(self) -> bool:
+        return self._failed_trials >= 0 and RUNS.name in self._guide.policy.tables
+
     def advice(self) -> Advice:
         """For the annealer's next run."""
+        watch = self._record_tries if self._guide.period else None
+        if self.has_failed:
+            return Advice(self.tuned.cooling, (), watch)
         self._run_turns = self._draw_turns(RUNS)
         tables = [
             self._guide.weights(head, self._contexts[head]).astype(np.float32)
             for head in (EDITS, AUDITS, MOTIFS)
         ]
         cooling = self._turned(self.tactics.cooling, RUNS, RUN_DIALS, self._run_turns)
-        return Advice(cooling, tables, self._record_tries if self._guide.period else None)
+        if self._is_on_trial:
+            cooling = replace(cooling, overtime=min(cooling.overtime, _TRIAL_OVERTIME))
+        return Advice(cooling, tables, watch)
 
     def draw_vote(self, voting: Voting) -> Generator[None, None, Vote]:
         """The most promising of a few. Later starts have fewer to choose from, so that they differ more."""
@@ -88,9 +104,12 @@ class Steering:
     def ran(self, annealer: Annealer, start: Annealed, ended: Annealed, slices: int, bar: float) -> None:
         """A new start is scored by where it ends, and a run from an old one by what it gains."""
         self._runs += 1
-        if not (self._guide.period and annealer.slices):
+        if self.has_failed or not annealer.slices:
             return
         price = self._price_of(ended, annealer.flaws_left, bar)
+        self._failed_trials += -math.inf if ended.charges else self._is_on_trial and price > ended.energy
+        if not self._guide.period:
+            return
         if not start.is_new:
             gain = max(math.log(start.energy / price), 0) * slices / annealer.slices
             self._record(RUNS, self._run_turns, gain, 2 + self._runs.bit_length() // 2)
