@@ -51,15 +51,16 @@ def trained_on(search, head):
     return dials
 
 
-def test_an_untrained_search_keeps_the_tuned_constants_even_while_it_takes_notes():
-    _, dials = noting_dials(UNTRAINED, 1)
+def test_an_untrained_search_keeps_the_tuned_constants():
+    dials = Dials(GOAL, Guide("family", 1, UNTRAINED), TABLE, Tactics(), 1)
+    dials.prepare(is_new=True)
     assert (dials.table, dials.tactics, dials.for_excursion(TACTICS)) == (TABLE, Tactics(), (TACTICS, []))
 
 
-def test_a_search_whose_policy_is_taken_away_drops_its_random_turns():
-    guide, dials = noting_dials(ZEROS, 1)
+def test_a_search_tries_random_turns_from_the_first_round_and_only_while_it_takes_notes():
+    guide, dials = noting_dials(UNTRAINED, 1)
     assert dials.table != TABLE
-    guide.set_policy(UNTRAINED)
+    guide.period = None
     dials.prepare(is_new=False)
     assert dials.table == TABLE
 
@@ -67,7 +68,7 @@ def test_a_search_whose_policy_is_taken_away_drops_its_random_turns():
 def test_dials_move_towards_the_searches_that_ended_cheaper():
     def search(dials, random):
         helps = (dials.table["youth"] < TABLE["youth"]) + (dials.tactics.trust > 1)
-        dials.note_step(0.4, 50 - 3 * helps + random.randrange(4))
+        dials.note_step(0.8, 50 - 3 * helps + random.randrange(4))
 
     dials = trained_on(search, SEARCHES)
     assert dials.table["youth"][0] < TABLE["youth"][0] / 3
