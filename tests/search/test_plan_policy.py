@@ -11,7 +11,16 @@ from rbfoundry.proof.prove import prove_plan
 from rbfoundry.search.plans._native import lib
 from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.notes import Note
-from rbfoundry.search.policy.plan_heads import AUDITS, EDITS, HEADS, MOTIFS, RUN_DIALS, RUNS, SEARCH_DIALS, SEARCHES
+from rbfoundry.search.policy.plan_heads import (
+    AUDITS,
+    EDITS,
+    HEADS,
+    MOTIFS,
+    RUN_DIALS,
+    RUNS,
+    SEARCH_DIALS,
+    SEARCHES,
+)
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import ONE, UNTRAINED, Policy, Table, shipped
 from testbed.networks.known import problem_of
