@@ -89,6 +89,10 @@ The 32 cores were shared, at a load average of 40 to 50, and no idle machine was
 | One worker | 5.0 (4.5 to 5.9) | 11.1 (7.4 to 11.7) | 4.3 (3.8 to 5.4) | 8.3 (7.4 to 9.1) |
 
 The silent run is at the target with nothing to spare. Three of its seconds are the time that a controller gets to answer.
+The second start costs about 0.4 s on an empty ledger with one group.
+
+In a later round, all three offline runs took 5.8 to 7.0 s and 34 s of CPU time, as if they had started the full cluster. The cause is not known.
+Each followed a run with 32 workers, whose background search may have left a winner without a live run. But 25 runs on a new ledger, 17 of them right after such a run, all kept to one worker and took 3.3 to 4.7 s.
 
 | Option that was left out | Why |
 |---|---|
