@@ -25,4 +25,22 @@ Two voters that have not heard who won count toward a quorum only if they had re
 **Cost.** A voter that restarts and recovers while its cold start is being won is ended without need, and rejoins after 10 s. All of 6,000 new seeds of the simulator passed, and in the 4,000 without twins, 28 lives were ended for any such reason.
 The Promela model has no claims, and does not cover this rule.
 
-**Tests.** `test_a_process_that_missed_a_cold_start_counts_for_nothing` and `test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_back_to` in [test_coming_back.py](../../tests/ledger/test_coming_back.py).
+**That fix was incomplete.** A second reading found five more orders of events, each with at most two bad disks. Scripted in the simulator, they rewrote saved entries in 23 of 25 runs.
+
+| Order of events | Rule that now prevents it |
+|---|---|
+| A restarted replica hears the replaced process first, learns of the cold start from two others, and recovers from those three | All three must name the latest cold start |
+| Two replaced processes make a quorum with a recovered voter that knew neither claim and never heard who won | A voter that confirms its vote in a cold start is recovering again |
+| The process had voted in a cold start that failed, and the next one has the same view | The same rule. It needs no list of votes, so that is gone |
+| The process recovered in a cold start without having claimed, and claims above its replacement on waking | A life votes only once it has claimed |
+| The process was still recovering, takes its number back, and then recovers by a message from before its pause | A life that must claim again becomes a new life |
+
+The first three let a standing outlast a cold start, and the last two let it outlast a claim. No standing now outlasts either.
+
+The price is that one or two recovered voters have no vote until they have caught up from the winner. If it dies just then, all five are needed again.
+So that three recovered replicas never pay this, a candidate drops its cold start if the votes show three.
+
+The simulator's twins had found none of the six, since they wake after 15 ticks and no clock is ahead. `testbed/ledger/twins.py` adds long pauses, any clock and two replicas with twins.
+It is a weak search: it found the first loss in 1 of 75 seeds. So the scripts and the argument in `ledger/claims.py` are the main evidence, and no model covers these rules.
+
+**Tests.** [test_replaced.py](../../tests/ledger/test_replaced.py), and `test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_back_to` in [test_coming_back.py](../../tests/ledger/test_coming_back.py).

@@ -38,7 +38,7 @@ The learning stage makes its verdicts and notes with the product's own code. The
 
 ## Changes to the judge
 
-Its earlier changes, for offers, preferences and live runs of plans, only add tests. Requests that prefer the cheapest are judged as before. These later ones have had no second reader:
+Its earlier changes, for offers, preferences and live runs of plans, only add tests. Requests that prefer the cheapest are judged as before. The first two of these later ones have had [a second reader](#a-second-reading-of-this-review):
 
 - A cancel may get a 409, but only if it names a request for that size and those models which could still be open. The manual now says so. In return, listed work for the atlas may never get a 404.
 - The recorder gave the live runs that follow their answers 40 s in all, and then cancelled them. The manual sets no such time. It now gives up once their queue has not shrunk for 40 s, and still demands every run.
@@ -56,6 +56,21 @@ Its earlier changes, for offers, preferences and live runs of plans, only add te
 | The probes need no token | Yes, only those two paths are exempt |
 | The operator who moves all five replicas uses the current list | Yes. The manual asks for that, and the clients keep the old list |
 | An expected failure's mark, the calls of `resume`, and the simulator's rule for stale memories | They went with the design, and are as they were before it. That rule was fair, but the simulator never used one memory twice |
+
+## A second reading of this review
+
+Another model, which had written none of it, read the change of the consensus rules and the changed tests.
+
+| Subject | Verdict |
+|---|---|
+| The rule that ends a replaced process | It was incomplete. [Five other orders of events](../bugs/twin-across-a-cold-start.md) lost saved entries, and are fixed. Nothing of the rule is saved on disk, so earlier formats are not affected |
+| The restart through `/dev/shm` | Nothing remains in the source, tests or manual. Its patch is in `benchmarks/alternatives` |
+| The tests that went with it, and the expected failure's mark | Right. They tested only that design, and the mark is strict and names its exception |
+| The sharded check that compares checksums | Stricter than the test before it. Nothing demands any more that progress is kept |
+| The test that now calls `ledger move` directly | The first version was wrong, since it waited for a process that must not recover. The new one demands silence, and then every write |
+| The test that submits another request to start a pool | As strict, since it still demands a child process and an empty log |
+| The recorder's wait for live runs | The old wait was wrong: in the failed record all four workers were making live runs, and the queue fell from 217 to 44 in 39 s. The new wait was weaker, since one run every 39 s would have passed. The judge now allows 40 s, or a second for each queued run if that is more. The passing repeat of that seed had no queue left, so it did not test the change |
+| The judge's 409 | The old judge was wrong, since a request can arrive between the listing and the cancel. The new one was too loose: it accepted a request for only some of the task's models, and a 409 for a live run of that size. It now demands work for the atlas, with exactly that size and those models |
 
 ## What is not covered
 

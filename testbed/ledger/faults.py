@@ -217,10 +217,16 @@ def simulate(
     storm = Storm(world, slow_appliers, twins, second_chances)
     world.run(STORM_TICKS)
     storm.end()
+    return recover(world)
+
+
+def recover(world: World) -> Counter[str]:
+    """The faults have ended, so all five must come to hold everything that was acknowledged."""
+    deadline = world.now + CALM_TICKS
     world.run(5)
     world.accepting = False
     while not _settled(world):
-        if world.now > STORM_TICKS + CALM_TICKS:
+        if world.now > deadline:
             raise Violation(f"the ledger had not recovered {CALM_TICKS} ticks after the last fault")
         world.run(2)
     world.promises.ends_with(world.processes[0].table)

@@ -7,59 +7,10 @@ from functools import partial
 import pytest
 
 from testbed.ledger.rig import ALL, obey_cuts, read
-from testbed.ledger.world import World
 from tests.ledger.test_moves import move, start_elsewhere
-from tests.ledger.test_open_limits import cut, goes_on
 from tests.ledger.test_processes import assert_silent, command, fill, rig, start_settled, trial, until
 
 __all__ = ["rig"]
-
-TWIN, WRITERS, BEHIND = 4, [0, 1], [2, 3]
-
-
-def restart(world: World, *indexes: int) -> None:
-    for index in indexes:
-        world.crash(index)
-    world.run(5)
-    for index in indexes:
-        world.restart(index)
-
-
-def wake(world: World, process) -> None:
-    """The replica's name leads to this machine again, which had been paused."""
-    process.alive, world.processes[TWIN], world.disks[TWIN] = True, process, process.disk
-    world.twins.clear(), world.bad.add(TWIN)
-    world.after(0, world._tick, process, 1.0)
-
-
-@pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("old_one_votes", [True, False])
-def test_a_process_that_missed_a_cold_start_counts_for_nothing(seed, old_one_votes):
-    """The others have forgotten its claim, which is the higher: it is the later, or its clock was ahead."""
-    world = World(seed)
-    if not old_one_votes:
-        world.processes[TWIN].machine._register._least_rank = 10**9
-    world.run(30)
-    old = world.processes[TWIN]
-    old.alive = False
-    world.replace_machine(TWIN, set())
-    world.run(40)
-    absent = world.processes[TWIN] if old_one_votes else old
-    absent.alive = False
-    restart(world, *WRITERS, *BEHIND, *[TWIN] * (not old_one_votes))
-    if old_one_votes:
-        wake(world, old)
-    assert goes_on(world)
-
-    cut(world, BEHIND)
-    assert goes_on(world)
-    world.processes[TWIN].alive = False
-    cut(world, WRITERS)
-    world.run(5)
-    world.cut.clear(), cut(world, WRITERS), wake(world, absent)
-    assert not goes_on(world)
-    world.cut.clear()
-    assert goes_on(world)
 
 
 def set_the_clock_ahead() -> None:

@@ -5,8 +5,11 @@ share no process. So each life claims its number, above every claim that it hear
 carries the highest claims that its sender knows. A life recovers only from three others that know its claim.
 Any two others that could make a quorum with an earlier life include one of those three, which tells the rest.
 
-Claims are kept in memory, so a cold start may forget them. But all five numbers vote in it, so a life that
-had recovered before it and did not vote has been replaced. Every message names the latest cold start known.
+A life has one claim. It has no vote until it has made that, and to claim again it becomes a new life.
+
+Claims are kept in memory, so a cold start may forget them. But every life that elects its leader is doubtful
+until it hears who won. So any other life that then hears of it has been replaced, and ends. Every message
+names the latest cold start known, and none counts together with one that names a later.
 """
 
 from typing import Annotated, NamedTuple
@@ -31,14 +34,12 @@ NO_CLAIMS: Claims = (UNCLAIMED,) * REPLICAS
 
 
 class Register:
-    def __init__(self, index: int, life: int, least_rank: int) -> None:
+    def __init__(self, index: int, least_rank: int) -> None:
         """With the time as `least_rank`, a dead life's late messages do not outrank this one's claim."""
-        self._index, self._life, self._least_rank = index, life, least_rank
+        self._index, self._least_rank = index, least_rank
         self.claims = NO_CLAIMS
         self.cold_start = 0
         """The view of the latest cold start that is known to have been won, in this era."""
-        self.cold_votes: set[int] = set()
-        """The views of the cold starts in which this life has voted."""
 
     @property
     def own(self) -> Claim:
@@ -46,15 +47,15 @@ class Register:
 
     def hear_of_cold_start(self, view: int, *, is_doubtful: bool) -> None:
         if view > self.cold_start:
-            if not is_doubtful and view not in self.cold_votes:
+            if not is_doubtful:
                 raise self.superseded()
             self.cold_start = view
 
     def superseded(self) -> Superseded:
         return Superseded(f"another process has taken its place as replica {self._index + 1}")
 
-    def claim_above(self, heard: Claim) -> None:
-        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), self._life))
+    def claim_above(self, heard: Claim, life: int) -> None:
+        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), life))
 
     def merge(self, heard: Claims) -> list[int]:
         """Returns the other replicas that have a new claimant."""

@@ -36,7 +36,8 @@ def recovered_witnesses(own: Report, reports: Iterable[Report]) -> list[Report]:
     return [
         report
         for report in reports
-        if report.header.standing is Standing.RECOVERED and report.header.identity == own.header.identity
+        if report.header.standing is Standing.RECOVERED
+        and (report.header.identity, report.header.cold_start) == (own.header.identity, own.header.cold_start)
     ]
 
 
@@ -117,6 +118,11 @@ class Campaign:
         for votes in (self.votes, self._confirmed):
             if voter in votes and votes[voter].header.life != life:
                 del votes[voter]
+
+    def is_needless(self, own: Standing) -> bool:
+        """Whether it is a cold start, whose voters give up their standing, though three could elect."""
+        standings = [own, *(vote.header.standing for vote in self.votes.values())]
+        return self.cold and standings.count(Standing.RECOVERED) >= QUORUM
 
     @property
     def won(self) -> bool:

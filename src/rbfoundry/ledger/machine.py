@@ -27,6 +27,7 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
 - If fewer than three are recovered, nobody can recover. Then all five hold a *cold start*: every one must
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
+  A voter that confirms its vote in a cold start is DOUBTFUL again, so no standing outlasts one (`claims.py`).
 
 A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
 holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
@@ -48,11 +49,12 @@ and `replication.pml` beside it is a model of these rules.
 """
 
 import enum
+import random
 
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
-from rbfoundry.ledger.claims import UNCLAIMED, Register
+from rbfoundry.ledger.claims import UNCLAIMED, Claim, Register
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
@@ -104,7 +106,7 @@ class Machine:
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
 
-        self._register = Register(index, life, born)
+        self._register = Register(index, born)
         self._outbox: list[tuple[int, Message]] = []
         self._membership = Membership(disk)
         self._patience = Patience()
@@ -169,10 +171,13 @@ class Machine:
             self._probe_all()
 
     def receive(self, message: Message) -> None:
-        if message.header.sender == self.index or not self._note_claims(message):
+        if message.header.sender == self.index:
             return
-        if isinstance(message, Probe):
+        counts = self._note_cold_start(message.header) and self._note_claims(message)
+        if isinstance(message, Probe):  # Any is answered, so that its sender hears what it has missed.
             self._on_probe(message)
+        elif not counts:
+            return
         elif isinstance(message, Report):
             self._on_report(message)
         elif isinstance(message, Elect):
@@ -289,14 +294,16 @@ class Machine:
 
     # Finding out where the others stand
 
+    def _note_cold_start(self, header: Header) -> bool:
+        """Returns False if the sender has missed one."""
+        if header.identity != self.disk.meta.identity:
+            return True
+        self._register.hear_of_cold_start(header.cold_start, is_doubtful=self.standing is Standing.DOUBTFUL)
+        return header.cold_start == self._register.cold_start
+
     def _note_claims(self, message: Message) -> bool:
-        """Returns whether the message counts. Any probe does, so that its sender hears the claims."""
+        """Returns whether the message counts."""
         register, sender, heard = self._register, message.header.sender, message.header.claims
-        if message.header.identity == self.disk.meta.identity:
-            is_doubtful = self.standing is Standing.DOUBTFUL
-            register.hear_of_cold_start(message.header.cold_start, is_doubtful=is_doubtful)
-            if message.header.cold_start < register.cold_start:
-                return isinstance(message, Probe)
         for index in register.merge(heard):
             self._reports.pop(index, None)
             for counting in (self.leadership, self._campaign):
@@ -308,12 +315,19 @@ class Machine:
         if isinstance(message, Report) and message.to_life == self.life:
             # Only now, or a stray process that nobody answers would take the number.
             if outranked or unclaimed:
-                register.claim_above(heard[self.index])
-                self._reports.clear()
-                self._probe_all()
+                self._claim_above(heard[self.index])
             if heard[self.index] != register.own:
                 return False
-        return isinstance(message, Probe) or heard[sender] == register.claims[sender]
+        return heard[sender] == register.claims[sender]
+
+    def _claim_above(self, heard: Claim) -> None:
+        if self._register.own != UNCLAIMED:
+            # Another life may have counted in between, so nothing that was sent to this one holds any more.
+            self.life = random.Random(self.life).getrandbits(63)
+            self._enter(self.view)
+        self._register.claim_above(heard, self.life)
+        self._reports.clear()
+        self._probe_all()
 
     def _on_probe(self, probe: Probe) -> None:
         sender = probe.header.sender
@@ -332,6 +346,8 @@ class Machine:
         now = self._patience.now
         reports = [report for at, report in self._reports.values() if now - at < PATIENCE_TICKS]
         self._membership.consider(reports, now)
+        for report in reports:  # A blank disk had no identity when these came.
+            self._note_cold_start(report.header)
         own = self._report(self.life)
         witnesses = election.recovered_witnesses(own, reports)
         if self.standing is Standing.DOUBTFUL and len(witnesses) >= QUORUM:
@@ -339,8 +355,6 @@ class Machine:
             highest = max(report.header.view for report in witnesses)
             if highest > self.view:
                 self._enter(highest)
-            for report in witnesses:  # A blank disk had no identity when these came.
-                self._register.hear_of_cold_start(report.header.cold_start, is_doubtful=True)
             self.standing = Standing.CATCHING_UP
         elif own.leaderless:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
@@ -374,7 +388,7 @@ class Machine:
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
-        if not elect.cold and self.standing is not Standing.RECOVERED:
+        if self._register.own == UNCLAIMED or not (elect.cold or self.standing is Standing.RECOVERED):
             return
         if self.disk.meta.identity is None:
             self._membership.follow(candidate.identity)
@@ -385,8 +399,9 @@ class Machine:
             self._voted_for = candidate.life if elect.last >= self.log.last else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.life
-        if granted and elect.cold:
-            self._register.cold_votes.add(self.view)
+        if granted and elect.cold and elect.round and self.standing is not Standing.DOUBTFUL:
+            self.standing = Standing.DOUBTFUL
+            self._reports.clear()
         vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
         self._outbox.append((candidate.sender, vote))
 
@@ -398,7 +413,10 @@ class Machine:
             if campaign.cold:
                 self._give_up()
         elif campaign.count(vote):
-            self._canvass(campaign)
+            if campaign.is_needless(self.standing):
+                self._give_up()
+            else:
+                self._canvass(campaign)
         elif campaign.won:
             self._lead(campaign)
 

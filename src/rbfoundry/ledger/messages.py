@@ -12,7 +12,7 @@ from rbfoundry.ledger.space import Room
 
 
 class Standing(enum.IntEnum):
-    """How far a replica has come since it started. It never falls during one life."""
+    """How far a replica has come since it started. It falls only by a vote in a cold start."""
 
     DOUBTFUL = 0
     """Its disk may be old, so it may have forgotten promises and entries."""

@@ -1,0 +1,185 @@
+"""Orders of events in which a replaced process could count again. Each loses saved entries if it does."""
+
+import itertools
+import math
+from collections import Counter
+
+import pytest
+
+from rbfoundry.ledger.disk import Meta
+from rbfoundry.ledger.messages import Append, Elect, Message, Report, Standing
+from testbed.ledger.memory import MemoryDisk
+from testbed.ledger.twins import simulate_twins
+from testbed.ledger.world import Process, World
+from tests.ledger.test_open_limits import cut, goes_on
+
+TWIN, WRITERS, BEHIND = 4, [0, 1], [2, 3]
+
+
+class Steered(World):
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self.holds = lambda receiver, message: False
+        self.held: list[Message] = []
+
+    def deliver(self, receiver: int, message: Message) -> None:
+        if self.holds(receiver, message):
+            self.held.append(message)
+        else:
+            super().deliver(receiver, message)
+
+    def hold_no_more(self) -> None:
+        self.holds = lambda receiver, message: False
+
+    def set_clock_ahead(self, index: int) -> None:
+        self.processes[index].machine._register._least_rank = 10**9
+
+    def reboot(self, *indexes: int) -> None:
+        for index in indexes:
+            self.crash(index)
+        self.run(5)
+        for index in indexes:
+            self.restart(index)
+
+    def pause(self, index: int) -> Process:
+        self.processes[index].alive = False
+        return self.processes[index]
+
+    def wake(self, process: Process) -> None:
+        """The replica's name leads to this machine again."""
+        self.pause(index := process.machine.index)
+        process.alive, self.processes[index], self.disks[index] = True, process, process.disk
+        self.twins.clear(), self.bad.add(index)
+        process.syncing = False
+        self.after(0, self._tick, process, 1.0)
+
+
+@pytest.fixture(params=range(5))
+def world(request) -> Steered:
+    return Steered(request.param)
+
+
+def wake_beside_two_that_are_behind(world: Steered, absent: Process) -> None:
+    assert goes_on(world)
+    cut(world, BEHIND)
+    assert goes_on(world)
+    world.pause(TWIN), cut(world, WRITERS)
+    world.run(5)
+    world.cut.clear(), cut(world, WRITERS), world.wake(absent)
+
+
+def assert_waits_for_the_others(world: Steered) -> None:
+    assert not goes_on(world)
+    world.cut.clear()
+    assert goes_on(world)
+
+
+@pytest.mark.parametrize("old_one_votes", [True, False])
+def test_a_process_that_missed_a_cold_start_counts_for_nothing(world, old_one_votes):
+    """The others have forgotten its claim, which is the higher: it is the later, or its clock was ahead."""
+    if not old_one_votes:
+        world.set_clock_ahead(TWIN)
+    world.run(30)
+    old = world.pause(TWIN)
+    world.replace_machine(TWIN, set())
+    world.run(40)
+    absent = world.pause(TWIN) if old_one_votes else old
+    world.reboot(*WRITERS, *BEHIND, *[TWIN] * (not old_one_votes))
+    if old_one_votes:
+        world.wake(old)
+    wake_beside_two_that_are_behind(world, absent)
+    assert_waits_for_the_others(world)
+
+
+def test_nor_does_one_that_voted_in_a_failed_cold_start_with_the_same_view(world):
+    world.set_clock_ahead(TWIN)
+    world.run(30)
+    world.reboot(*WRITERS, *BEHIND)
+    copies = [disk.after_power_loss(world.chance) for disk in world.disks]
+    world.holds = lambda receiver, message: isinstance(message, Elect) and receiver != TWIN
+    world.run(40)
+    old, candidate = world.pause(TWIN), world.held[0].header.sender
+    world.crash(candidate)
+    world.disks[candidate] = copies[candidate]
+    world.reboot(*WRITERS, *BEHIND), world.replace_machine(TWIN, set()), world.hold_no_more()
+    wake_beside_two_that_are_behind(world, old)
+    assert_waits_for_the_others(world)
+
+
+def test_no_replica_recovers_from_a_process_that_missed_a_cold_start(world):
+    world.set_clock_ahead(TWIN)
+    world.run(30)
+    old = world.pause(TWIN)
+    world.reboot(*WRITERS, *BEHIND), world.replace_machine(TWIN, set())
+    assert goes_on(world)
+    *deposed, wiped, writer = sorted(range(TWIN), key=lambda i: not world.processes[i].machine.leadership)
+    cut(world, deposed)
+    for index in deposed:
+        world.processes[index].paused_until = world.now + 258
+    assert goes_on(world)
+
+    world.pause(TWIN), world.crash(wiped), world.bad.add(wiped)
+    world.disks[wiped] = MemoryDisk(Meta())
+    cut(world, [writer]), world.reboot(wiped), world.wake(old)
+    world.run(3)
+    for link in itertools.permutations([*deposed, wiped], 2):
+        del world.cut[link]
+    assert_waits_for_the_others(world)
+
+
+def test_two_that_missed_a_cold_start_make_no_quorum_with_a_voter_that_never_heard_who_won(world):
+    voter, twins = 2, [3, 4]
+    world.run(30)
+    cut(world, [voter])
+    for index in twins:
+        assert goes_on(world)
+        world.reboot(index), world.set_clock_ahead(index)
+    assert goes_on(world)
+    old = [world.pause(index) for index in twins]
+    world.reboot(*WRITERS), world.cut.clear()
+    for index in twins:
+        world.replace_machine(index, set())
+    known = world.processes[voter].machine._register.cold_start
+    world.holds = lambda receiver, message: receiver == voter and message.header.cold_start > known
+    assert goes_on(world)
+
+    world.pause(twins[0]), world.pause(twins[1]), cut(world, WRITERS)
+    world.run(5)
+    world.wake(old[0]), world.wake(old[1]), world.hold_no_more()
+    assert_waits_for_the_others(world)
+
+
+def test_a_process_that_had_made_no_claim_cannot_make_one_later_and_count_at_once(world):
+    world.holds = lambda receiver, message: receiver == TWIN and isinstance(message, Report)
+    world.run(30)
+    old = world.pause(TWIN)
+    world.replace_machine(TWIN, set()), world.hold_no_more()
+    wake_beside_two_that_are_behind(world, old)
+    assert_waits_for_the_others(world)
+
+
+def test_a_process_that_takes_its_number_back_does_not_recover_by_what_it_was_sent_before(world):
+    world.holds = lambda receiver, message: receiver == TWIN and message.header.cold_start > 0
+    world.run(30)
+    old = world.pause(TWIN)
+    world.replace_machine(TWIN, set()), world.hold_no_more()
+    wake_beside_two_that_are_behind(world, old)
+    world.run(30)
+    world.deliver(TWIN, next(message for message in world.held if isinstance(message, Append)))
+    assert_waits_for_the_others(world)
+
+
+def test_a_cold_start_that_outdated_reports_began_takes_no_standing_from_three_that_have_it(world):
+    world.run(30)
+    world.holds = lambda receiver, message: isinstance(message, Append) and message.header.sender == TWIN
+    candidate = world.processes[TWIN]
+    world.give(candidate, lambda: candidate.machine._stand([], cold=True))
+    world.run(1)
+    world.crash(TWIN), world.crash(0)
+    assert all(process.machine.standing is Standing.RECOVERED for process in world.processes)
+    assert goes_on(world)
+
+
+def test_seeds_pass_with_replaced_processes_that_wake_at_any_time():
+    counts = sum(map(simulate_twins, range(25)), Counter())
+    assert counts["superseded lives"] > 50 and counts["answers"] > 1000
