@@ -4,14 +4,16 @@
 import os
 import shutil
 import signal
+from multiprocessing import Event
 from pathlib import Path
 
 import pytest
 
 from rbfoundry.fleet import early_survey
+from testbed.rollout import PATIENCE
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
-from tests.fleet.test_status_command import devices, install, rolled, shows  # noqa: F401
+from tests.fleet.test_status_command import change_and_restore, devices, rolled  # noqa: F401
 
 DRY_RUN = "fleet", "fleet.csv", "--rollout", "out", "--dry-run"
 
@@ -57,12 +59,7 @@ def test_all_are_asked_again_if_the_process_dies(asked):
 
 
 def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence_is_noted(rolled, devices):
-    shutil.copytree("out", "backup")
-    rolled.change("--close", "West")
-    install(devices, 2)
-    shows("ok")
-    shutil.rmtree("out")
-    shutil.move("backup", "out")
+    change_and_restore(rolled, devices, "--close", "West")
     assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew", "all")
     for device in devices:
         device.stop()
@@ -75,3 +72,12 @@ def test_a_group_that_recovers_after_the_dry_run_stays_as_it_was_and_holds_up_no
     desk.run(*DRY_RUN, "--save", "change.json", "--renew", "all")
     assert desk.apply(code=20).startswith("APPLIED: wrote 1 epoch. 1 group is blocked.")
     assert (certificate("north").number, certificate("moor").number) == (2, 1)
+
+
+def test_the_asking_begins_though_nobody_reads_more_questions_than_a_pipe_holds(desk, monkeypatch):
+    desk.roll()
+    begun = Event()
+    monkeypatch.setattr(early_survey, "_question", lambda group, *_: (group.name, bytes(1 << 21)))
+    monkeypatch.setattr(early_survey, "objections", lambda *_: begun.set())
+    with early_survey.asking_early(Path("out"), {"renew_keys": ["all"]}):
+        assert begun.wait(PATIENCE)
