@@ -4,8 +4,6 @@ import signal
 import time
 from functools import partial
 
-import pytest
-
 from testbed.ledger.rig import ALL, obey_cuts, read
 from tests.ledger.test_moves import move, start_elsewhere
 from tests.ledger.test_processes import assert_silent, command, fill, rig, start_settled, trial, until

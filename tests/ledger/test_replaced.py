@@ -1,7 +1,6 @@
 """Orders of events in which a replaced process could count again. Each loses saved entries if it does."""
 
 import itertools
-import math
 from collections import Counter
 
 import pytest
