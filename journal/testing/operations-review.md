@@ -66,7 +66,7 @@ Another model, which had written none of it, read the change of the consensus ru
 | The rule that ends a replaced process | It was incomplete. [Five other orders of events](../bugs/twin-across-a-cold-start.md) lost saved entries, and are fixed. Nothing of the rule is saved on disk, so earlier formats are not affected |
 | The restart through `/dev/shm` | Nothing remains in the source, tests or manual. Its patch is in `benchmarks/alternatives` |
 | The tests that went with it, and the expected failure's mark | Right. They tested only that design, and the mark is strict and names its exception |
-| The sharded check that compares checksums | Stricter than the test before it. Nothing demands any more that progress is kept |
+| The sharded check that compares checksums | Stricter than the test before it. The demand that progress is kept is an expected failure again |
 | The test that now calls `ledger move` directly | The first version was wrong, since it waited for a process that must not recover. The new one demands silence, and then every write |
 | The test that submits another request to start a pool | As strict, since it still demands a child process and an empty log |
 | The recorder's wait for live runs | The old wait was wrong: in the failed record all four workers were making live runs, and the queue fell from 217 to 44 in 39 s. The new wait was weaker, since one run every 39 s would have passed. The judge now allows 40 s, or a second for each queued run if that is more. The passing repeat of that seed had no queue left, so it did not test the change |

@@ -312,6 +312,8 @@ class Machine:
         outranked, unclaimed = heard[self.index] > register.own, register.own == UNCLAIMED
         if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
             raise register.superseded()
+        if unclaimed and isinstance(message, Elect):
+            return False  # It could recover with no claim, and make one after it has been replaced.
         if isinstance(message, Report) and message.to_life == self.life:
             # Only now, or a stray process that nobody answers would take the number.
             if outranked or unclaimed:
@@ -388,7 +390,7 @@ class Machine:
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
-        if self._register.own == UNCLAIMED or not (elect.cold or self.standing is Standing.RECOVERED):
+        if not elect.cold and self.standing is not Standing.RECOVERED:
             return
         if self.disk.meta.identity is None:
             self._membership.follow(candidate.identity)
