@@ -14,3 +14,182 @@ describes the code as it was when the entry was written. The [manual](../README.
 | [live](live) | Live runs, inventories and rollouts | [Live runs that can fail, and do not flake](live/live-runs.md) |
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
+
+[bugs](bugs) has a note on each bug that was found, under a name that describes it.
+
+## Requests
+
+- [Lower bounds, and carrying a protocol to another size](requests/bounds-and-resizing.md)
+- [What a burst of 200 requests cannot do without](requests/burst-roofline.md)
+- [What a burst waits for](requests/bursts.md)
+- [What the ledger decides](requests/catalog.md)
+- [A request closes when it is decided](requests/closing-requests.md)
+- [Which search on a network gets the CPU time](requests/effort-on-networks.md)
+- [500 machines, three times](requests/five-hundred-machines.md)
+- [Do 500 workers answer ten times sooner than 32?](requests/fleet-on-500-workers.md)
+- [A fleet on 500 workers](requests/fleet-on-many-workers.md)
+- [Which requests are refused at once](requests/impossible-requests.md)
+- [An incremental scheduler](requests/incremental-scheduler.md)
+- [Whose fault a failed job is](requests/job-retries.md)
+- [Bounding the work of a key](requests/key-work.md)
+- [Requests that the ledger answers](requests/ledger-hits.md)
+- [From 50 worker machines to 462](requests/many-workers.md)
+- [Which new search goes first](requests/new-searches.md)
+- [One search for a family, and a stretch that follows the gain](requests/one-search-a-family.md)
+- [What a request waits for](requests/request-path.md)
+- [Who gets the workers](requests/scheduling.md)
+- [Listing and cancelling all that workers do](requests/tasks.md)
+- [What it costs that trouble never becomes an answer](requests/trouble-costs-time.md)
+- [What a request waits for once its search is over](requests/waiting-for-proofs.md)
+- [When and where a winner is run](requests/winners-live-run.md)
+
+## Search
+
+- [Annealing who hears whom](search/annealing-wirings.md)
+- [Plans under dense fault models](search/committees.md)
+- [The search's figures before the crowds and the annealer](search/figures-before-the-crowds.md)
+- [A learned policy for the search on networks](search/policy-on-networks.md)
+- [Polishing by annealing over the lines](search/polishing.md)
+- [The search against its prototype and the last release](search/search-against-peers.md)
+- [Getting the walk out of its usual basins](search/search-basins.md)
+- [Requests drawn at random: large faults, and what saved traces can teach](search/search-drawn-requests.md)
+- [Small groups first, and edits that change several things](search/search-growth.md)
+- [Making counterexamples and verdicts pay](search/search-learning.md)
+- [Learning from the ledger's protocols](search/search-library.md)
+- [Long searches: step limits, and where to go back to](search/search-long-runs.md)
+- [The search on a real network](search/search-on-networks.md)
+- [Replacing the role search by a search over crowds](search/search-over-crowds.md)
+- [The search over per-node protocols](search/search-per-node.md)
+- [The search's policy](search/search-policy.md)
+- [What the ledger teaches the per-node search](search/search-races.md)
+- [Does the role search still need all its parts?](search/search-roles-ablation.md)
+- [Screens that make up their own attacks](search/search-screens.md)
+- [Tight groups: doubled signals, following, and an archive of outlines](search/search-tight-groups.md)
+- [Making per-node protocols readable](search/tidying-protocols.md)
+- [Training the policy in a cluster](search/training-in-a-cluster.md)
+
+## Proof
+
+- [The canonical form and the cost function](proof/canonical-form.md)
+- [Checking protocols with one role a node](proof/checker-one-role-a-node.md)
+- [Proofs with many liars, and of dense plans](proof/checker-orders-for-many-liars.md)
+- [Testing the checker by breaking it](proof/checker-planted-bugs.md)
+- [What a state of the checker is](proof/checker-states.md)
+- [Sweeping a state's open sends](proof/checker-sweep.md)
+- [The visited set, its accounts, and traces without parents](proof/checker-visited-set.md)
+- [Making the differential run mean something](proof/differential-run.md)
+- [Evidence that a reviewer can finish](proof/evidence-cnf.md)
+- [The order in which a check looks for a violation](proof/finding-violations.md)
+- [The re-check as a logic program](proof/recheck-answer-sets.md)
+- [A branch and bound in front of the re-check's SAT solver](proof/recheck-branch-and-bound.md)
+- [The re-checker's encoding](proof/recheck-encoding.md)
+- [A false pass, and why the re-check left clingo](proof/recheck-lost-solutions.md)
+- [The re-checker on a network](proof/recheck-on-networks.md)
+- [How shards share the work](proof/shard-exchange.md)
+- [Sharded checks, as measured on release 0.3.0](proof/shard-figures.md)
+- [Recovering a lost shard](proof/shard-recovery.md)
+
+## Networks
+
+- [Deploying plans](networks/deployment.md)
+- [The differential run on networks](networks/differential-run.md)
+- [Live runs of plans](networks/live-runs.md)
+- [Which placements the checker tries on a network](networks/placements.md)
+- [One value for the group, its faults and its links](networks/problem-value.md)
+- [Requests on networks, in one scheduler and one ledger](networks/requests.md)
+- [Lower bounds and refusals on a network](networks/theorems.md)
+
+## Ledger
+
+- [Nothing that the ledger does grows with what it holds](ledger/bounded-replies.md)
+- [Damage that nobody reads](ledger/continuous-scrub.md)
+- [Followers answer the costly queries](ledger/follower-reads.md)
+- [Keeping batches off the leader](ledger/ledger-bulk.md)
+- [Failed syncs, rot that only a copy shows, and attesting](ledger/ledger-disk-faults.md)
+- [The index of keys](ledger/ledger-index.md)
+- [What the ledger still needs for bulk](ledger/ledger-less-bulk.md)
+- [Verdicts travel in parcels](ledger/ledger-parcels.md)
+- [Recovering when a disk may be old](ledger/ledger-recovery-protocol.md)
+- [Followers that apply slowly](ledger/ledger-slow-followers.md)
+- [A log of our own beside RocksDB](ledger/ledger-storage.md)
+- [The slowest saves](ledger/ledger-tail.md)
+- [Where a verdict's time goes in the ledger](ledger/ledger-throughput.md)
+- [Moving a replica](ledger/moving-a-replica.md)
+- [Plain code where the ledger had speed to spare](ledger/plain-ledger.md)
+- [Tokens after a restore](ledger/tokens-after-a-restore.md)
+- [Vetting a pass without parsing it](ledger/vetting-passes.md)
+
+## Controller
+
+- [Who may say what a group is](controller/certificates.md)
+- [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
+- [Bounding a flood without dropping honest messages](controller/controller-bounds.md)
+- [Ending an epoch, and handing over what it has left](controller/controller-epochs.md)
+- [What fresh seeds still found, and which limits are true](controller/controller-fresh-seeds.md)
+- [A liar and a judge for the controller](controller/controller-liar.md)
+- [A controller that agrees against liars in everything it adds](controller/controller-redesign.md)
+- [Restarts, old disks and order](controller/controller-restarts.md)
+- [Making a Python controller fast enough](controller/controller-speed.md)
+- [Looking for a rule that makes every count of `missed` exact](controller/exact-counts.md)
+- [A controller on signed hash chains](controller/hash-chains.md)
+- [The controller's last five known issues](controller/last-known-issues.md)
+- [The operator's scenarios, before and after certificates](controller/ported-operator-scenarios.md)
+- [The scenarios of processes, pipes and disks, before and after the rebuild](controller/ported-runtime-scenarios.md)
+- [The old controller's tests, and where each went](controller/ported-scenarios.md)
+- [Curing the rare failures](controller/rare-failures.md)
+- [What 100,000 fresh seeds still find](controller/remaining-failures.md)
+- [The speed of the rebuilt controller](controller/shell-speed.md)
+- [The shell round the state machine](controller/shell.md)
+- [Why starved members fell behind](controller/slow-members.md)
+
+## Live
+
+- [One signed page for the assessor](live/dossier.md)
+- [Grey rows, misfiled rows, and a quicker rollout](live/fleet-grey-and-misfiled.md)
+- [Rollouts, and rows that may be out of service](live/fleet-rollout.md)
+- [Asking a fleet how it is](live/fleet-status.md)
+- [A status that is not understood, and members that leave together](live/fleet-unknown-status.md)
+- [Accounting for every row and column](live/inventory-accounting.md)
+- [Reading inventories by a closed rule](live/inventory-closed-rule.md)
+- [Closing the list of harmless text](live/inventory-harmless-shapes.md)
+- [Reading an inventory without guessing](live/inventory-reading.md)
+- [Drills side by side, one to a bit](live/live-drills-side-by-side.md)
+- [What a live run costs](live/live-run-cost.md)
+- [A run that loses a node during the drills](live/live-run-lost-drills.md)
+- [Live runs on a controller that mends wrong protocols](live/live-runs-on-hash-chains.md)
+- [Live runs that can fail, and do not flake](live/live-runs.md)
+- [Propose, then apply](live/proposals.md)
+
+## Serving
+
+- [Where a command's time goes](serving/command-latency.md)
+- [Who holds a waiting call, and what a first answer loads](serving/held-by-the-ledger.md)
+- [The HTTP API, tokens and the console](serving/http-api.md)
+- [HTTP by libraries, and a gate before every port](serving/http-libraries.md)
+- [The coordinator's HTTP server](serving/http-server.md)
+- [Shortening the import chains](serving/import-chains.md)
+- [A plain start, and one way to fork](serving/plain-start.md)
+- [Starting forty processes for a tenth of a second of search](serving/start-up.md)
+
+## Testing
+
+- [The baseline](testing/baseline.md)
+- [Judging the bulk path, access and upgrades](testing/chaos-bulk.md)
+- [Judging the scheduler](testing/chaos-bursts.md)
+- [Liars in the controllers' fault test](testing/chaos-liars.md)
+- [Judging the main job under faults](testing/chaos-main-job.md)
+- [Faults that are held, and the gaps of the judge](testing/chaos-partial-cuts.md)
+- [Testing the promises from outside](testing/chaos.md)
+- [The cluster's promises, checked from outside](testing/cluster-promises.md)
+- [Testing the rebuilt controller's promises from outside](testing/controller-promises.md)
+- [The controllers' simulator, widened](testing/controller-simulator.md)
+- [Liars that falsify what follows pruning and changes](testing/cunning-liars.md)
+- [Faults that missed their mark](testing/faults-that-missed.md)
+- [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
+- [A second reading of moves, probes and restarts](testing/operations-review.md)
+- [0.3.0 against 0.4.0, side by side](testing/release-timing.md)
+- [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
+- [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
+- [A second reading of the tests that were ported or loosened for 0.6.0](testing/review-of-ported-tests.md)
+- [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)
+- [A third reading of the tests for 0.6.0](testing/third-reading-of-the-tests.md)
