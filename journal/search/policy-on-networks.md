@@ -54,7 +54,12 @@ So the aim of 3 is missed. Two is met for the typical request, but not for new f
 In three runs of `benchmarks.network_targets`, the tables missed `ring-15` by 8%, 241% and 15%, and `dual-hub-16.fast` twice, by 8% and 6%. On the ring the learned cooling ends with 30 to 70 flaws, and its runs were almost never proved.
 A search now goes on with the tuned annealer if two trained runs fail before any is proved. No weight was fitted on those networks, but this rule was prompted by them.
 
+| With the fall-back: 30 searchers of 4 CPU seconds, three runs | Trained | Untrained |
+|---|---|---|
+| `ring-15`, whose target is 526 | 497, 513, 512 | 507, 523, 494 |
+| `dual-hub-16.fast`, whose target is 855 | 869, 833.5, 864.5 | 868.5, 844.5, 839.5 |
 
+On 152 further held-out requests, with goals of 0.5 and 2 s on a busy machine, the gain to the later goal was 2.34 [2.01, 2.76] without the fall-back and **2.27 [1.92, 2.68]** with it. The least family then had 1.40, and the totals 1.30.
 
 ## What each head gives in one run
 
