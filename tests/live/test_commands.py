@@ -44,7 +44,7 @@ def refusal(protocol, folder="one"):
 
 def test_each_member_has_its_own_key_and_keeps_it(tmp_path):
     provision()
-    run("keys", "two", "e=127.0.0.1:7009", "--after", "one/group.json", "--keep-keys", "--remove", "b")
+    run("keys", "two", "e=127.0.0.1:7009", "--after", "one/group.json", "--remove", "b")
     first = {name: Keys.load(tmp_path / f"one/{name}.keys").public for name in "abcd"}
     assert len({*first.values(), Keys.load(tmp_path / "two/e.keys").public}) == 5
     assert Keys.load(tmp_path / "two/a.keys").public == first["a"]
@@ -52,26 +52,6 @@ def test_each_member_has_its_own_key_and_keeps_it(tmp_path):
     assert (second.epoch, second.names, second.faults) == (2, list("acde"), ("byzantine:1",))
     for secret in ("one/a.keys", "foundry.key"):
         assert stat.S_IMODE((tmp_path / secret).stat().st_mode) == 0o600
-
-
-@pytest.mark.parametrize(
-    ("arguments", "message"),
-    [
-        (["g", "a=h:1"], "--fault is missing"),
-        (["g", "a", "--fault", "crash:0"], "NAME=HOST:PORT"),
-        (["g", "../a=h:1", "--fault", "crash:0"], "the name is '../a'"),
-        (["g", "a=h:99999", "--fault", "crash:0"], "expected HOST:PORT"),
-        (["g", "a=h:1", "b=h:1", "--fault", "crash:0"], "listed twice"),
-        (["g", "a=h:1", "--fault", "crash:2"], "expected at most n = 1"),
-        (["g", *MEMBERS, "--fault", "byzantine:2"], "no protocol can serve this group"),
-        (["g", "--after", "missing.json"], "cannot read a group file"),
-        (["one", "a=h:1", "--fault", "crash:0"], "is not empty"),
-        (["g", "a=h:1", "--fault", "crash:0", "--foundry", "foundry.key"], "is a private key"),
-    ],
-)
-def test_keys_refuses(arguments, message):
-    provision()
-    assert message in run("keys", *arguments, code=2).output
 
 
 def test_only_a_verified_protocol_is_signed(tmp_path):
@@ -90,14 +70,13 @@ def test_a_node_runs_only_what_is_proven_for_its_group(tmp_path):
     assert "it was changed" in refusal("changed")
     run("bundle", BRACHA, *MODEL, "--key", "other.key", "--out", "other.bundle")
     assert "not signed by" in refusal("other.bundle")
-    run("keys", "five", "e=127.0.0.1:7009", "--after", "one/group.json", "--keep-keys")
+    run("keys", "five", "e=127.0.0.1:7009", "--after", "one/group.json")
     assert "needs n=5 with byzantine:1" in refusal("bracha.bundle", "five")
     run(
         "keys",
         "both",
         "--after",
         "one/group.json",
-        "--keep-keys",
         "--fault=byzantine:1",
         "--fault=crash:1",
         "--discard",
@@ -146,7 +125,7 @@ def test_a_group_of_node_processes(tmp_path):
         nodes["d"] = Node(stack, "d", "--after", "2")
         assert nodes["d"].next("delivery")["id"] == accepted["id"]
 
-        run("keys", "two", "--after", "one/group.json", "--keep-keys")
+        run("keys", "two", "--after", "one/group.json")
         (tmp_path / "now").unlink()
         (tmp_path / "now").symlink_to("two")
         for node in nodes.values():

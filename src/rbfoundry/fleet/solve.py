@@ -30,6 +30,7 @@ DEFAULT_SECONDS = 48.0
 _SURVEY = 0.15  # the share of the time in which every shape is searched
 _AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
+_WORK = {"none-found": None, "found": _AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
 
 
 def solve(
@@ -123,13 +124,20 @@ def solve(
     return [results[group] for group in groups]
 
 
+def needs_work(result: Result) -> bool:
+    """Whether it lacks a search or a live run."""
+    return result.outcome in _WORK and not result.is_confirmed
+
+
 def ledger_first(
-    groups: Sequence[Group], answer: Callable[[Sequence[Group], float | None], list[Result]]
+    groups: Sequence[Group],
+    answer: Callable[[Sequence[Group], float | None], list[Result]],
+    known: Sequence[Result] | None = None,
 ) -> list[Result]:
-    """What the ledger holds. A group waits for a search or for a live run only if it lacks one."""
-    results = {result.group: result for result in answer(groups, 0)}
-    for outcome, seconds in (("none-found", None), ("found", _AGAIN_SECONDS)):
-        if some := [one.group for one in results.values() if one.outcome == outcome and not one.is_confirmed]:
+    """What the ledger holds, which may be `known` already. A group waits only for work that it needs."""
+    results = {result.group: result for result in known or answer(groups, 0)}
+    for outcome, seconds in _WORK.items():
+        if some := [one.group for one in results.values() if one.outcome == outcome and needs_work(one)]:
             results |= zip(some, answer(some, seconds), strict=True)
     return [results[group] for group in groups]
 
