@@ -24,6 +24,7 @@ SLICE = 5_000
 _LEAST_HOPE = 0.3
 _EXTRA_NODES = (0, 1, 1, 2, 3)  # of a climb near the request's size; a descent soon retires a few senders
 _MOST_ROOM = (3, 4, 5)  # and its most nodes for each fault, beyond the smallest group
+_MOST_OWN_SIZE = 0.5  # the share of such climbs, since some cheap circuits descend only from small groups
 
 OnFind = Callable[[Snapshot, int, Callable[[], None]], None]
 """It is given where a descent ended, its messages in the request's group, and what to call if it is wrong."""
@@ -103,7 +104,8 @@ class Explorer:
     def _draw_size(self, tactics: Tactics) -> int:
         """Protocols differ in kind from one size to the next. Until there is an answer, the size must fit."""
         random, is_answered = self._random, self.archive.fewest < math.inf
-        if is_answered and tactics["own_size"] > 0 and random.random() < tactics["own_size"]:
+        odds = min(tactics["own_size"], _MOST_OWN_SIZE)
+        if is_answered and odds > 0 and random.random() < odds:
             roomiest = self._smallest + random.choice(_MOST_ROOM) * self._faults
             return min(self._goal.n + random.choice(_EXTRA_NODES), roomiest, MOST_NODES)
         largest = MOST_NODES if is_answered else self._goal.n
