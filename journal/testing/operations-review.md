@@ -72,6 +72,9 @@ Another model, which had written none of it, read the change of the consensus ru
 | The recorder's wait for live runs | The old wait was wrong: in the failed record all four workers were making live runs, and the queue fell from 217 to 44 in 39 s. The new wait was weaker, since one run every 39 s would have passed. The judge now allows 40 s, or a second for each queued run if that is more. The passing repeat of that seed had no queue left, so it did not test the change |
 | The judge's 409 | The old judge was wrong, since a request can arrive between the listing and the cancel. The new one was too loose: it accepted a request for only some of the task's models, and a 409 for a live run of that size. It now demands work for the atlas, with exactly that size and those models |
 
+The recorder's moves were then repeated, and failed on seed 3973588. All five replicas moved within 4 s, and each coordinator's client for waiting calls missed every move, since it paused for 1 to 3 s after each dead address.
+Nothing was seen to be lost, but every waiting call got a 503 from then on. A client now asks for moves as soon as another replica answers its calls (`tests/ledger/test_moves.py`). One that is idle throughout can still miss five such moves.
+
 ## What is not covered
 
 The moves met no cuts between machines, since the proxies give each role other addresses. No real snapshot of a virtual machine was taken. With a dead learner, work had to end within 40 s, but its speed was not compared.

@@ -5,6 +5,7 @@ import itertools
 import random
 import signal
 from contextlib import asynccontextmanager, closing
+from unittest.mock import patch
 
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role
@@ -89,6 +90,19 @@ async def test_all_five_are_replaced_under_load_and_keep_their_addresses_through
     for number in ALL:
         start_elsewhere(rig, number, moved[number])
     assert await read(client, saved) == saved
+
+
+@trial
+async def test_a_client_that_gets_answers_hears_of_moves_however_quickly_they_follow(rig, client):
+    await start_settled(rig, client, *ALL)
+    listed, saved = list(rig.addresses), {}
+    with patch("rbfoundry.net.directory.MOVES_RETRY_SECONDS", 3600), closing(rig.client()) as busy:
+        for number in ALL:
+            saved |= await fill(busy, f"before {number}", 5)
+            listed[number - 1] = await replace_machine(rig, number, "--replicas", ",".join(map(str, listed)))
+            with closing(LedgerClient(listed, client.credentials)) as operator:
+                assert await operator.settle(PATIENCE)
+        assert await read(busy, saved) == saved
 
 
 @trial

@@ -60,6 +60,7 @@ class LedgerClient:
         self.directory, self.credentials = Directory(addresses), credentials
         self.channels = self.directory.channels(credentials)
         self._following_moves: asyncio.Task[None] | None = None
+        self._first_informant = 0
         self._restarts = [Restarts() for _ in addresses]
         """The replicas count each other's too, but forget them when they restart themselves."""
         self._name = os.urandom(16)
@@ -195,7 +196,7 @@ class LedgerClient:
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
         if self._following_moves is None or self._following_moves.done():
-            self._following_moves = asyncio.create_task(self.directory.follow(self._informants()))
+            self._follow_moves()
         try:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
@@ -205,6 +206,8 @@ class LedgerClient:
                 if isinstance(answer, Outcome):
                     self._answers += 1
                     self.leader = index if self._cut_off is None else self._cut_off
+                    if index == self._target != self._first_informant:
+                        self._follow_moves()
                     return answer
                 if answer is not None and (named := answer.leader) is not None and named in lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
@@ -245,6 +248,13 @@ class LedgerClient:
                 self.aim(leader)
         await _pause(attempt)
         return leader is not None
+
+    def _follow_moves(self) -> None:
+        """Begin with the replica that has the calls, at once, since it could move too during a pause."""
+        if self._following_moves is not None:
+            self._following_moves.cancel()
+        self._first_informant = self._target
+        self._following_moves = asyncio.create_task(self.directory.follow(self._informants()))
 
     def _informants(self) -> Iterator[Channel]:
         """Whom to ask for news of moves. The one that has the calls takes no further connection."""
