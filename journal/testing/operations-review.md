@@ -73,7 +73,7 @@ Another model, which had written none of it, read the change of the consensus ru
 | The judge's 409 | The old judge was wrong, since a request can arrive between the listing and the cancel. The new one was too loose: it accepted a request for only some of the task's models, and a 409 for a live run of that size. It now demands work for the atlas, with exactly that size and those models |
 
 The recorder's moves were then repeated, and failed on seed 3973588. All five replicas moved within 4 s, and each coordinator's client for waiting calls missed every move, since it paused for 1 to 3 s after each dead address.
-Nothing was seen to be lost, but every waiting call got a 503 from then on. A client now asks for moves as soon as another replica answers its calls (`tests/ledger/test_moves.py`). One that is idle throughout can still miss five such moves.
+Nothing was lost, but every waiting call got a 503 from then on. A client now asks for moves as soon as another replica answers its calls (`tests/ledger/test_moves.py`). One that is idle throughout can still miss five such moves. With that fix the seed passes.
 
 ## What is not covered
 
