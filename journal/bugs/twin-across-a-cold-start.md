@@ -37,7 +37,9 @@ The Promela model has no claims, and does not cover this rule.
 
 The first three let a standing outlast a cold start, and the last two let it outlast a claim. No standing now outlasts either.
 
-The price is that one or two recovered voters have no vote until they have caught up from the winner. If it dies just then, all five are needed again.
+The price is that one or two recovered voters have no vote until the winner tells them that it has saved its first entry. If it dies before they hear that, all five may be needed again.
+At first they had to catch up as well. With voters that were behind, losing two machines just after the first write then stopped the ledger in 8 of 80 simulated runs. That now happens in none of those, as under the old rules
+([test_cold_voters.py](../../tests/ledger/test_cold_voters.py)).
 So that three recovered replicas never pay this, a candidate drops its cold start if the votes show three.
 
 The simulator's twins had found none of the six, since they wake after 15 ticks and no clock is ahead. `testbed/ledger/twins.py` adds long pauses, any clock and two replicas with twins.

@@ -47,6 +47,7 @@ class Leadership:
         """Call this with the view's opening entry last in `log`. `voters` gives each voter's life."""
         self._log = log
         self.opening = log.last.op
+        self._opened = False
         self.caretaker = False
         """It has much saved log to apply, so it serves nobody, and leads only until it has an heir."""
         self.beat = 0
@@ -149,6 +150,10 @@ class Leadership:
     def appends(self, header: Header, commit: int, basis: bytes) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
+        if commit >= self.opening and not self._opened:
+            self._opened = True
+            for follower in self.followers.values():  # They may be waiting for this to vote again.
+                follower.due |= follower.vouched and follower.standing is not Standing.RECOVERED
         for index, follower in self.followers.items():
             trimmed = follower.next_op <= log.base.op
             while True:
@@ -171,4 +176,7 @@ class Leadership:
                 self.beat += 1
                 addressee = follower.life, follower.vouched, self.beat
                 condition = trimmed, basis, follower.is_useless
-                yield index, Append(header, *addressee, previous, entries, commit, head, *condition)
+                yield (
+                    index,
+                    Append(header, *addressee, previous, entries, commit, head, *condition, self._opened),
+                )

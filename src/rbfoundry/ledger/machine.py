@@ -28,6 +28,8 @@ Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules c
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
   A voter that confirms its vote in a cold start is DOUBTFUL again, so no standing outlasts one (`claims.py`).
+  If it was RECOVERED, it is so again once the winner tells it that the view's opening entry is committed.
+  Three disks then hold every saved entry, so it is only a replica that is behind.
 
 A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
 holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
@@ -113,6 +115,8 @@ class Machine:
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this life's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
+        self._was_recovered = False
+        """This life had recovered before it voted in a cold start."""
         self._durable = self.log.base
         """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
@@ -166,7 +170,7 @@ class Machine:
             and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
             self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
-            self._durable = synced
+            self._durable, self._was_recovered = synced, earlier._was_recovered
             self._outbox.clear()
             self._probe_all()
 
@@ -326,6 +330,7 @@ class Machine:
         if self._register.own != UNCLAIMED:
             # Another life may have counted in between, so nothing that was sent to this one holds any more.
             self.life = random.Random(self.life).getrandbits(63)
+            self._was_recovered = False
             self._enter(self.view)
         self._register.claim_above(heard, self.life)
         self._reports.clear()
@@ -402,6 +407,7 @@ class Machine:
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.life
         if granted and elect.cold and elect.round and self.standing is not Standing.DOUBTFUL:
+            self._was_recovered |= self.standing is Standing.RECOVERED
             self.standing = Standing.DOUBTFUL
             self._reports.clear()
         vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
@@ -474,7 +480,8 @@ class Machine:
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
         if append.to_life == self.life and append.vouched:
-            self.standing = max(self.standing, Standing.CATCHING_UP)
+            earned = Standing.RECOVERED if append.opened and self._was_recovered else Standing.CATCHING_UP
+            self.standing = max(self.standing, earned)
         if self.standing is Standing.DOUBTFUL:
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return

@@ -88,6 +88,8 @@ class Append(_Message, frozen=True):
     """That of the leader's state."""
     useless: bool = False
     """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
+    opened: bool = False
+    """The entry that opened this view is committed."""
 
 
 class Ack(_Message, frozen=True):
