@@ -9,7 +9,10 @@ def acknowledge_at_two(patch):
 
 
 def skip_fsync(patch):
-    patch.setattr(machine.Machine, "held", property(lambda self: self._following.matched or self.log.synced))
+    def held(self):
+        return self.log.synced if self.leadership else self._following.matched or self.log.synced
+
+    patch.setattr(machine.Machine, "held", property(held))
 
 
 def vote_before_recovery(patch):
