@@ -38,3 +38,14 @@ Prices still fall by about 1% for each further second, so a much quicker fleet o
 
 Each search had its first plan proved at once, and the best again after 4 CPU-seconds and at its end: 2,394 proofs for 1,122 searches. Under a backlog nobody looks at the early ones, so only the last is proved.
 If its worker and the coordinator are both lost before that, the ledger has the effort and no plan. Such a search used to end a second after its next first plan. It now gets all its time again.
+
+## The whole fleet
+
+One run each on 32 idle cores. Prices are geometric means over the groups. The search and the checker were also improved between the two, so not all of the gain comes from these rules.
+
+| | Seconds | Search, CPU s | Proofs | Common designs' price | One-offs' price |
+|---|---|---|---|---|---|
+| Before | 274 | 5,755 | 2,394 | 264.6 | 461.0 |
+| After | 222 | 4,714 | 1,176 | 224.7 | 419.9 |
+
+The second run's searches and jobs add up to 192 s on 32 cores. Asked alone, the common designs cost about 204.

@@ -82,7 +82,7 @@ at that day's speed, before any search. A p99 of 2.5 s needs cheaper live runs, 
 
 ## On idle cores
 
-All rows are single runs of `stand_ins` on 32 idle cores, with 2,000 workers and 5,000 searches. Memory stayed under 270 MiB.
+All rows are single runs of `stand_ins` on 32 idle cores, with 2,000 workers and 5,000 searches. Memory stayed under 350 MiB.
 
 | Each on top of the last | Longest turn as requests arrive | When steady | In a takeover | Takeover |
 |---|---|---|---|---|
@@ -91,6 +91,7 @@ All rows are single runs of `stand_ins` on 32 idle cores, with 2,000 workers and
 | Pages of changes four times as large (dropped) | 28 | 20 | 61 | 5.6 |
 | With those, 12 answers in a turn | 21 | 14 | 37 | 9.3 |
 | Small pages again, four slices for news, 300 moves a second, and the takeover's order below | 26 | 18 | 23 | 5.3 |
+| **24 answers in a turn again** | 26 | 12 | 22 | 2.7 |
 
 The turns of 45 ms and more were a search for cycles. A new coordinator knew of no workers yet, so it took itself for idle, and let young objects pile up.
 
@@ -99,4 +100,4 @@ A new coordinator now reads what is open before it takes polls, and reviews a wo
 
 Twelve answers in a turn shorten the turns, but they also halve what a starved coordinator can answer. At a load of 160 on 32 cores, 500 stand-ins dropped out of such a run, most likely because one lost its lease. So it is 24 again.
 
-A takeover at this size costs the coordinator 3 to 4 CPU-seconds in a flat profile. Two seconds would need a standby that keeps the searches loaded, which was not built. Workers go on searching meanwhile.
+A takeover at this size costs the coordinator about 2.2 CPU-seconds in a flat profile. Under two seconds would probably need a standby that keeps the searches loaded, which was not built. Workers go on searching meanwhile.
