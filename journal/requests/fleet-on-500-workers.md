@@ -47,3 +47,4 @@ come ten times sooner. Our first choice of budgets was too easy for that reason:
 
 Half of the fleet has one of five common designs. Asked alone, those cost about 204, so the calm runs were 28% dearer for half of the fleet. A search that
 two hundred groups waited for got no more CPU time than a one-off's. The faults lowered the price, probably because they made some searches run twice.
+[A search's effort now grows with its groups](effort-on-networks.md), which gave 225 on 32 cores.

@@ -123,3 +123,24 @@ On those requests, a search that takes notes was 1.22 [1.10, 1.35] times as slow
 - **A dial held up the first plan.** With any weight over 0 the annealer's whole first run came before the build, and a fault test's request of 0.5 s got no plan. The annealer now goes first for at most 30 steps, and no dial can lengthen a first run.
 
 The shipped tables had 7,800 searches. The first 5,600 ran before the rule for stubborn flaws and the shrinking steps, and all of them before the bound on the first run.
+
+## The named networks before the policy and the committees
+
+At 532142cd, three runs on 32 idle cores met all twelve cases. The later build misses two, and the cause is not isolated.
+
+| Network | Delay, ms | Best known | Mean price | Seconds |
+|---|---|---|---|---|
+| `pair-8` | 14 | 78 | 78 each time, which is optimal | 1.3, 1.2, 0.9 |
+| `vendors-12` | 16 | 87 | 87 each time, which is optimal | 2.1, 2.0, 1.8 |
+| `triangle-9` | 61 | 284 | 289, 286, 286 | 6.7, 6.8, 7.0 |
+| | 50 | 285 | 287, 289, 286 | 6.8, 6.9, 6.7 |
+| `mesh-12` | 66 | 666 | 654, 630, 642 | 7.1, 7.2, 6.9 |
+| | 34 | 2,324 | 685, 689, 696 | 7.2, 7.3, 7.3 |
+| `mesh-12-outage` | 47 | 522 | 543, 517, 534 | 3.9, 7.1, 7.2 |
+| | 34 | 599 | 563, 553, 554 | 7.1, 7.3, 6.8 |
+| `ring-15` | 37 | 501 | 504, 513, 520 | 8.2, 8.3, 7.8 |
+| `dual-hub-16` | 74 | 798 | 818, 808, 814 | 8.0, 8.2, 8.1 |
+| | 50 | 814 | 830, 852, 830 | 8.5, 8.4, 8.2 |
+| `hard-ring-16` | any | none | 454, 460, 462 | 8.6, 9.0, 8.1 |
+
+On a busy machine, two runs each of `ring-15` gave 562 and 535 with the shipped tables, 535 and 544 with none, and 532 and 521 with 0.75 s more search.
