@@ -75,3 +75,16 @@ In the last build the crowds of three workers in four also ignored the others' e
 I cannot tell whether that or the learned split did the harm, so I removed the one and limited the other. After that, teams of 32 in one process met 73 in 3 runs of 8. The aim of 9 in 10 is still missed.
 
 Teams of two that started from the stored records beat ten of those for two liars, in 14 s each. The largest gain was from 92@4 to 83@4, at n=11 with two models.
+
+## The records before the policy
+
+These had default options, on 32 idle cores.
+
+| Request | Budget | Within 10 s, of 12 runs | Median wait | Longest |
+|---|---|---|---|---|
+| `byzantine:2`, n=7 | 38 | 12 | 3.5 s | 9.1 s |
+| The same in 4 steps | 40 | 12 | 1.6 s | 2.9 s |
+| `byzantine:2`, n=9 | 44 | 12 | 3.4 s | 9.1 s |
+| `byzantine:2`, n=16 | 78 | **9** | 6.2 s | 13.2 s |
+| `byzantine:2` and `crash:3`, n=9 | 73 | **5** | 13.1 s | **3 ended in `none-found`** |
+| `byzantine:2` and `crash:3`, n=13 | 89 | 12 | 2.1 s | 2.7 s |
