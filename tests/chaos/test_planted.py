@@ -52,8 +52,8 @@ BUGS = {
     ),
     "voting before recovery": Bug(
         "ledger/machine.py",
-        "self.standing = Standing.DOUBTFUL",
-        "self.standing = Standing.RECOVERED",
+        "\n        self.standing = Standing.DOUBTFUL",
+        "\n        self.standing = Standing.RECOVERED",
         "forgetful-voter",
         2,
         "was acknowledged",
