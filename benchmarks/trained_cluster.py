@@ -1,16 +1,16 @@
 """Trains a real cluster, and compares its CPU time with an untrained cluster's on held-out requests.
 
 No cluster keeps a library. A request's budget is what an untrained cluster reached in a trial of its own.
-Each side is then timed until its first proven answer within that budget. Every timing has a new, empty ledger
-and no learner, so nothing but the trained tables carries over. One search in eight on the trained side runs
-untrained, as it does in service. A request that misses its budget counts for the time that it was given.
+Each side is then timed until its first proven answer within that budget. The timings are on new clusters of
+one worker with no learner, so nothing but the trained policy carries over. The sides take turns on a few
+requests at a time, so that a busy machine slows both alike. A search is cut off at the same CPU time on each
+side and then counts for that time, which brings a ratio nearer to 1.
 """
 
 import contextlib
 import json
 import os
 import shutil
-import signal
 import subprocess
 import sys
 import threading
@@ -18,6 +18,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import count
 from pathlib import Path
 from statistics import fmean
@@ -25,6 +26,7 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 import click
+import msgspec
 import psutil
 from msgspec.structs import replace
 
@@ -40,12 +42,26 @@ WORKERS_A_REQUEST = 2
 """In training, so that the guard has contests to judge."""
 PATIENCE = 4
 """A timed search may take so many times as long as the trial that set its budget."""
+LOT = 6
+"""The requests that one cluster is timed on, one after another."""
 
 
 class Case(NamedTuple):
     kind: str
     family: str
     question: api.Question
+
+
+class Timing(NamedTuple):
+    """In CPU seconds. The `whole` is the worker's, with its proofs."""
+
+    search: float
+    whole: float
+    missed: bool
+
+
+Timings = dict[Case, dict[str, list[Timing]]]
+"""By request and policy."""
 
 
 def on_network(kind: str, number: int) -> Case:
@@ -71,9 +87,9 @@ SEARCHES: dict[str, tuple[Draw, tuple[str, ...]]] = {
 
 
 @contextlib.contextmanager
-def cluster(workers: int, policy: object) -> Iterator[tuple[Client, Path]]:
+def cluster(workers: int, policy: str, folder: Path | None = None) -> Iterator[tuple[Client, Path]]:
     with TemporaryDirectory() as home:
-        data, environment = Path(home, "data"), os.environ | {"XDG_CONFIG_HOME": home}
+        data, environment = folder or Path(home, "data"), os.environ | {"XDG_CONFIG_HOME": home}
 
         def run(*words: str) -> bytes:
             line = [sys.executable, "-m", "rbfoundry", *words, f"--data={data}"]
@@ -92,9 +108,11 @@ def process_of(data: Path, name: str) -> psutil.Process:
     return psutil.Process(int((data / "run" / f"{name}.pid").read_text()))
 
 
-def train(draws: list[Draw], workers: int, minutes: float, start: str, out: Path) -> None:
+def train(draws: list[Draw], workers: int, minutes: float, out: Path, start: str) -> str:
+    """Returns the trained policy's file."""
     numbers, stop, searched = count(), threading.Event(), []
-    with cluster(workers, start) as (client, data), ThreadPoolExecutor(workers) as pool:
+    folder = out / Path(start).name
+    with cluster(workers, start, folder) as (client, data), ThreadPoolExecutor(workers) as pool:
 
         def ask() -> None:
             while not stop.is_set():
@@ -110,88 +128,129 @@ def train(draws: list[Draw], workers: int, minutes: float, start: str, out: Path
                 learning, seconds = client.status().learner.learning, time.monotonic() - began
                 share = sum(process_of(data, "learner").cpu_times()[:2]) / seconds
                 click.echo(
-                    f"{seconds:5.0f} s: {sum(searched):.0f} CPU-seconds of search; "
+                    f"{start}, {seconds:4.0f} s: {sum(searched):.0f} CPU-seconds of search; "
                     f"{learning.rounds} rounds from {learning.notes} notes "
                     f"({learning.stale} stale, {learning.unused} unused); "
                     f"the learner took {share:.1%} of a core"
                 )
-            shutil.copy(data / "learner" / "policy", out)
+            shutil.copy(data / "learner" / "policy", policy := f"{folder}.policy")
         finally:
             stop.set()
         for asker in askers:
             asker.result()
-    click.echo(f"{next(numbers)} requests; rounds: { {head.name: head.rounds for head in learning.heads} }")
-    for point in learning.curve:
-        click.echo(f"advantage by round {point.rounds}: {advantage_in_words(point.advantage)}")
-    click.echo(f"switched off: {[family.name for family in learning.families if not family.on]}")
+    lines = [f"{start}: {next(numbers)} requests; { {head.name: head.rounds for head in learning.heads} }"]
+    lines += [f"by round {one.rounds}: {advantage_in_words(one.advantage)}" for one in learning.curve]
+    lines += [
+        f"{one.name}: {one.switches} switches, {one.advantage.wins} wins, {advantage_in_words(one.advantage)}"
+        for one in learning.families
+    ]
+    click.echo("\n".join(lines))
+    return policy
 
 
-def ask_each(cases: list[Case], workers: int, policy: object) -> dict[Case, api.Request]:
-    """Each has one worker. Those that are left over search for a stand-in, so that none joins in."""
-    answers = {}
-    for batch in apart(cases):
-        with cluster(size := min(workers, len(batch)), policy) as (client, data):
-            process_of(data, "learner").send_signal(signal.SIGKILL)
-            stand_ins = [replace(on_network("tuning", at).question, seconds=3600) for at in range(size - 1)]
-            with ThreadPoolExecutor(size) as pool:
-                asked = pool.map(client.search, [case.question for case in batch])
-                list(pool.map(client.submit, stand_ins))
-                answers.update(zip(batch, asked, strict=True))
-    return answers
+@contextlib.contextmanager
+def lone_worker(policy: str) -> Iterator[tuple[Client, psutil.Process]]:
+    with cluster(1, policy) as (client, data):
+        process_of(data, "learner").kill()
+        yield client, process_of(data, "worker-1")
 
 
-def apart(cases: list[Case]) -> list[list[Case]]:
+def in_lots(cases: list[Case]) -> list[list[Case]]:
     """Requests that could be answered by resizing each other's finds need different ledgers."""
-    batches, seen = defaultdict(list), Counter()
+    apart, seen = defaultdict(list), Counter()
     for case in cases:
         seen[kin := (case.question.network, case.question.faults)] += 1
-        batches[seen[kin]].append(case)
-    return list(batches.values())
+        apart[case.question.is_on_network, seen[kin]].append(case)
+    return [some[at : at + LOT] for some in apart.values() for at in range(0, len(some), LOT)]
 
 
-def with_budgets(cases: list[Case], workers: int, seconds: float) -> list[Case]:
-    """Leaves out those for which the trial found nothing, or met the lower bound at once."""
-    trials = [case._replace(question=replace(case.question, seconds=seconds)) for case in cases]
-    timed = []
-    for case, request in ask_each(trials, workers, "none").items():
-        costs = [plan.price for plan in request.plans] + [found.messages for found in request.front]
-        if costs and request.effort.seconds > seconds / 4:
-            question = replace(case.question, budget=min(costs), first=True, seconds=PATIENCE * seconds)
-            timed.append(case._replace(question=question))
-    return timed
+def with_budget(client: Client, case: Case, seconds: float) -> Case | None:
+    """None if the trial found nothing, or met the lower bound at once."""
+    trial = client.search(replace(case.question, seconds=seconds))
+    costs = [plan.price for plan in trial.plans] + [found.messages for found in trial.front]
+    if not costs or trial.effort.seconds <= seconds / 4:
+        return None
+    return case._replace(question=replace(case.question, budget=min(costs), first=True, seconds=3600))
+
+
+def timed(client: Client, worker: psutil.Process, case: Case, limit: float) -> Timing:
+    began = sum(worker.cpu_times()[:4])
+    for request in client.follow(client.submit(case.question).id, every=0.25):
+        if not request.answer and request.effort.cpu_seconds >= limit:
+            client.cancel(request.id)
+            break
+    search, whole = request.effort.cpu_seconds, sum(worker.cpu_times()[:4]) - began
+    if search < limit and request.answer.outcome == "found":
+        return Timing(search, whole, missed=False)
+    return Timing(limit, limit + max(whole - search, 0), missed=True)
+
+
+def compare(policies: list[str], repeats: int, seconds: float, lot: list[Case]) -> Timings:
+    with lone_worker("none") as (client, _):
+        cases = [with_budget(client, case, seconds) for case in lot]
+    timings = {case: defaultdict(list) for case in cases if case}
+    for repeat in range(repeats):
+        for policy in policies[:: (-1) ** repeat]:
+            with lone_worker(policy) as (client, worker):
+                for case, sides in timings.items():
+                    sides[policy].append(timed(client, worker, case, PATIENCE * seconds))
+    return timings
+
+
+def report(timings: Timings, policy: str) -> None:
+    def means(part: str) -> dict[Case, tuple[float, ...]]:
+        return {
+            case: tuple(fmean(getattr(one, part) for one in sides[side]) for side in ("none", policy))
+            for case, sides in timings.items()
+        }
+
+    untrained, trained = map(fmean, zip(*means("missed").values(), strict=True))
+    click.echo(
+        f"\n{policy}: {trained:.1%} of its searches were cut off, and {untrained:.1%} of the untrained"
+    )
+    for title, part, group in (
+        ("The search's CPU time", "search", lambda case: case.kind),
+        ("By family", "search", lambda case: case.family),
+        ("By search", "search", lambda case: case.kind.partition(",")[0]),
+        ("All the worker's CPU time", "whole", lambda case: case.kind.partition(",")[0]),
+    ):
+        click.echo(f"\n{title}\n" + by_family((group(case), *pair) for case, pair in means(part).items()))
 
 
 @click.command(help=__doc__)
 @click.argument("searches", nargs=-1, type=click.Choice(list(SEARCHES)))
-@click.option("--minutes", default=30.0, help="Of training. With 0, the policy is timed as it starts.")
-@click.option("--start", default="tuned", help="The --policy that training starts from.")
+@click.option("--minutes", default=30.0, help="Of training. With 0, a policy is timed as it starts.")
 @click.option(
-    "--out", type=click.Path(path_type=Path), default="trained.policy", help="For the trained policy."
+    "--start",
+    "starts",
+    multiple=True,
+    default=["shipped"],
+    help="The --policy that training starts from. Several train side by side, and share the workers.",
+)
+@click.option(
+    "--out",
+    type=click.Path(path_type=Path),
+    default="trained",
+    help="A folder for each trained cluster's data, and for every timing.",
 )
 @click.option("--workers", default=os.cpu_count())
 @click.option("--requests", default=30, help="Of each held-out kind.")
+@click.option("--first", default=1000, help="The number of the first. Lower ones were seen during design.")
 @click.option("--repeats", default=3, help="Timings of each request on each side.")
 @click.option("--seconds", default=4.0, help="Of the trial that sets a budget.")
-def main(searches, minutes, start, out, workers, requests, repeats, seconds) -> None:
-    chosen = [SEARCHES[name] for name in searches or SEARCHES]
-    if minutes:
-        train([draw for draw, _ in chosen], workers, minutes, start, out)
-    sides = "none", out if minutes else start
-    spent, missed = defaultdict(lambda: ([], [])), [0, 0]
-    for draw, kinds in chosen:
-        drawn = list(dict.fromkeys(draw(kind, number) for kind in kinds for number in range(requests)))
-        cases = with_budgets(drawn, workers, seconds)
-        click.echo(f"timing {len(cases)} of {len(drawn)} held-out requests")
-        for side in [0, 1] * repeats:
-            for case, request in ask_each(cases, workers, sides[side]).items():
-                spent[case][side].append(request.effort.cpu_seconds)
-                missed[side] += request.answer.outcome != "found"
-    click.echo(
-        f"of {repeats * len(spent)} timings a side, {missed[0]} untrained and {missed[1]} trained missed"
-    )
-    means = {case: tuple(map(fmean, both)) for case, both in spent.items()}
-    click.echo(by_family((case.kind, *pair) for case, pair in means.items()) + "\n")
-    click.echo(by_family((case.family, *pair) for case, pair in means.items()))
+def main(searches, minutes, starts, out, workers, requests, first, repeats, seconds) -> None:
+    chosen, numbers = [SEARCHES[name] for name in searches or SEARCHES], range(first, first + requests)
+    cases = list(dict.fromkeys(draw(kind, at) for draw, kinds in chosen for at in numbers for kind in kinds))
+    out.mkdir(exist_ok=not minutes)
+    with ThreadPoolExecutor(workers) as pool:
+        training = partial(train, [draw for draw, _ in chosen], workers // len(starts), minutes, out)
+        policies, timings = list(pool.map(training, starts) if minutes else starts), {}
+        for some in pool.map(partial(compare, ["none", *policies], repeats, seconds), in_lots(cases)):
+            timings |= some
+            (out / "timings.json").write_bytes(msgspec.json.encode(list(timings.items())))
+    click.echo(f"timed {len(timings)} of {len(cases)} held-out requests")
+    for policy in policies:
+        report(timings, policy)
 
 
 if __name__ == "__main__":
