@@ -21,12 +21,12 @@ TURNS_A_SECOND = 0.8 / simulator.STEP_SECONDS
 
 def run(job, workers, slice_states, fault, struck_at):
     """Speeds lie between a half and one, but one machine has a fifth. Returns states, seconds, efficiency."""
-    dice, speeds = random.Random(0), []
+    rng, speeds = random.Random(0), []
 
     class Uneven(Shard):
         def __init__(self, *arguments):
             super().__init__(*arguments)
-            self.speed, self.credit = dice.uniform(0.5, 1) if speeds else 0.2, 0.0
+            self.speed, self.credit = rng.uniform(0.5, 1) if speeds else 0.2, 0.0
             speeds.append(self.speed)
 
         def work(self, now):

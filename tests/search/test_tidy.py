@@ -94,14 +94,14 @@ def test_a_sweep_too_long_to_finish_ends_with_the_time(ticks):
 
 @pytest.mark.parametrize("name", ["byzantine2-n8-49-at-3", "crash3-uniform-n8-40-at-6"])
 def test_the_oracle_accepts_only_what_the_checker_passes(name):
-    record, dice, answers = NAMED[name], random.Random(name), []
+    record, rng, answers = NAMED[name], random.Random(name), []
     protocol = with_roles(record.models[0].n, parse(record.source, record.models[0]).rules)
     lines, judge = lines_of(protocol.rules), oracle.Oracle(protocol, record.models, float("inf"))
     assert most_messages(lines) >= record.messages
     for _ in range(400):
         roles = roles_of(lines, protocol.classes())
         assert roles[0] == ORIGIN and sum(roles) == protocol.everyone
-        edited = Editor(dice, lines, roles).edited()
+        edited = Editor(rng, lines, roles).edited()
         answers.append(judge.accepts(edited))
         if answers[-1]:
             assert is_as_good(with_roles(protocol.n, rules_of(edited)), *record[2:])

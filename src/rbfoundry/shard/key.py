@@ -94,7 +94,7 @@ def _steadiest(bits: _Bytes, flips: _Weights, regions: int) -> NDArray[np.intp]:
 
 def sample_of(space: Space) -> _Sample:
     """Follow a random beam of states down the space. Each stands for those left out at its depth."""
-    dice, sink = np.random.default_rng(0), Sink()
+    rng, sink = np.random.default_rng(0), Sink()
     Store(space, Room(0)).seed(sink)
     level = np.frombuffer(sink.take(), np.uint8).reshape(-1, space.width)
     sink = Sink(capacity=_SAMPLE_BYTES)
@@ -104,7 +104,7 @@ def sample_of(space: Space) -> _Sample:
     weight, made, deadline = 1.0, 0, time.thread_time() + _SAMPLE_CPU_SECONDS
     while len(level) and made < _SAMPLE_BYTES and len(levels) < _MAX_DEPTH and weight < 1e200:
         beam = (
-            level if len(level) <= _BEAM else level[np.unique(_spread_out(np.ones(len(level)), _BEAM, dice))]
+            level if len(level) <= _BEAM else level[np.unique(_spread_out(np.ones(len(level)), _BEAM, rng))]
         )
         weight *= len(level) / len(beam)
         beam, level, counts, share = _successors(space, beam, sink)
@@ -119,13 +119,13 @@ def sample_of(space: Space) -> _Sample:
         if time.thread_time() > deadline:
             break
     states, each = np.concatenate(levels), np.concatenate(weights)
-    typical = states[_spread_out(each, min(4 * _BEAM, _LEVEL_BYTES // space.width), dice)]
+    typical = states[_spread_out(each, min(4 * _BEAM, _LEVEL_BYTES // space.width), rng)]
     return _Sample(typical, flips, depths / np.maximum(flips, 1), float(each.sum()))
 
 
-def _spread_out(weights: _Weights, count: int, dice: np.random.Generator) -> NDArray[np.intp]:
+def _spread_out(weights: _Weights, count: int, rng: np.random.Generator) -> NDArray[np.intp]:
     """One position from each of `count` equal stretches. Relatives lie together, so few families are lost."""
-    points = (np.arange(count) + dice.random(count)) * (weights.sum() / count)
+    points = (np.arange(count) + rng.random(count)) * (weights.sum() / count)
     return np.asarray(np.searchsorted(np.cumsum(weights)[:-1], points))
 
 

@@ -1,5 +1,5 @@
 /* Estimates how many states a branch has under its present order, by following a sample of them down. It uses
-   integers and fixed dice, so every machine gets the same number. No verdict depends on it. */
+   integers and a fixed seed, so every machine gets the same number. No verdict depends on it. */
 
 /* A state of the sample stands for `weight` states at its depth. One with many open questions may lead to far
    more states than the others, so it has the greater `appeal`, and is the likelier to be followed. */
@@ -49,7 +49,7 @@ static uint64_t appeal_of(const Outlook *look) {
 
 /* Adds the successors of about `beam` of one sample's states to the next, and takes the cost of their sweeps
    from `allowance`. Returns false on meeting a violation. */
-static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t dice, Sample *next,
+static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint64_t rng, Sample *next,
                    int64_t *allowance, double deadline) {
     uint8_t state[MAX_WIDTH];
     Choices choices;
@@ -58,7 +58,7 @@ static bool follow(const Space *space, const Sample *sample, uint64_t beam, uint
     for (const Share *share = sample->share; share < sample->share + sample->count; share++)
         total += share->weight * share->appeal;
     uint64_t step = sample->count <= beam ? 1 : total / beam + 1;
-    uint64_t passed = dice % step;
+    uint64_t passed = rng % step;
     for (uint64_t index = 0; index<sample->count && * allowance> 0; index++) {
         if (next->sink.swept && is_past(deadline)) break;
         Share share = sample->share[index];
@@ -87,7 +87,7 @@ int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t e
     }
     sample_roots(space, branch, beam, &samples[0]);
     int64_t allowance = (int64_t)enough;
-    uint64_t dice = beam;
+    uint64_t rng = beam;
     /* Each answer sets a bit, which bounds the depth. */
     for (size_t depth = 0; depth <= 8 * space->width; depth++) {
         int side = depth % 2;
@@ -97,8 +97,8 @@ int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t e
         if (allowance <= 0 || is_past(deadline)) break;
         samples[!side].sink.made.used = 0;
         samples[!side].count = 0;
-        dice = dice * 6364136223846793005 + 1442695040888963407;
-        if (follow(space, &samples[side], beam, dice >> 8, &samples[!side], &allowance, deadline)) continue;
+        rng = rng * 6364136223846793005 + 1442695040888963407;
+        if (follow(space, &samples[side], beam, rng >> 8, &samples[!side], &allowance, deadline)) continue;
         allowance = (int64_t)enough;
         break;
     }

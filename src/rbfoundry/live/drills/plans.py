@@ -27,7 +27,7 @@ class Part(NamedTuple):
     prefers_one: int  # if it may deliver either
 
 
-class _Dice:
+class _Rng:
     """Draws for all the drills at once."""
 
     def __init__(self, seed: str, drills: int) -> None:
@@ -70,7 +70,7 @@ def draw_part(
     Each node has a rank of favour in each drill, and the faulty nodes help those below a drawn limit. So the
     same nodes tend to be helped with every type, and every number of helped nodes is equally likely.
     """
-    shared, own = _Dice(f"{seed}", drills), _Dice(f"{seed} {me}", drills)
+    shared, own = _Rng(f"{seed}", drills), _Rng(f"{seed} {me}", drills)
     everywhere, nodes = shared.all, range(protocol.n)
     first_types = {rule.type for rule in protocol.rules if not rule.tests}
     favour, limit, crashers_join = [shared.number() for _ in nodes], shared.number(), shared.half()

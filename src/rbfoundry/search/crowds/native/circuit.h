@@ -45,12 +45,12 @@ static inline int max(int a, int b) {
 }
 
 /* 0 if the set is empty. */
-static inline int pick(Dice *dice, Set set) {
+static inline int pick(Rng *rng, Set set) {
     set |= !set;
 #if WIDTH == 64 /* Some machines with only AVX2 take hundreds of cycles for this instruction. */
-    return __builtin_ctzll(_pdep_u64(just(roll_below(dice, count_of(set))), set));
+    return __builtin_ctzll(_pdep_u64(just(rng_below(rng, count_of(set))), set));
 #else
-    return roll_member(dice, set);
+    return rng_member(rng, set);
 #endif
 }
 
@@ -321,7 +321,7 @@ static void save(const Draft *draft, Circuit *circuit) {
         circuit->messages += heard * circuit->size[crowd];
         if (signals_in(draft) & slots_of(crowd))
             circuit->traffic +=
-                (roll(&(Dice){heard}) + (draft->is.hears[crowd] & BROADCAST)) * circuit->size[crowd];
+                (rng_next(&(Rng){heard}) + (draft->is.hears[crowd] & BROADCAST)) * circuit->size[crowd];
     }
 }
 

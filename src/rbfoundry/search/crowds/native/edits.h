@@ -3,7 +3,7 @@
 /* Where an edit applies: a gate, its crowd, one of its terms, and a signal that the crowd hears. */
 typedef struct {
     Draft *draft;
-    Dice *dice;
+    Rng *rng;
     int slot, crowd, term, heard;
     Set favoured; /* signals that are drawn before any others */
 } Site;
@@ -12,17 +12,17 @@ typedef struct {
 typedef enum { STAY, FOLLOW, FOLLOW_BY_CHANCE, FOLLOW_IF_HIGH, FOLLOW_PARTLY, RESPONSES } Response;
 
 static inline Response draw_response(const Site *at) {
-    return roll_below(at->dice, RESPONSES);
+    return rng_below(at->rng, RESPONSES);
 }
-static inline int draw_sign(Dice *dice) {
-    return 2 * roll_coin(dice) - 1;
+static inline int draw_sign(Rng *rng) {
+    return 2 * rng_coin(rng) - 1;
 }
 
 /* Call it before the inputs or the sizes change. */
 static inline void respond(const Site *at, Term *T, Response response, int change) {
-    if (response == FOLLOW_BY_CHANCE) change *= roll_coin(at->dice);
+    if (response == FOLLOW_BY_CHANCE) change *= rng_coin(at->rng);
     if (response == FOLLOW_IF_HIGH) change *= T->count > at->draft->group.liars + 1;
-    if (response == FOLLOW_PARTLY) change = min(change, 0) + roll_below(at->dice, abs(change) + 1);
+    if (response == FOLLOW_PARTLY) change = min(change, 0) + rng_below(at->rng, abs(change) + 1);
     if (response != STAY) T->count = max(T->count + change, 1);
 }
 
@@ -54,10 +54,10 @@ static inline Set unheard(const Site *at) {
     return signals_in(at->draft) & ~at->draft->is.hears[at->crowd];
 }
 static inline Set one_of(const Site *at, Set set) {
-    return just(pick(at->dice, set & at->favoured ? set & at->favoured : set)) & set;
+    return just(pick(at->rng, set & at->favoured ? set & at->favoured : set)) & set;
 }
 static inline Set some_readers(const Site *at) {
-    Set chosen = roll_coin(at->dice) ? ~(Set)0 : roll(at->dice);
+    Set chosen = rng_coin(at->rng) ? ~(Set)0 : rng_next(at->rng);
     return (readers_of(at->draft, at->heard) & chosen) | just(at->crowd);
 }
 static inline int spare_slot(const Draft *draft, int crowd) {
@@ -78,22 +78,22 @@ static inline bool append(Gate *gate, Term term) {
 }
 
 /* Most counts are one more than the liars, all but the faulty, a quorum, or between the first two. */
-static inline Term term_over(const Draft *draft, Dice *dice, Set inputs) {
+static inline Term term_over(const Draft *draft, Rng *rng, Set inputs) {
     const Group *group = &draft->group;
-    int all = mass(draft, inputs), any = 1 + roll_below(dice, all);
-    int safe = group->liars + 1 + roll_below(dice, max(all - group->faults - group->liars, 1));
+    int all = mass(draft, inputs), any = 1 + rng_below(rng, all);
+    int safe = group->liars + 1 + rng_below(rng, max(all - group->faults - group->liars, 1));
     int counts[] = {group->liars + 1, all - group->faults, (all + group->liars) / 2 + 1, safe, any};
-    int count = counts[roll_below(dice, 9) / 2];
-    count -= roll_chance(dice, 0.15f);
-    return (Term){inputs, 0, count > 0 && count <= all ? count : any, roll_coin(dice)};
+    int count = counts[rng_below(rng, 9) / 2];
+    count -= rng_chance(rng, 0.15f);
+    return (Term){inputs, 0, count > 0 && count <= all ? count : any, rng_coin(rng)};
 }
 
 static inline Term draw_term(const Site *at) {
-    const Gate *gate = &at->draft->gate[pick(at->dice, gates_at(at->draft, at->crowd))];
-    Set all = free_inputs(at), used = gate->term[roll_below(at->dice, gate->terms)].inputs;
-    Set one = one_of(at, all), half = all & roll(at->dice);
+    const Gate *gate = &at->draft->gate[pick(at->rng, gates_at(at->draft, at->crowd))];
+    Set all = free_inputs(at), used = gate->term[rng_below(at->rng, gate->terms)].inputs;
+    Set one = one_of(at, all), half = all & rng_next(at->rng);
     Set choices[] = {at->draft->is.hears[at->crowd], all & ~one, half, one, all & ~used, used};
-    return term_over(at->draft, at->dice, choices[roll_below(at->dice, 6)]);
+    return term_over(at->draft, at->rng, choices[rng_below(at->rng, 6)]);
 }
 
 static inline Set exchanged(Set signals, int one, int other) {
@@ -112,8 +112,8 @@ static inline Gate mirror(const Site *at, int slot) {
 }
 
 static inline Gate draw_gate(const Site *at, Set slots) {
-    int slot = pick(at->dice, slots);
-    Gate gate = roll_chance(at->dice, 0.3f) ? mirror(at, slot) : at->draft->gate[slot];
+    int slot = pick(at->rng, slots);
+    Gate gate = rng_chance(at->rng, 0.3f) ? mirror(at, slot) : at->draft->gate[slot];
     EACH_TERM (T, &gate)
         T->inputs &= at->draft->is.live;
     return gate;
@@ -166,27 +166,27 @@ static bool merge_signals(const Site *at) {
     Draft *draft = at->draft;
     Set others = signals_in(draft) & ~just(at->heard),
         siblings = others & gates_at(draft, crowd_of(at->heard));
-    int heir = pick(at->dice, siblings && roll_chance(at->dice, 0.7f) ? siblings : others);
-    if (has(siblings, heir) && roll_coin(at->dice))
+    int heir = pick(at->rng, siblings && rng_chance(at->rng, 0.7f) ? siblings : others);
+    if (has(siblings, heir) && rng_coin(at->rng))
         EACH_TERM (T, &draft->gate[at->heard])
             append(edit_gate(draft, heir),
-                   (Term){T->inputs, T->doubled, T->count, T->relay || roll_coin(at->dice)});
+                   (Term){T->inputs, T->doubled, T->count, T->relay || rng_coin(at->rng)});
     return rewire(at, readers_of(draft, at->heard), at->heard, just(at->heard), just(heir));
 }
 
 /* Any crowd gets a new signal, which some readers of an old one hear as well or instead. */
 static bool new_signal(const Site *at) {
     Draft *draft = at->draft;
-    Site sender = {draft, at->dice, .crowd = pick(at->dice, draft->is.crowds)};
-    int slot = spare_slot(draft, sender.crowd), source = roll_below(at->dice, 3);
+    Site sender = {draft, at->rng, .crowd = pick(at->rng, draft->is.crowds)};
+    int slot = spare_slot(draft, sender.crowd), source = rng_below(at->rng, 3);
     if (!slot) return false;
     Gate gate = source == 0 && at->heard ? draft->gate[at->heard]
-                : source == 1            ? draft->gate[pick(at->dice, gates_at(draft, sender.crowd))]
+                : source == 1            ? draft->gate[pick(at->rng, gates_at(draft, sender.crowd))]
                                          : (Gate){{draw_term(&sender)}, 1};
-    if (roll_chance(at->dice, 0.3f)) gate.term[0].count += draw_sign(at->dice);
+    if (rng_chance(at->rng, 0.3f)) gate.term[0].count += draw_sign(at->rng);
     *edit_gate(draft, slot) = gate;
-    Set readers = roll_chance(at->dice, 0.3f) ? just(at->crowd) : some_readers(at);
-    return rewire(at, readers, at->heard, roll_chance(at->dice, 0.6f) ? just(at->heard) : 0, just(slot));
+    Set readers = rng_chance(at->rng, 0.3f) ? just(at->crowd) : some_readers(at);
+    return rewire(at, readers, at->heard, rng_chance(at->rng, 0.6f) ? just(at->heard) : 0, just(slot));
 }
 
 /* The crowd comes to hear about as few messages as it may, and does everything on any that outnumber the
@@ -194,12 +194,12 @@ static bool new_signal(const Site *at) {
    delivered. */
 static bool hear_least(const Site *at) {
     Draft *draft = at->draft;
-    Dice *dice = at->dice;
+    Rng *rng = at->rng;
     Set heard = 0, left = signals_in(draft) & ~slots_of(at->crowd);
-    Set preferred = draft->is.hears[pick(dice, draft->is.crowds)];
-    bool is_told = roll_chance(dice, 0.3f);
+    Set preferred = draft->is.hears[pick(rng, draft->is.crowds)];
+    bool is_told = rng_chance(rng, 0.3f);
     while (left && mass(draft, heard) < draft->group.degree) {
-        int signal = pick(dice, left & preferred ? left & preferred : left), sender = crowd_of(signal);
+        int signal = pick(rng, left & preferred ? left & preferred : left), sender = crowd_of(signal);
         if (is_told && sender && spare_slot(draft, sender))
             *edit_gate(draft, signal = spare_slot(draft, sender)) = draft->gate[delivery_of(sender)];
         heard |= just(signal), left &= ~slots_of(sender);
@@ -217,8 +217,8 @@ static bool hear_least(const Site *at) {
 
 static bool copy_crowd(const Site *at) {
     Draft *draft = at->draft;
-    int model = pick(at->dice, draft->is.crowds & ~just(at->crowd));
-    bool mirrored = roll_coin(at->dice);
+    int model = pick(at->rng, draft->is.crowds & ~just(at->crowd));
+    bool mirrored = rng_coin(at->rng);
     if (!model || !at->crowd) return false;
     EACH (slot, gates_at(draft, model))
         *edit_gate(draft, at->crowd * STRIDE + slot % STRIDE) =
@@ -231,7 +231,7 @@ static inline bool transfer(const Site *at, int to) {
     Draft *draft = at->draft;
     if (!at->crowd || !to) return false;
     int size = draft->is.size[at->crowd];
-    int nodes = roll_chance(at->dice, 0.7f) ? 1 : roll_coin(at->dice) ? size : 1 + roll_below(at->dice, size);
+    int nodes = rng_chance(at->rng, 0.7f) ? 1 : rng_coin(at->rng) ? size : 1 + rng_below(at->rng, size);
     Set left = slots_of(at->crowd), joined = slots_of(to);
     Response response = draw_response(at);
     EACH (slot, gates_in(draft)) {
@@ -245,12 +245,12 @@ static inline bool transfer(const Site *at, int to) {
 }
 
 static bool move_nodes(const Site *at) {
-    return transfer(at, pick(at->dice, at->draft->is.crowds & ~just(0) & ~just(at->crowd)));
+    return transfer(at, pick(at->rng, at->draft->is.crowds & ~just(0) & ~just(at->crowd)));
 }
 
 static bool retire_nodes(const Site *at) {
     Draft *draft = at->draft;
-    int listeners = spare_crowd(draft), model = pick(at->dice, draft->is.crowds & ~just(0));
+    int listeners = spare_crowd(draft), model = pick(at->rng, draft->is.crowds & ~just(0));
     *edit_gate(draft, delivery_of(listeners)) = draft->gate[delivery_of(model)];
     draft->is.live |= just(delivery_of(listeners));
     return transfer(at, listeners);
@@ -269,7 +269,7 @@ static bool split_crowd(const Site *at) {
     }
     EACH (slot, gates_at(draft, at->crowd))
         *edit_gate(draft, twin * STRIDE + slot % STRIDE) = draft->gate[slot];
-    int nodes = roll_coin(at->dice) ? 1 : 1 + roll_below(at->dice, size - 1);
+    int nodes = rng_coin(at->rng) ? 1 : 1 + rng_below(at->rng, size - 1);
     resize(draft, twin, nodes), resize(draft, at->crowd, size - nodes);
     return true;
 }
@@ -284,7 +284,7 @@ static bool toggle_input(const Site *at) {
 
 static bool swap_input(const Site *at) {
     Term *T = edit_term(at);
-    Set choices = roll_chance(at->dice, 0.7f) ? free_inputs(at) : signals_in(at->draft);
+    Set choices = rng_chance(at->rng, 0.7f) ? free_inputs(at) : signals_in(at->draft);
     Set gained = one_of(at, choices & ~T->inputs), lost = one_of(at, T->inputs);
     return set_inputs(at, T, T->inputs ^ gained ^ lost, draw_response(at)), gained;
 }
@@ -297,12 +297,12 @@ static bool toggle_double(const Site *at) {
 }
 
 static bool change_count(const Site *at) {
-    return edit_term(at)->count += draw_sign(at->dice), true;
+    return edit_term(at)->count += draw_sign(at->rng), true;
 }
 
 static bool change_like_counts(const Site *at) {
     Term model = at->draft->gate[at->slot].term[at->term];
-    int change = draw_sign(at->dice);
+    int change = draw_sign(at->rng);
     EACH (slot, gates_in(at->draft))
         EACH_TERM (T, &at->draft->gate[slot])
             if (T->inputs == model.inputs && T->count == model.count)
@@ -315,7 +315,7 @@ static bool toggle_relay(const Site *at) {
 }
 
 static inline bool append_or_replace(const Site *at, Term term) {
-    if (roll_coin(at->dice)) return append(edit_gate(at->draft, at->slot), term);
+    if (rng_coin(at->rng)) return append(edit_gate(at->draft, at->slot), term);
     return *edit_term(at) = term, true;
 }
 
@@ -331,10 +331,10 @@ static bool drop_term(const Site *at) {
 
 static bool borrow_term(const Site *at) {
     Gate gate =
-        draw_gate(at, roll_chance(at->dice, 0.4f) ? gates_at(at->draft, at->crowd) : gates_in(at->draft));
-    Term term = gate.term[roll_below(at->dice, gate.terms)];
-    term.relay |= roll_coin(at->dice);
-    if (roll_chance(at->dice, 0.3f)) term.count += draw_sign(at->dice);
+        draw_gate(at, rng_chance(at->rng, 0.4f) ? gates_at(at->draft, at->crowd) : gates_in(at->draft));
+    Term term = gate.term[rng_below(at->rng, gate.terms)];
+    term.relay |= rng_coin(at->rng);
+    if (rng_chance(at->rng, 0.3f)) term.count += draw_sign(at->rng);
     return append_or_replace(at, term);
 }
 
@@ -344,7 +344,7 @@ static bool borrow_gate(const Site *at) {
 }
 
 static bool shortcut(const Site *at) {
-    return append_or_replace(at, term_over(at->draft, at->dice, one_of(at, signals_in(at->draft))));
+    return append_or_replace(at, term_over(at->draft, at->rng, one_of(at, signals_in(at->draft))));
 }
 
 /* In the order of tactics.py. The first CROWD_EDITS apply to a crowd, and the others to a gate. */
@@ -356,14 +356,14 @@ static bool (*const EDITS[EDIT_KINDS])(const Site *) = {
     toggle_relay,  new_term,     drop_term,    borrow_term,     borrow_gate,     shortcut};
 
 /* Applies one edit somewhere among the slots of `region`. False if the result cannot be right. */
-static inline bool apply_edit(Draft *draft, Dice *dice, int kind, Set region, Set favoured) {
+static inline bool apply_edit(Draft *draft, Rng *rng, int kind, Set region, Set favoured) {
     Set slots = region & gates_in(draft) & (kind < CROWD_EDITS ? DELIVERIES : ~draft->is.derived);
     if (!slots) return false;
-    Site at = {draft, dice, .slot = pick(dice, slots), .favoured = favoured};
+    Site at = {draft, rng, .slot = pick(rng, slots), .favoured = favoured};
     at.crowd = crowd_of(at.slot);
     if (kind < CROWD_EDITS)
         at.heard = __builtin_ctzll(one_of(&at, draft->is.hears[at.crowd]));
     else
-        at.term = roll_below(dice, draft->gate[at.slot].terms);
+        at.term = rng_below(rng, draft->gate[at.slot].terms);
     return EDITS[kind](&at) && draft->unsettled && settle(draft);
 }

@@ -11,7 +11,7 @@
 
 #include "kernel.h"
 
-#include "../../nodes/native/dice.h"
+#include "../../nodes/native/rng.h"
 #include "lanes.h"
 
 #include "circuit.h"

@@ -14,7 +14,7 @@ struct Walk {
     Draft draft;
     Circuit anchor, proved;
     Order order;
-    Dice dice;
+    Rng rng;
     Panel *panel;
     int messages, steps, lateness;
     float shape, penalty;
@@ -46,8 +46,8 @@ static float penalty_for(Walk *walk, const Order *order, float allowance) {
         int place = first + __builtin_ctzll(outcome.beaten);
         if (count_of(outcome.beaten) <= 2) pool->needed[place] = panel->clock;
         if (flaws <= most_flaws) continue;
-        if (first && !walk->penalty && roll_chance(&walk->dice, tactics->promotion))
-            promote(pool, &walk->dice, place, panel->clock);
+        if (first && !walk->penalty && rng_chance(&walk->rng, tactics->promotion))
+            promote(pool, &walk->rng, place, panel->clock);
         return INFINITY;
     }
     return flaws ? tactics->wrong + tactics->flaw * flaws : 0;
@@ -76,7 +76,7 @@ static int lateness_of(const Walk *walk, const Order *order) {
             run.correct[crowd] = splat(draft->is.size[crowd]);
         for (int is_last = 0; is_last < 2; is_last++)
             EACH (crowd, sending_crowds(draft) & ~just(0)) {
-                Lanes chosen = draw_noise(&walk->pool, &(Dice){crowd}, part) | splat(-is_last);
+                Lanes chosen = draw_noise(&walk->pool, &(Rng){crowd}, part) | splat(-is_last);
                 Lanes faulty = only_if(chosen, least_of(left, run.correct[crowd]));
                 run.correct[crowd] -= faulty, left -= faulty;
             }
@@ -96,17 +96,17 @@ static void assess(Walk *walk) {
  * signals. */
 static inline bool draw_edits(Walk *walk) {
     Draft *draft = &walk->draft;
-    Dice *dice = &walk->dice;
+    Rng *rng = &walk->rng;
     Set anywhere = draft->is.hears[0] == BROADCAST ? ~slots_of(0) : ~(Set)0;
     for (Set region = anywhere, favoured = 0;;) {
         Set crowds = draft->is.crowds;
-        if (!apply_edit(draft, dice, walk->panel->edits[roll(dice) % ODDS_TABLE], region, favoured))
+        if (!apply_edit(draft, rng, walk->panel->edits[rng_next(rng) % ODDS_TABLE], region, favoured))
             return false;
         Set born = draft->is.crowds & ~crowds;
-        if (!roll_chance(dice, born ? draft->tactics->again_if_split : draft->tactics->again))
+        if (!rng_chance(rng, born ? draft->tactics->again_if_split : draft->tactics->again))
             return is_changed(draft);
-        Set last = slots_of(born ? __builtin_ctzll(born) : crowd_of(pick(dice, draft->touched)));
-        bool is_inside = roll_coin(dice);
+        Set last = slots_of(born ? __builtin_ctzll(born) : crowd_of(pick(rng, draft->touched)));
+        bool is_inside = rng_coin(rng);
         region = is_inside ? last : anywhere, favoured = is_inside ? 0 : last;
     }
 }
@@ -116,7 +116,7 @@ static inline bool accepts_edits(Walk *walk) {
     int messages;
     float shape = price_shape(draft, &messages);
     float allowance = price_messages(walk, walk->messages) - price_messages(walk, messages) + walk->shape -
-                      shape + walk->penalty - draft->tactics->heat * logf(roll_unit(&walk->dice));
+                      shape + walk->penalty - draft->tactics->heat * logf(rng_unit(&walk->rng));
     if (allowance < 0) return false;
     EACH (child, draft->is.crowds & ~draft->was.crowds)
         EACH (parent, draft->was.crowds)
@@ -142,7 +142,7 @@ static void try_edit(Walk *walk) {
 }
 
 static void learn(Walk *walk, const Block *block, int lane) {
-    remember(&walk->pool, &walk->dice, block, lane, walk->panel->clock);
+    remember(&walk->pool, &walk->rng, block, lane, walk->panel->clock);
     walk->penalty = penalty_for(walk, &walk->order, INFINITY), walk->panel->attacks++;
 }
 
@@ -160,19 +160,19 @@ static bool is_refuted(Walk *walk, const Placement *placement, int states) {
 static bool survives_audit(Walk *walk) {
     const Draft *draft = &walk->draft;
     const Tactics *tactics = draft->tactics;
-    Dice *dice = &walk->dice;
+    Rng *rng = &walk->rng;
     for (int probe = 0; probe < tactics->probes; probe++) {
-        mutate(&walk->pool, draft, dice), walk->panel->clock += PROBE_WORK;
+        mutate(&walk->pool, draft, rng), walk->panel->clock += PROBE_WORK;
         Set beaten = replay(draft, &walk->order, &walk->pool.mutants, walk->panel->most_steps, 0).beaten;
-        if (beaten) return learn(walk, &walk->pool.mutants, pick(dice, beaten)), false;
+        if (beaten) return learn(walk, &walk->pool.mutants, pick(rng, beaten)), false;
     }
     index_circuit(&walk->refuter);
     for (int turn = 0; turn < 2 * tactics->audits; turn++) {
         bool at_origin = turn % 2;
-        Placement at = at_origin && roll_chance(dice, tactics->suspects)
-                           ? recall_placement(&walk->pool, draft, dice)
-                           : no_faults(&draft->group.models[roll_below(dice, draft->group.model_count)]);
-        complete_placement(&at, draft, dice, at_origin);
+        Placement at = at_origin && rng_chance(rng, tactics->suspects)
+                           ? recall_placement(&walk->pool, draft, rng)
+                           : no_faults(&draft->group.models[rng_below(rng, draft->group.model_count)]);
+        complete_placement(&at, draft, rng, at_origin);
         if (is_refuted(walk, &at, tactics->audit_states)) return false;
     }
     return true;
@@ -194,7 +194,7 @@ static Proof attempt_proof(Walk *walk) {
     walk->steps = 0, walk->panel->clock += unproved->count / STATES_AN_EDIT;
     if (unproved->count == unproved->most) return TOO_LONG;
     for (index_circuit(&walk->refuter); unproved->count;) {
-        Placement *next = &unproved->list[roll_below(&walk->dice, unproved->count)];
+        Placement *next = &unproved->list[rng_below(&walk->rng, unproved->count)];
         if (is_refuted(walk, next, states)) return REFUTED;
         if ((states = walk->refuter.states) < 0) return TOO_LONG;
         *next = unproved->list[--unproved->count];
@@ -273,11 +273,11 @@ static Walk *create(const Group *group, Panel *panel, uint64_t seed) {
     Walk *walk = aligned_alloc(_Alignof(Walk), sizeof(Walk));
     if (!walk) return NULL;
     memset(walk, 0, (char *)&walk->unproved - (char *)walk); /* most of that list is never touched */
-    walk->panel = panel, walk->dice = (Dice){seed}, panel->rank = UNRANKED;
+    walk->panel = panel, walk->rng = (Rng){seed}, panel->rank = UNRANKED;
     walk->draft.group = *group, walk->draft.tactics = &panel->tactics;
-    walk->refuter.draft = &walk->draft, walk->refuter.order = &walk->order, walk->refuter.dice = &walk->dice;
+    walk->refuter.draft = &walk->draft, walk->refuter.order = &walk->order, walk->refuter.rng = &walk->rng;
     for (int index = 0; index < NOISE + LANES; index++)
-        walk->pool.noise[index] = roll(&walk->dice);
+        walk->pool.noise[index] = rng_next(&walk->rng);
     return walk;
 }
 

@@ -31,7 +31,7 @@ struct Walk {
                  [NOISE_BYTES + sizeof(Lanes)]; /* random bits, a quarter, an eighth... of them set */
     Anchor anchors[ANCHORS]; /* the first is the last proved net, or the start; `depth` is the newest */
     Net net;
-    Dice dice;
+    Rng rng;
     Refuter refuter;
     Progress *progress;
     Placement *placements; /* those with a faulty origin come first */
@@ -204,7 +204,7 @@ static void store(Walk *walk, int lane, const Scenario *scenario) {
 static int idle_lane(Walk *walk, int end) {
     int lane = 0;
     for (int draw = 0; draw < EVICTION_DRAWS; draw++) {
-        int other = roll_below(&walk->dice, end);
+        int other = rng_below(&walk->rng, end);
         if (!draw || walk->blocks[other / LANES].useful[other % LANES] <
                          walk->blocks[lane / LANES].useful[lane % LANES])
             lane = other;
@@ -248,15 +248,14 @@ WIDE static void blame(Walk *walk) {
 
 static inline void try_move(Walk *walk) {
     Net *net = &walk->net;
-    Dice *dice = &walk->dice;
+    Rng *rng = &walk->rng;
     const Tactics *tactics = net->tactics;
     begin_edit(net);
-    bool focused = tactics->focus > 0 && walk->suspects && roll_chance(dice, tactics->focus);
-    bool viable =
-        make_move(net, dice, focused ? walk->suspects : ~(Slots)0, roll_chance(dice, tactics->twins));
-    while (viable && !net->shuffled && roll_chance(dice, tactics->again)) {
+    bool focused = tactics->focus > 0 && walk->suspects && rng_chance(rng, tactics->focus);
+    bool viable = make_move(net, rng, focused ? walk->suspects : ~(Slots)0, rng_chance(rng, tactics->twins));
+    while (viable && !net->shuffled && rng_chance(rng, tactics->again)) {
         Slots nearby = net->own[net->owner[__builtin_ctzll(net->touched)]];
-        viable = make_move(net, dice, roll_coin(dice) ? nearby : ~(Slots)0, false);
+        viable = make_move(net, rng, rng_coin(rng) ? nearby : ~(Slots)0, false);
     }
     if (viable)
         EACH_SLOT (slot, net->touched)
@@ -267,7 +266,7 @@ static inline void try_move(Walk *walk) {
     if (net->shuffled && messages >= walk->messages) return undo_edit(net); /* it would only spoil the pool */
     float price = price_of(walk, messages);
     float limit = walk->price + walk->penalty + walk->late * walk->late_price - price -
-                  tactics->heat * logf(roll_unit(dice));
+                  tactics->heat * logf(rng_unit(rng));
     if (limit < 0 || (!net->shuffled && is_doomed(walk, limit))) return undo_edit(net);
     uint8_t order[SLOTS];
     if (net->wiring.live == net->wiring_before.live && !net->shuffled)
@@ -278,10 +277,10 @@ static inline void try_move(Walk *walk) {
     if (penalty > limit) {
         if (!net->shuffled) blame(walk);
         undo_edit(net);
-        if (walk->reached && roll_chance(dice, tactics->promotion)) {
+        if (walk->reached && rng_chance(rng, tactics->promotion)) {
             Block *block = &walk->blocks[walk->reached];
             Lanes stopping = block->trial & ~block->beaten;
-            if (any_lane(&stopping)) promote(walk, walk->reached * LANES + roll_lane(dice, &stopping));
+            if (any_lane(&stopping)) promote(walk, walk->reached * LANES + rng_lane(rng, &stopping));
         }
         return;
     }

@@ -28,7 +28,7 @@ static inline void edit_twins(Net *net, int node, Slots among) {
 }
 
 /* Repeats an edit round the cycles. A node of the core that is in none treats all nodes of a cycle alike. */
-static inline void keep_symmetry(Net *net, Dice *dice) {
+static inline void keep_symmetry(Net *net, Rng *rng) {
     Slots edited = net->unsettled, core = one_slot(net->group.core * net->group.stride - 1) * 2 - 1;
     EACH_SLOT (slot, edited & core & ~net->cycled)
         for (int term = 0; term < net->gate[slot].terms; term++)
@@ -38,10 +38,10 @@ static inline void keep_symmetry(Net *net, Dice *dice) {
                 T->from[test] = with_rotations(net, from & ~was) | ~with_rotations(net, ~from);
                 if (T->from[test] != from)
                     T->count[test && T->count[1]] +=
-                        following(dice) * (how_many(T->from[test]) - how_many(from));
+                        following(rng) * (how_many(T->from[test]) - how_many(from));
             }
     for (Slots waiting = edited & net->cycled; waiting;) {
-        Slots place = one_slot(roll_member(dice, waiting));
+        Slots place = one_slot(rng_member(rng, waiting));
         Gate gate = net->gate[__builtin_ctzll(place)];
         waiting &= ~with_rotations(net, place);
         for (int turn = 1; turn < net->tactics->cycle; turn++) {
@@ -53,23 +53,23 @@ static inline void keep_symmetry(Net *net, Dice *dice) {
 }
 
 /* Makes one drawn edit within `region`. If it returns false, the caller must undo. */
-static inline bool make_move(Net *net, Dice *dice, Slots region, bool twins) {
-    int move = net->tactics->moves[roll(dice) % ODDS_TABLE];
+static inline bool make_move(Net *net, Rng *rng, Slots region, bool twins) {
+    int move = net->tactics->moves[rng_next(rng) % ODDS_TABLE];
     bool at_node = move < FIRST_GATE_MOVE || move > LAST_GATE_MOVE;
     Slots choices =
         region & (at_node ? net->deliveries : net->wiring.live & ~net->wiring.forced & ~BROADCAST);
     if (!choices) return false;
-    Spot at = {net, dice, .slot = roll_member(dice, choices)};
+    Spot at = {net, rng, .slot = rng_member(rng, choices)};
     at.node = net->owner[at.slot];
     if (at_node) {
-        at.heard = roll_member(dice, net->wiring.hears[at.node]);
+        at.heard = rng_member(rng, net->wiring.hears[at.node]);
     } else {
-        at.term = roll_below(dice, net->gate[at.slot].terms);
-        at.test = (net->gate[at.slot].term[at.term].count[1] > 0) & roll_coin(dice);
+        at.term = rng_below(rng, net->gate[at.slot].terms);
+        at.test = (net->gate[at.slot].term[at.term].count[1] > 0) & rng_coin(rng);
     }
     if (!MOVES[move](&at) || !net->unsettled) return false;
     if (twins && at.node && !(net->touched & ~net->own[at.node]))
-        edit_twins(net, at.node, around(net, dice, at.node));
-    if (net->cycled) keep_symmetry(net, dice);
+        edit_twins(net, at.node, around(net, rng, at.node));
+    if (net->cycled) keep_symmetry(net, rng);
     return settle(net);
 }

@@ -8,7 +8,7 @@ enum { REPOSTED = 32 }; /* lanes in each hunt, if there are more placements than
 
 static inline Lanes noise_of(Walk *walk, int density) {
     Lanes bits;
-    memcpy(&bits, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof bits);
+    memcpy(&bits, &walk->noise[density][rng_next(&walk->rng) % NOISE_BYTES], sizeof bits);
     return bits;
 }
 
@@ -25,10 +25,10 @@ static Scenario hunted_scenario(Walk *walk, int lane) {
     const Net *net = &walk->net;
     Scenario scenario = scenario_in(&walk->hunters, lane, net);
     Slots faulty = scenario.placement.liars | scenario.placement.crashers, signals = signals_of(net);
-    scenario.kept = (scenario.kept & signals) | (roll(&walk->dice) & ~signals);
+    scenario.kept = (scenario.kept & signals) | (rng_next(&walk->rng) & ~signals);
     for (int node = 0; node < net->group.size; node++) {
         Slots wired = net->wiring.hears[node] & faulty, given = scenario.helps[node] & wired;
-        bool generous = faulty & net->own[node] || (wired ? given == wired : roll_coin(&walk->dice));
+        bool generous = faulty & net->own[node] || (wired ? given == wired : rng_coin(&walk->rng));
         scenario.helps[node] = generous ? ~(Slots)0 : ~faulty | given;
     }
     return scenario;
@@ -50,7 +50,7 @@ WIDE static bool hunt(Walk *walk) {
     const Net *net = &walk->net;
     Block *block = &walk->hunters;
     Replay *replay = block->replays;
-    int size = net->group.size, witness = 1 + roll_below(&walk->dice, size - 1);
+    int size = net->group.size, witness = 1 + rng_below(&walk->rng, size - 1);
     Lanes broken, had[SLOTS];
     if (walk->hostile > LANES) post_hunters(walk, REPOSTED);
     for (int node = 0; node < size; node++)
@@ -61,7 +61,7 @@ WIDE static bool hunt(Walk *walk) {
         block->kept[slot] = open_locks | (~block->correct[net->owner[slot]] & ~noise_of(walk, 0));
     Slots seen = BROADCAST, next = one_slot(delivery_of(net, witness)), later = 0;
     while (next || (next = later & ~seen)) {
-        int gate = roll_member(&walk->dice, next), node = net->owner[gate];
+        int gate = rng_member(&walk->rng, next), node = net->owner[gate];
         Slots reads = net->gate[gate].reads;
         next ^= one_slot(gate), seen |= one_slot(gate), later |= reads;
         Lanes partly = noise_of(walk, 0), helped = ~noise_of(walk, 1), kept = block->kept[gate];
@@ -74,7 +74,7 @@ WIDE static bool hunt(Walk *walk) {
         keep_ordered(block, net, walk->order, replay, &broken);
         walk->clock += PROBE_WORK, walk->progress->probes++;
         if (any_lane(&broken)) {
-            Scenario scenario = hunted_scenario(walk, roll_lane(&walk->dice, &broken));
+            Scenario scenario = hunted_scenario(walk, rng_lane(&walk->rng, &broken));
             remember(walk, &scenario);
             reassess(walk);
             memcpy(walk->progress->refuted, net->gate, sizeof net->gate);

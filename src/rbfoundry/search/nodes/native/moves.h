@@ -4,7 +4,7 @@
  */
 typedef struct {
     Net *net;
-    Dice *dice;
+    Rng *rng;
     int node, slot, term, test, heard;
 } Spot;
 
@@ -17,13 +17,13 @@ static inline Slots at_hand(const Net *net, int node) {
 static inline Term *edit_term(const Spot *at) {
     return &edit_gate(at->net, at->slot)->term[at->term];
 }
-static inline int plus_or_minus(Dice *dice) {
-    return 2 * roll_coin(dice) - 1;
+static inline int plus_or_minus(Rng *rng) {
+    return 2 * rng_coin(rng) - 1;
 }
 
 /* The odds that a count follows its set: never, always, or by a coin for each test. */
-static inline float following(Dice *dice) {
-    return 0.5f * roll_below(dice, 3);
+static inline float following(Rng *rng) {
+    return 0.5f * rng_below(rng, 3);
 }
 
 static inline bool add_term(Net *net, int slot, Term term) {
@@ -34,7 +34,7 @@ static inline bool add_term(Net *net, int slot, Term term) {
 }
 
 static inline bool add_or_replace(const Spot *at, Term term) {
-    if (roll_coin(at->dice)) return add_term(at->net, at->slot, term);
+    if (rng_coin(at->rng)) return add_term(at->net, at->slot, term);
     *edit_term(at) = term;
     return true;
 }
@@ -58,7 +58,7 @@ static inline bool reread(const Spot *at, uint32_t nodes, int signal, Slots out,
                     Slots old = T->from[test];
                     if (!(old >> signal & 1)) continue;
                     T->from[test] = (old & ~out) | in;
-                    if (odds == 0 || !roll_chance(at->dice, odds)) continue;
+                    if (odds == 0 || !rng_chance(at->rng, odds)) continue;
                     bool second = test && T->count[1];
                     T->count[second] += how_many(T->from[test]) - how_many(old);
                     if (second && !T->count[1]) T->from[1] = 0;
@@ -90,8 +90,8 @@ static inline Gate mirrored(const Net *net, Gate gate, int a, int b) {
 /* Some gate of `choices`, as it is or mirrored to the spot's node. */
 static inline Gate borrowed(const Spot *at, Slots choices) {
     const Net *net = at->net;
-    int slot = roll_member(at->dice, choices);
-    if (roll_chance(at->dice, 0.4f)) return net->gate[slot];
+    int slot = rng_member(at->rng, choices);
+    if (rng_chance(at->rng, 0.4f)) return net->gate[slot];
     Gate gate = mirrored(net, net->gate[slot], net->owner[slot], at->node);
     EACH_TERM (T, &gate)
         T->from[0] &= net->wiring.live, T->from[1] &= net->wiring.live;
@@ -101,14 +101,14 @@ static inline Gate borrowed(const Spot *at, Slots choices) {
 /* A test over what the node has at hand: all of it, most, half, one, or what one of its tests does or omits.
  */
 static inline void draw_test(const Spot *at, Term *T, int test) {
-    Dice *dice = at->dice;
-    const Gate *gate = &at->net->gate[roll_member(dice, gates_at(at->net, at->node))];
-    Slots have = at_hand(at->net, at->node), used = gate->term[roll_below(dice, gate->terms)].from[0];
-    Slots half = have & roll(dice), most = half | (have & (roll(dice) | roll(dice)));
-    Slots choices[] = {heard_at(at->net, at->node),       most,         half,
-                       one_slot(roll_member(dice, have)), have & ~used, used};
-    T->from[test] = choices[roll_below(dice, 6)];
-    T->count[test] = 1 + roll_below(dice, how_many(T->from[test]));
+    Rng *rng = at->rng;
+    const Gate *gate = &at->net->gate[rng_member(rng, gates_at(at->net, at->node))];
+    Slots have = at_hand(at->net, at->node), used = gate->term[rng_below(rng, gate->terms)].from[0];
+    Slots half = have & rng_next(rng), most = half | (have & (rng_next(rng) | rng_next(rng)));
+    Slots choices[] = {heard_at(at->net, at->node),     most,         half,
+                       one_slot(rng_member(rng, have)), have & ~used, used};
+    T->from[test] = choices[rng_below(rng, 6)];
+    T->count[test] = 1 + rng_below(rng, how_many(T->from[test]));
 }
 
 static inline int free_slot(const Spot *at) {
@@ -117,13 +117,13 @@ static inline int free_slot(const Spot *at) {
 }
 
 /* The nodes that an edit may draw on. On a network they are the neighbours, or as often just the site. */
-static inline Slots around(const Net *net, Dice *dice, int node) {
+static inline Slots around(const Net *net, Rng *rng, int node) {
     const Links *links = net->group.links;
-    return links ? (roll_coin(dice) ? links->near : links->linked)[node] : ~(Slots)0;
+    return links ? (rng_coin(rng) ? links->near : links->linked)[node] : ~(Slots)0;
 }
 
 static inline Slots unheard_at(const Spot *at) {
-    return signals_of(at->net) & ~at->net->wiring.hears[at->node] & around(at->net, at->dice, at->node);
+    return signals_of(at->net) & ~at->net->wiring.hears[at->node] & around(at->net, at->rng, at->node);
 }
 
 static inline bool can_drop(const Spot *at) {
@@ -132,20 +132,20 @@ static inline bool can_drop(const Spot *at) {
 }
 
 static bool drop_message(const Spot *at) {
-    return can_drop(at) && reread(at, 1u << at->node, at->heard, one_slot(at->heard), 0, following(at->dice));
+    return can_drop(at) && reread(at, 1u << at->node, at->heard, one_slot(at->heard), 0, following(at->rng));
 }
 
 static bool add_message(const Spot *at) {
     Slots unheard = unheard_at(at);
-    return unheard && reread(at, 1u << at->node, at->heard, 0, one_slot(roll_member(at->dice, unheard)),
-                             following(at->dice));
+    return unheard && reread(at, 1u << at->node, at->heard, 0, one_slot(rng_member(at->rng, unheard)),
+                             following(at->rng));
 }
 
 static bool swap_message(const Spot *at) {
     const Net *net = at->net;
     Slots kin = signals_of(net) & net->own[net->owner[at->heard]] & ~one_slot(at->heard);
-    Slots choices = kin && roll_chance(at->dice, 0.3f) ? kin : unheard_at(at);
-    return choices && hear_instead(at, 1u << at->node, at->heard, roll_member(at->dice, choices));
+    Slots choices = kin && rng_chance(at->rng, 0.3f) ? kin : unheard_at(at);
+    return choices && hear_instead(at, 1u << at->node, at->heard, rng_member(at->rng, choices));
 }
 
 /* The node does without a message, and counts another that it has in its place, if need be twice. */
@@ -153,7 +153,7 @@ static bool double_message(const Spot *at) {
     Net *net = at->net;
     Slots out = one_slot(at->heard), choices = at_hand(net, at->node) & ~out;
     if (!choices || !can_drop(at)) return false;
-    int other = roll_member(at->dice, choices);
+    int other = rng_member(at->rng, choices);
     Slots in = one_slot(other);
     EACH_SLOT (slot, gates_at(net, at->node))
         EACH_TERM (T, &net->gate[slot])
@@ -169,7 +169,7 @@ static bool undouble_message(const Spot *at) {
         EACH_TERM (T, &net->gate[slot])
             doubled |= doubled_in(T);
     if (!doubled || !unheard) return false;
-    Slots out = one_slot(roll_member(at->dice, doubled)), in = one_slot(roll_member(at->dice, unheard));
+    Slots out = one_slot(rng_member(at->rng, doubled)), in = one_slot(rng_member(at->rng, unheard));
     EACH_SLOT (slot, gates_at(net, at->node))
         EACH_TERM (T, &net->gate[slot])
             if (doubled_in(T) & out) edit_gate(net, slot), T->from[1] ^= out, T->from[0] |= in;
@@ -178,14 +178,14 @@ static bool undouble_message(const Spot *at) {
 
 /* All or half of a signal's readers drop it, or count another beside it. */
 static bool withdraw_signal(const Spot *at) {
-    uint32_t nodes = readers_of(at->net, at->heard) & (roll_coin(at->dice) ? ~0u : roll(at->dice));
-    return reread(at, nodes, at->heard, one_slot(at->heard), 0, following(at->dice));
+    uint32_t nodes = readers_of(at->net, at->heard) & (rng_coin(at->rng) ? ~0u : rng_next(at->rng));
+    return reread(at, nodes, at->heard, one_slot(at->heard), 0, following(at->rng));
 }
 
 static bool spread_signal(const Spot *at) {
-    uint32_t nodes = readers_of(at->net, at->heard) & (roll_coin(at->dice) ? ~0u : roll(at->dice));
-    return reread(at, nodes, at->heard, 0, one_slot(roll_member(at->dice, signals_of(at->net))),
-                  following(at->dice));
+    uint32_t nodes = readers_of(at->net, at->heard) & (rng_coin(at->rng) ? ~0u : rng_next(at->rng));
+    return reread(at, nodes, at->heard, 0, one_slot(rng_member(at->rng, signals_of(at->net))),
+                  following(at->rng));
 }
 
 /* The readers of a signal move to another, which takes over its terms if both are of one node. */
@@ -194,8 +194,8 @@ static bool merge_signals(const Spot *at) {
     Slots others = signals_of(net) & ~one_slot(at->heard),
           kin = others & net->own[net->owner[at->heard]] & ~BROADCAST;
     if (!others) return false;
-    int other = roll_member(at->dice, kin && roll_chance(at->dice, 0.7f) ? kin : others);
-    if (kin >> other & 1 && roll_coin(at->dice))
+    int other = rng_member(at->rng, kin && rng_chance(at->rng, 0.7f) ? kin : others);
+    if (kin >> other & 1 && rng_coin(at->rng))
         EACH_TERM (T, &net->gate[at->heard])
             add_term(net, other, *T);
     return hear_instead(at, readers_of(net, at->heard), at->heard, other);
@@ -209,53 +209,53 @@ static bool split_signal(const Spot *at) {
     if (!slot || !at->heard) return false;
     Gate *copy = edit_gate(at->net, slot);
     *copy = at->net->gate[at->heard];
-    Term *T = &copy->term[roll_below(at->dice, copy->terms)];
-    if (copy->terms > 1 && roll_coin(at->dice))
+    Term *T = &copy->term[rng_below(at->rng, copy->terms)];
+    if (copy->terms > 1 && rng_coin(at->rng))
         *T = copy->term[--copy->terms];
     else
-        T->count[0] += roll_below(at->dice, 3) - 1;
-    uint32_t more = roll_coin(at->dice) ? 0 : readers_of(at->net, at->heard) & roll(at->dice);
+        T->count[0] += rng_below(at->rng, 3) - 1;
+    uint32_t more = rng_coin(at->rng) ? 0 : readers_of(at->net, at->heard) & rng_next(at->rng);
     return hear_instead(at, 1u << at->node | more, at->heard, slot);
 }
 
 /* The node gets a new signal, and some readers of another count it instead of that one, or beside it. */
 static bool new_signal(const Spot *at) {
     Net *net = at->net;
-    Dice *dice = at->dice;
-    int slot = free_slot(at), other = roll_member(dice, signals_of(net)), way = roll_below(dice, 4);
+    Rng *rng = at->rng;
+    int slot = free_slot(at), other = rng_member(rng, signals_of(net)), way = rng_below(rng, 4);
     uint32_t readers = readers_of(net, other);
     if (!slot || !readers) return false;
-    Gate gate = way == 0            ? net->gate[roll_member(dice, gates_at(net, at->node))]
+    Gate gate = way == 0            ? net->gate[rng_member(rng, gates_at(net, at->node))]
                 : way == 1 && other ? net->gate[other]
                                     : (Gate){.terms = 1};
     if (!gate.reads) draw_test(at, gate.term, 0);
     if (way != 1)
         EACH_TERM (T, &gate)
-            T->relay = roll_coin(dice);
-    if (roll_chance(dice, 0.3f)) gate.term[0].count[0] += plus_or_minus(dice);
+            T->relay = rng_coin(rng);
+    if (rng_chance(rng, 0.3f)) gate.term[0].count[0] += plus_or_minus(rng);
     *edit_gate(net, slot) = gate;
-    uint32_t nodes = 1u << roll_member(dice, readers) | (roll_coin(dice) ? 0 : readers & roll(dice));
-    if (roll_chance(dice, 0.6f)) return hear_instead(at, nodes, other, slot);
-    return reread(at, nodes, other, 0, one_slot(slot), following(dice));
+    uint32_t nodes = 1u << rng_member(rng, readers) | (rng_coin(rng) ? 0 : readers & rng_next(rng));
+    if (rng_chance(rng, 0.6f)) return hear_instead(at, nodes, other, slot);
+    return reread(at, nodes, other, 0, one_slot(slot), following(rng));
 }
 
 /* A signal of another node moves to this one, with all its readers. */
 static bool adopt_signal(const Spot *at) {
     Net *net = at->net;
-    int slot = free_slot(at), old = roll_member(at->dice, signals_of(net));
+    int slot = free_slot(at), old = rng_member(at->rng, signals_of(net));
     if (!slot || !old) return false;
-    *edit_gate(net, slot) = roll_coin(at->dice) ? borrowed(at, one_slot(old))
-                                                : net->gate[roll_member(at->dice, gates_at(net, at->node))];
+    *edit_gate(net, slot) = rng_coin(at->rng) ? borrowed(at, one_slot(old))
+                                              : net->gate[rng_member(at->rng, gates_at(net, at->node))];
     return hear_instead(at, readers_of(net, old), old, slot);
 }
 
 static bool copy_node(const Spot *at) {
     Net *net = at->net;
-    int model = roll_below(at->dice, net->group.size), shift = (at->node - model) * net->group.stride;
+    int model = rng_below(at->rng, net->group.size), shift = (at->node - model) * net->group.stride;
     if (!model || !at->node || !shift) return false;
     Slots shared = (net->usable | net->deliveries) >> at->node * net->group.stride
                                                           << model * net->group.stride;
-    bool mirror = roll_chance(at->dice, 0.6f);
+    bool mirror = rng_chance(at->rng, 0.6f);
     EACH_SLOT (slot, gates_at(net, model) & shared)
         *edit_gate(net, slot + shift) =
             mirror ? mirrored(net, net->gate[slot], model, at->node) : net->gate[slot];
@@ -265,32 +265,32 @@ static bool copy_node(const Spot *at) {
 static bool toggle_double(const Spot *at) {
     Term *T = edit_term(at);
     if (T->count[1]) return false;
-    Slots input = one_slot(roll_member(at->dice, T->from[0]));
+    Slots input = one_slot(rng_member(at->rng, T->from[0]));
     T->from[1] ^= input;
-    if (roll_coin(at->dice)) T->count[0] += T->from[1] & input ? 1 : -1;
+    if (rng_coin(at->rng)) T->count[0] += T->from[1] & input ? 1 : -1;
     return true;
 }
 
 static bool toggle_input(const Spot *at) {
     Term *T = edit_term(at);
-    Slots input = one_slot(roll_member(at->dice, at_hand(at->net, at->node)));
+    Slots input = one_slot(rng_member(at->rng, at_hand(at->net, at->node)));
     T->from[at->test] ^= input;
-    if (roll_chance(at->dice, 0.35f)) T->count[at->test] += T->from[at->test] & input ? 1 : -1;
+    if (rng_chance(at->rng, 0.35f)) T->count[at->test] += T->from[at->test] & input ? 1 : -1;
     return true;
 }
 
 static bool swap_input(const Spot *at) {
     Slots *from = &edit_term(at)->from[at->test];
-    Slots choices = (roll_chance(at->dice, 0.7f) ? at_hand(at->net, at->node) : signals_of(at->net)) & ~*from;
-    if (choices) *from ^= one_slot(roll_member(at->dice, choices)) | one_slot(roll_member(at->dice, *from));
+    Slots choices = (rng_chance(at->rng, 0.7f) ? at_hand(at->net, at->node) : signals_of(at->net)) & ~*from;
+    if (choices) *from ^= one_slot(rng_member(at->rng, choices)) | one_slot(rng_member(at->rng, *from));
     return choices;
 }
 
 static bool change_count(const Spot *at) {
-    return edit_term(at)->count[at->test] += plus_or_minus(at->dice), true;
+    return edit_term(at)->count[at->test] += plus_or_minus(at->rng), true;
 }
 static bool toggle_relay(const Spot *at) {
-    if (at->net->gate[at->slot].follows && !at->net->tactics->all_follow && roll_coin(at->dice))
+    if (at->net->gate[at->slot].follows && !at->net->tactics->all_follow && rng_coin(at->rng))
         return edit_gate(at->net, at->slot)->follows = false, true;
     return edit_term(at)->relay ^= 1, true;
 }
@@ -298,10 +298,10 @@ static bool toggle_relay(const Spot *at) {
 /* A drawn term, or this one with a count of one less and another test to make up for it. */
 static bool new_term(const Spot *at) {
     Term old = at->net->gate[at->slot].term[at->term],
-         term = {{old.from[0]}, {old.count[0] - 1}, roll_coin(at->dice)};
-    bool variant = roll_chance(at->dice, 0.4f);
+         term = {{old.from[0]}, {old.count[0] - 1}, rng_coin(at->rng)};
+    bool variant = rng_chance(at->rng, 0.4f);
     if (!variant) draw_test(at, &term, 0);
-    if (variant || roll_chance(at->dice, 0.25f)) draw_test(at, &term, 1);
+    if (variant || rng_chance(at->rng, 0.25f)) draw_test(at, &term, 1);
     return add_term(at->net, at->slot, term);
 }
 
@@ -313,18 +313,18 @@ static bool drop_term(const Spot *at) {
 
 static bool change_second_test(const Spot *at) {
     Term *T = edit_term(at);
-    if (T->count[1] && roll_coin(at->dice)) return T->from[at->test] = T->count[at->test] = 0, true;
+    if (T->count[1] && rng_coin(at->rng)) return T->from[at->test] = T->count[at->test] = 0, true;
     draw_test(at, T, 1);
-    T->count[0] -= roll_chance(at->dice, 0.3f);
+    T->count[0] -= rng_chance(at->rng, 0.3f);
     return true;
 }
 
 static bool borrow_term(const Spot *at) {
-    Gate gate = borrowed(at, roll_chance(at->dice, 0.4f) ? gates_at(at->net, at->node)
-                                                         : at->net->wiring.live & ~BROADCAST);
-    Term term = gate.term[roll_below(at->dice, gate.terms)];
-    term.relay |= roll_coin(at->dice);
-    if (roll_chance(at->dice, 0.3f)) term.count[0] += plus_or_minus(at->dice);
+    Gate gate = borrowed(at, rng_chance(at->rng, 0.4f) ? gates_at(at->net, at->node)
+                                                       : at->net->wiring.live & ~BROADCAST);
+    Term term = gate.term[rng_below(at->rng, gate.terms)];
+    term.relay |= rng_coin(at->rng);
+    if (rng_chance(at->rng, 0.3f)) term.count[0] += plus_or_minus(at->rng);
     return add_or_replace(at, term);
 }
 
@@ -338,6 +338,6 @@ static bool borrow_gate(const Spot *at) {
 
 /* A term that waits for a single signal. */
 static bool shortcut(const Spot *at) {
-    Slots choices = roll_coin(at->dice) ? signals_of(at->net) : at_hand(at->net, at->node);
-    return add_or_replace(at, (Term){{one_slot(roll_member(at->dice, choices))}, {1}});
+    Slots choices = rng_coin(at->rng) ? signals_of(at->net) : at_hand(at->net, at->node);
+    return add_or_replace(at, (Term){{one_slot(rng_member(at->rng, choices))}, {1}});
 }

@@ -1,7 +1,7 @@
 /* Tells kinds of net apart, and reports those that a walk passes through, for nodes/archive.py. */
 
 static inline uint64_t hashed(uint64_t number) {
-    return roll(&(Dice){number});
+    return rng_next(&(Rng){number});
 }
 
 /* A hash of how many nodes the origin tells, and of the round and least count of each signal that is sent to

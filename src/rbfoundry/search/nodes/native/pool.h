@@ -52,10 +52,10 @@ static inline int count_lanes(const Lanes *lanes) {
 }
 
 /* One of some lanes. */
-static inline int roll_lane(Dice *dice, const Lanes *lanes) {
+static inline int rng_lane(Rng *rng, const Lanes *lanes) {
     int chosen = 0, seen = 0;
     EACH_LANE (lane, *lanes)
-        if (!roll_below(dice, ++seen)) chosen = lane;
+        if (!rng_below(rng, ++seen)) chosen = lane;
     return chosen;
 }
 

@@ -9,7 +9,7 @@ enum { BY_SEND = 1, BY_RELAY = 2, LEAF_TRIES = 6, MOST_FAULTY_INPUTS = 10 };
 
 typedef struct {
     const Net *net;
-    Dice *dice;
+    Rng *rng;
     const uint8_t *order;
     Slots readers[SLOTS]; /* of each signal, among signals */
     Placement placement;
@@ -126,7 +126,7 @@ static inline bool choose_help(Refuter *r, const Branch *branch, int node, int d
             fits &= !(ways & ways_in(forbidden, slot)) && !(ways_in(branch->promised, slot) & ~ways);
         }
         /* Supersets come first, and more help makes it likelier that the run can start at all. */
-        if (fits && (!fitting || help & ~*chosen) && !roll_below(r->dice, ++fitting)) *chosen = help;
+        if (fits && (!fitting || help & ~*chosen) && !rng_below(r->rng, ++fitting)) *chosen = help;
         if (!help || (fits && help == faulty)) break;
     }
     return fitting;
@@ -164,8 +164,8 @@ static bool conclude(Refuter *r, const Branch *branch) {
     if (!witnesses || !(victims || branch->forged)) return false;
     r->found.placement = r->placement, r->found.kept = branch->promised[0];
     for (int attempt = 0; attempt < LEAF_TRIES; attempt++) {
-        Slots victim = branch->forged ? 0 : one_slot(roll_member(r->dice, victims));
-        Slots witness = one_slot(roll_member(r->dice, witnesses & ~victim));
+        Slots victim = branch->forged ? 0 : one_slot(rng_member(r->rng, victims));
+        Slots witness = one_slot(rng_member(r->rng, witnesses & ~victim));
         for (int node = 0; node < net->group.size; node++) {
             Slots own = net->own[node], wired = net->wiring.hears[node], help = ~(Slots)0;
             if (r->correct & own && !choose_help(r, branch, node,
@@ -175,8 +175,8 @@ static bool conclude(Refuter *r, const Branch *branch) {
                                                  &help))
                 return false;
             Slots offered = wired & branch->least & ~r->correct;
-            bool generous = !(victim & own) && (offered ? !(offered & ~help) || (help && roll_coin(r->dice))
-                                                        : witness & own || roll_coin(r->dice));
+            bool generous = !(victim & own) && (offered ? !(offered & ~help) || (help && rng_coin(r->rng))
+                                                        : witness & own || rng_coin(r->rng));
             helps[node] = r->sure[node] | help | (generous ? ~offered : 0);
         }
         Slots sent =
@@ -198,7 +198,7 @@ static bool explore(Refuter *r, const Branch *branch) {
 
     Slots gate = one_slot(slot);
     bool relay = ways & BY_RELAY;
-    for (int turn = 0, promise = roll_coin(r->dice); turn < 2; turn++, promise ^= 1) {
+    for (int turn = 0, promise = rng_coin(r->rng); turn < 2; turn++, promise ^= 1) {
         Branch next = *branch;
         Slots pending = r->readers[slot];
         if (promise)

@@ -11,8 +11,8 @@
 
 #include "walk.h"
 
-#include "dice.h"
 #include "net.h"
+#include "rng.h"
 
 #include "moves.h"
 
@@ -33,18 +33,18 @@
    the net it joins the pool. Most flaws are found so, for a hundredth of what a proof takes. */
 WIDE static bool probe(Walk *walk) {
     const Net *net = &walk->net;
-    const Block *block = &walk->blocks[roll_below(&walk->dice, walk->filled) / LANES];
+    const Block *block = &walk->blocks[rng_below(&walk->rng, walk->filled) / LANES];
     Block *mutants = &walk->mutants;
     Lanes flips, broken;
-    int density = roll_below(&walk->dice, DENSITIES);
+    int density = rng_below(&walk->rng, DENSITIES);
     memcpy(mutants, block, offsetof(Block, kept));
     EACH_SLOT (slot, signals_of(net)) {
-        memcpy(&flips, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof flips);
+        memcpy(&flips, &walk->noise[density][rng_next(&walk->rng) % NOISE_BYTES], sizeof flips);
         mutants->kept[slot] = block->kept[slot] ^ (flips & ~block->honest);
     }
     for (int node = 0; node < net->group.size; node++)
         EACH_SLOT (slot, net->wiring.hears[node]) {
-            memcpy(&flips, &walk->noise[density][roll(&walk->dice) % NOISE_BYTES], sizeof flips);
+            memcpy(&flips, &walk->noise[density][rng_next(&walk->rng) % NOISE_BYTES], sizeof flips);
             flips &= ~block->honest & block->correct[node] & ~block->correct[net->owner[slot]];
             mutants->helps[node][slot] = block->helps[node][slot] ^ flips;
         }
@@ -55,7 +55,7 @@ WIDE static bool probe(Walk *walk) {
     walk->clock += PROBE_WORK, walk->progress->probes++;
     if (!any_lane(&broken)) return false;
 
-    int lane = roll_lane(&walk->dice, &broken);
+    int lane = rng_lane(&walk->rng, &broken);
     Scenario scenario = scenario_in(block, lane, net), mutant = scenario_in(mutants, lane, net);
     scenario.kept ^= (scenario.kept ^ mutant.kept) & signals_of(net);
     for (int node = 0; node < net->group.size; node++)
@@ -177,7 +177,7 @@ static void try_anchor(Walk *walk) {
     if (!survives(walk, tactics->mutants) || is_late_after_all(walk)) return;
     index_readers(&walk->refuter);
     for (int tries = tactics->audits; tries--;)
-        if (is_refuted(walk, roll_below(&walk->dice, 1 + roll_below(&walk->dice, walk->hostile)),
+        if (is_refuted(walk, rng_below(&walk->rng, 1 + rng_below(&walk->rng, walk->hostile)),
                        tactics->audit_states))
             return;
     drop_anchor(walk);
@@ -277,8 +277,8 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     if (!walk) return NULL;
     memset(walk, 0, bytes);
     Net *net = &walk->net;
-    net->group = *group, net->tactics = tactics, walk->progress = progress, walk->dice.state = seed;
-    walk->refuter.net = net, walk->refuter.dice = &walk->dice, walk->refuter.order = walk->order;
+    net->group = *group, net->tactics = tactics, walk->progress = progress, walk->rng.state = seed;
+    walk->refuter.net = net, walk->refuter.rng = &walk->rng, walk->refuter.order = walk->order;
     for (int node = 0; node < group->size; node++) {
         net->own[node] = (one_slot(group->stride) - 1) << node * group->stride;
         net->firsts |= one_slot(node * group->stride), net->deliveries |= one_slot(delivery_of(net, node));
@@ -294,7 +294,7 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     for (int density = 0; density < DENSITIES; density++)
         for (size_t byte = 0; byte < sizeof *walk->noise; byte++)
             walk->noise[density][byte] =
-                (density ? walk->noise[density - 1][byte] : roll(&walk->dice)) & roll(&walk->dice);
+                (density ? walk->noise[density - 1][byte] : rng_next(&walk->rng)) & rng_next(&walk->rng);
     walk->placements = memcpy((char *)walk + bytes, group->placements, count * sizeof(Placement));
     walk->hostile = hostile, walk->pinned = pinned, walk->block_count = block_count;
     walk->room = block_count * LANES - pinned;
@@ -307,10 +307,10 @@ Walk *walk_new(const Group *group, const Tactics *tactics, Progress *progress, u
     /* Probes need something to mutate, so the pool starts with some scenarios drawn at random. */
     for (int drawn = 0; drawn < FIRST_SCENARIOS; drawn++) {
         Scenario scenario = silence(walk->placements[drawn % larger(hostile, 1)]);
-        scenario.kept = roll(&walk->dice) | roll(&walk->dice);
+        scenario.kept = rng_next(&walk->rng) | rng_next(&walk->rng);
         for (int node = 0; node < group->size; node++)
             scenario.helps[node] |=
-                scenario.placement.crashers & net->own[node] || roll_coin(&walk->dice) ? ~(Slots)0 : 0;
+                scenario.placement.crashers & net->own[node] || rng_coin(&walk->rng) ? ~(Slots)0 : 0;
         remember(walk, &scenario);
     }
     return walk;

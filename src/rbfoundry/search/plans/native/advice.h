@@ -30,7 +30,7 @@ typedef struct {
     unsigned culprits;                         /* the faulty nodes of the last audit that found a flaw */
     uint64_t hash;                             /* of the edit on trial */
     unsigned losers, old_senders, new_senders; /* and the nodes whose messages it changes */
-    Dice dice;                                 /* only for choosing samples */
+    Rng rng;                                   /* only for choosing samples */
 } Adviser;
 
 static inline int capped(int number, int most) {
@@ -56,7 +56,7 @@ static inline float score(const Sample *sample, const float *weights) {
 
 /* Each sample is as likely as any other to be kept. */
 static inline void offer(Adviser *adviser, Samples *samples, const Sample *sample, bool success) {
-    int place = samples->seen < SAMPLES ? samples->seen : roll_below(&adviser->dice, samples->seen + 1);
+    int place = samples->seen < SAMPLES ? samples->seen : rng_below(&adviser->rng, samples->seen + 1);
     if (place < SAMPLES) samples->kept[place] = *sample, samples->kept[place].success = success;
     samples->seen++;
 }
@@ -105,7 +105,7 @@ static bool show_edit(Adviser *adviser, const Editor *e, const Progress *progres
     int now = progress->accepted, room = (slack >= 0) + (slack >= 1) + (slack >= 2);
     int poorer = 0, richer = 0, fewer_writers = 0;
     Slots far = 0, lost = 0, gained = 0;
-    Dice hash = {0};
+    Rng hash = {0};
     sample->size = adviser->losers = 0;
     EACH (node, e->edited) {
         Slots old = progress->now.heard[node], new = e->wiring.heard[node];
@@ -120,9 +120,10 @@ static bool show_edit(Adviser *adviser, const Editor *e, const Progress *progres
         Slots flips = 0;
         EACH (slot, own(node))
             flips = 3 * flips + (progress->now.flipped[slot] ^ e->wiring.flipped[slot]);
-        hash.state += node, hash.state = roll(&hash) + (new - old) + 0x2545f4914f6cdd1d * flips;
+        hash.state += node, hash.state = rng_next(&hash) + (new - old) + 0x2545f4914f6cdd1d * flips;
     }
-    adviser->hash = roll(&hash), adviser->old_senders = owners(lost), adviser->new_senders = owners(gained);
+    adviser->hash = rng_next(&hash), adviser->old_senders = owners(lost),
+    adviser->new_senders = owners(gained);
     int shape = !lost ? 0 : !poorer ? 1 : 2 + !!fewer_writers, flaws = magnitude(progress->flaws, 7);
     int level = slack < 0 ? 7 - magnitude(fminf(-4 * slack, 999), 7) : 8 + magnitude(fminf(slack, 999), 7);
     const Memo *memo = &adviser->memo[adviser->hash % MEMO_SIZE];

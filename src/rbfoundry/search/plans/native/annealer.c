@@ -8,7 +8,7 @@
 #include <string.h>
 
 #include "annealer.h"
-#include "dice.h"
+#include "rng.h"
 #include "slots.h"
 
 #include "rules.h"
@@ -65,7 +65,7 @@ static inline bool is_watched(const Tactics *tactics) {
 
 /* Whether to try what scores this far above the bar. A few of the worst are tried too, to learn from. */
 static inline bool is_promising(Annealer *a, float margin) {
-    return margin >= 0 || roll_chance(&a->dice, margin < -2.3f ? 0.01f : expf(2 * margin));
+    return margin >= 0 || rng_chance(&a->rng, margin < -2.3f ? 0.01f : expf(2 * margin));
 }
 
 /* The next placement, or the likeliest to have a flaw of the next few. -1 if that is not worth a search. */
@@ -168,7 +168,7 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
     for (int index = 0; index < pools_in_use(a); index++)
         EACH_RUN (lane, a->pools[index].broken) {
             float weight = a->pools[index].weight[lane];
-            if (roll_unit(&a->dice) * (sum += weight) <= weight) place = index * LANES + lane;
+            if (rng_unit(&a->rng) * (sum += weight) <= weight) place = index * LANES + lane;
         }
     if (place < 0) return false;
     Pool *pool = &a->pools[place / LANES];
@@ -185,13 +185,13 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
 static bool draw_new_flaw(Annealer *a, Flaw *flaw) {
     const Pool *pool = &a->pools[a->stopper / LANES];
     Lanes fresh = pool->trial & ~pool->broken;
-    Dice dice = {a->progress->edits};
+    Rng rng = {a->progress->edits};
     unsigned words = 0;
     for (int word = 0; word < WORDS; word++)
         words |= (fresh[word] != 0) << word;
     if (!words) return false;
-    int word = roll_member(&dice, words);
-    *flaw = flaw_in(a, pool, pool->fired[!a->current], 64 * word + roll_member(&dice, fresh[word]));
+    int word = rng_member(&rng, words);
+    *flaw = flaw_in(a, pool, pool->fired[!a->current], 64 * word + rng_member(&rng, fresh[word]));
     return true;
 }
 
@@ -220,7 +220,7 @@ static bool survives(Annealer *a, float limit) {
         if (tactics->sampling) offer(&a->adviser, &progress->tried, &sample, is_kept);
     }
     if (is_kept) return true;
-    if (a->stopper >= LANES && roll_chance(&a->dice, tactics->promotion)) promote(a, a->stopper);
+    if (a->stopper >= LANES && rng_chance(&a->rng, tactics->promotion)) promote(a, a->stopper);
     return a->circuit.version = before, false;
 }
 
@@ -240,12 +240,12 @@ static bool try_edit(Annealer *a) {
     Progress *progress = a->progress;
     Wiring *old = &progress->now, *new = &a->editor.wiring;
     Flaw *flaw = &a->adviser.flaw;
-    bool is_focused = a->progress->flaws && roll_chance(&a->dice, tactics->focus) && draw_flaw(a, flaw);
+    bool is_focused = a->progress->flaws && rng_chance(&a->rng, tactics->focus) && draw_flaw(a, flaw);
     if (!edit(&a->editor, tactics, is_focused ? flaw : NULL)) return false;
     unsigned edited = a->editor.edited;
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
-                  tactics->heat * logf(roll_unit(&a->dice));
+                  tactics->heat * logf(rng_unit(&a->rng));
     float least = is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight);
     if (tactics->motif_weights && limit + MOST_WORTH * tactics->heat >= least)
         limit += tactics->heat * fminf(gain_in_worth(a), MOST_WORTH);
@@ -329,9 +329,9 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     if (!a) return NULL;
     memset(a, 0, sizeof *a);
     a->network = a->circuit.network = network, a->tactics = tactics, a->progress = progress;
-    a->circuit.work = &progress->work, a->dice.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
-    a->editor = (Editor){&a->circuit, &a->dice};
-    a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->dice};
+    a->circuit.work = &progress->work, a->rng.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
+    a->editor = (Editor){&a->circuit, &a->rng};
+    a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->rng};
     for (int node = 0; node < network->n; node++) {
         a->editor.audible[node] = slots_of(network->linked[node]) & ~own(node) & (~own(0) | BROADCAST);
         a->circuit.near[node] = slots_of(network->near[node]);

@@ -15,6 +15,6 @@ ffibuilder.set_source(
     "rbfoundry.search.plans._native",
     '#include "annealer.c"',
     include_dirs=[str(HERE), str(WALK)],
-    depends=[str(path) for path in [*sorted(HERE.glob("*.[ch]")), WALK / "dice.h"]],
+    depends=[str(path) for path in [*sorted(HERE.glob("*.[ch]")), WALK / "rng.h"]],
     extra_compile_args=["-O3", "-Wno-psabi", *POPCOUNT],
 )

@@ -2,7 +2,7 @@
 
 typedef struct {
     const Circuit *circuit;
-    Dice *dice;
+    Rng *rng;
     Wiring wiring;
     Slots audible[NODES];
     unsigned edited; /* nodes */
@@ -31,14 +31,14 @@ static inline bool drop(Editor *e, int node, int slot) {
 
 /* A member, or -1 if there is none. */
 static inline int draw(Editor *e, uint64_t set) {
-    return set ? roll_member(e->dice, set) : -1;
+    return set ? rng_member(e->rng, set) : -1;
 }
 
 /* One of these signals that the node could hear. Most often it is one that is being sent already. */
 static inline int draw_signal(Editor *e, int node, Slots among) {
     among &= e->audible[node] & ~e->wiring.heard[node];
     Slots likely = among & (e->circuit->version.sent | of_kind(UNIQUE));
-    return draw(e, likely && roll_below(e->dice, 3) ? likely : among);
+    return draw(e, likely && rng_below(e->rng, 3) ? likely : among);
 }
 
 static inline int draw_mate(Editor *e, int node) {
@@ -54,7 +54,7 @@ static bool drop_message(Editor *e) {
 }
 static bool add_message(Editor *e) {
     return add(e, e->node,
-               draw_signal(e, e->node, roll_below(e->dice, 3) ? ~(Slots)0 : e->circuit->near[e->node]));
+               draw_signal(e, e->node, rng_below(e->rng, 3) ? ~(Slots)0 : e->circuit->near[e->node]));
 }
 static bool change_sender(Editor *e) {
     return replace(e, ~(Slots)0);
@@ -70,13 +70,13 @@ static bool rely_on_site(Editor *e) {
 }
 
 static bool change_receiver(Editor *e) {
-    int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
+    int other = rng_coin(e->rng) ? draw_mate(e, e->node) : rng_below(e->rng, e->circuit->network->n);
     return other >= 0 && add(e, other, e->slot) &&
-           (roll_coin(e->dice) ? drop_message(e) : replace(e, own(other)));
+           (rng_coin(e->rng) ? drop_message(e) : replace(e, own(other)));
 }
 
 static bool trade_messages(Editor *e) {
-    int other = roll_coin(e->dice) ? draw_mate(e, e->node) : roll_below(e->dice, e->circuit->network->n);
+    int other = rng_coin(e->rng) ? draw_mate(e, e->node) : rng_below(e->rng, e->circuit->network->n);
     int slot =
         other < 0 ? -1 : draw(e, e->wiring.heard[other] & e->audible[e->node] & ~e->wiring.heard[e->node]);
     return add(e, e->node, slot) && add(e, other, e->slot) && drop(e, other, slot) && drop_message(e);
@@ -90,8 +90,8 @@ static bool flip_input(Editor *e) {
 
 /* All who hear the signal, or those of them in one site, hear another of its sender's instead. */
 static bool change_signal(Editor *e) {
-    int slot = e->slot ^ (1 + roll_below(e->dice, KINDS - 1));
-    EACH (node, roll_coin(e->dice) ? e->circuit->network->near[e->node] : owners(e->circuit->all))
+    int slot = e->slot ^ (1 + rng_below(e->rng, KINDS - 1));
+    EACH (node, rng_coin(e->rng) ? e->circuit->network->near[e->node] : owners(e->circuit->all))
         if (e->wiring.heard[node] >> e->slot & 1 && e->audible[node] >> slot & 1)
             add(e, node, slot), drop(e, node, e->slot);
     return e->edited;
@@ -125,7 +125,7 @@ static bool forward(Editor *e) {
     if (!(e->circuit->version.sent >> signal & 1)) *flipped = *heard & ~e->circuit->near[mate];
     *flipped &= ~one(draw(e, *heard & sender)), e->edited |= 1 << mate;
     int old = draw(e, e->wiring.heard[e->node] & own(mate));
-    return !add(e, e->node, signal) || old < 0 || roll_coin(e->dice) || drop(e, e->node, old);
+    return !add(e, e->node, signal) || old < 0 || rng_coin(e->rng) || drop(e, e->node, old);
 }
 
 static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
@@ -135,7 +135,7 @@ static bool (*const EDITS[EDIT_KINDS])(Editor *) = {
 
 /* One of the nodes hears one of the `wanted` signals, perhaps in place of another, or of another node. */
 static bool mend(Editor *e, unsigned nodes, Slots wanted) {
-    int node = e->node = draw(e, nodes), way = roll_below(e->dice, 4);
+    int node = e->node = draw(e, nodes), way = rng_below(e->rng, 4);
     int slot = draw_signal(e, node, wanted), other = draw_signal(e, node, wanted);
     if (slot < 0) return false;
     const int *price = e->circuit->network->price[node];
@@ -150,13 +150,13 @@ static bool mend(Editor *e, unsigned nodes, Slots wanted) {
 
 /* A node that the run leaves out hears more of it, or a node that delivers waits for more than it holds. */
 static bool repair(Editor *e, const Tactics *tactics, const Flaw *flaw) {
-    bool restrains = flaw->witnesses && roll_chance(e->dice, tactics->restraint);
+    bool restrains = flaw->witnesses && rng_chance(e->rng, tactics->restraint);
     e->kind = EDIT_KINDS + restrains;
     return restrains ? mend(e, flaw->witnesses, flaw->unsent) : mend(e, flaw->starved, flaw->sent);
 }
 
 static bool edit_at_random(Editor *e, const Tactics *tactics) {
-    int kind = tactics->edits[roll_below(e->dice, ODDS_TABLE)];
+    int kind = tactics->edits[rng_below(e->rng, ODDS_TABLE)];
     if (!e->edits) e->kind = kind;
     return EDITS[kind](e);
 }
@@ -164,12 +164,12 @@ static bool edit_at_random(Editor *e, const Tactics *tactics) {
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
 static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     const Network *network = e->circuit->network;
-    e->edited = e->edits = 0, e->node = roll_below(e->dice, network->n);
-    for (;; e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node])) {
+    e->edited = e->edits = 0, e->node = rng_below(e->rng, network->n);
+    for (;; e->node = draw(e, rng_coin(e->rng) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
         if (!(flaw && !e->edited ? repair(e, tactics, flaw) : edit_at_random(e, tactics))) return false;
         e->edits++;
-        if (!roll_chance(e->dice, tactics->again)) break;
+        if (!rng_chance(e->rng, tactics->again)) break;
     }
     EACH (node, e->edited) {
         while (size_of(e->wiring.heard[node]) > MOST_INPUTS)

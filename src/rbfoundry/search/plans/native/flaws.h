@@ -9,7 +9,7 @@ enum { LEAF_TRIES = 8 };
 typedef struct {
     const Circuit *circuit;
     const Wiring *wiring;
-    Dice *dice;
+    Rng *rng;
     const Condition *when[SLOTS];
     Slots readers[SLOTS], gates; /* gates: all that are derived, but for deliveries that nobody hears of */
     Slots correct, counted, contested;
@@ -96,7 +96,7 @@ static bool choose_help(Refuter *r, Slots sent, int node) {
     int fitting = 0;
     do {
         if ((!fitting || help & ~chosen) && holding(r, watched, (sent & r->correct) | help) == signals &&
-            !roll_below(r->dice, ++fitting))
+            !rng_below(r->rng, ++fitting))
             chosen = help;
     } while ((help = (help - 1) & offered) != offered);
     r->found.helps[node] = chosen | (slots_of(owners(chosen)) & ~heard);
@@ -164,7 +164,7 @@ static bool explore(Refuter *r, Branch *branch) {
     else
         return true;
     Slots choice = busiest(r, scarcest_inputs(r, branch, wanting));
-    for (int turn = 0, fires = roll_coin(r->dice); choice && turn < 2; turn++, fires ^= 1) {
+    for (int turn = 0, fires = rng_coin(r->rng); choice && turn < 2; turn++, fires ^= 1) {
         Branch next = *branch;
         if ((fires ? promise(r, &next, choice) : rule_out(r, &next, choice)) && explore(r, &next))
             return true;

@@ -37,7 +37,7 @@ struct Annealer {
     Editor editor;
     Refuter refuter;
     Adviser adviser;
-    Dice dice;
+    Rng rng;
     const Network *network;
     const Tactics *tactics;
     Progress *progress;
@@ -183,9 +183,9 @@ static void store(Annealer *a, int place, const Entry *entry, float weight, bool
 
 /* Of a few places below `end`, the one that has made no difference for longest. */
 static int idle_place(Annealer *a, int end) {
-    int place = roll_below(&a->dice, end);
+    int place = rng_below(&a->rng, end);
     for (int draw = 1; draw < EVICTION_DRAWS; draw++) {
-        int other = roll_below(&a->dice, end);
+        int other = rng_below(&a->rng, end);
         if (entry_at(a, other)->useful < entry_at(a, place)->useful) place = other;
     }
     return place;

@@ -6,7 +6,7 @@ from pathlib import Path
 from cffi import FFI
 
 HERE = Path(__file__).resolve().parent
-SHARED = [HERE.parents[1] / "native" / "slots.h", HERE.parents[2] / "nodes" / "native" / "dice.h"]
+SHARED = [HERE.parents[1] / "native" / "slots.h", HERE.parents[2] / "nodes" / "native" / "rng.h"]
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()

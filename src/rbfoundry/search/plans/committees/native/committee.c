@@ -9,7 +9,7 @@
 #include <string.h>
 
 #include "committee.h"
-#include "dice.h"
+#include "rng.h"
 #include "slots.h"
 
 #include "counts.h"
@@ -205,9 +205,9 @@ static void try_edit(Annealer *a, const Tactics *tactics) {
         unsigned edited = a->editor.edited;
         int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
         int more = messages_at(new, edited) - messages_at(old, edited);
-        float slack = -tactics->heat * logf(roll_unit(&a->dice)) - dearer - tactics->toll * more;
+        float slack = -tactics->heat * logf(rng_unit(&a->rng)) - dearer - tactics->toll * more;
         float allowed = progress->excess + slack / tactics->late_weight;
-        uint64_t parts = roll_below(&a->dice, RESHAPE_ODDS) ? one(LEVELS) - 1 : every_part(a->network);
+        uint64_t parts = rng_below(&a->rng, RESHAPE_ODDS) ? one(LEVELS) - 1 : every_part(a->network);
         is_kept = allowed >= 0 && (touched = edited, adopt_wiring(a, &touched, parts, allowed));
         if (is_kept) progress->price += dearer, progress->accepted++, touched = 0;
     }
@@ -250,9 +250,9 @@ void annealer_mend(Annealer *a, int work) {
     const Wiring *old = &progress->now.wiring, *new = &a->trial.wiring;
     for (int64_t end = progress->work + work; progress->lack && progress->work < end;) {
         a->editor.sent = a->old_sorts.sent, progress->work += EDIT_WORK;
-        unsigned touched = edit(&a->editor, old, roll_coin(&a->dice)) ? a->editor.edited : 0;
+        unsigned touched = edit(&a->editor, old, rng_coin(&a->rng)) ? a->editor.edited : 0;
         a->must_gain =
-            messages_at(new, touched) != messages_at(old, touched) || roll_below(&a->dice, LEVEL_ODDS);
+            messages_at(new, touched) != messages_at(old, touched) || rng_below(&a->rng, LEVEL_ODDS);
         if (touched) adopt_wiring(a, &touched, every_part(a->network), INFINITY);
         copy_nodes(&a->trial, &progress->now, touched);
     }
@@ -306,10 +306,10 @@ Annealer *annealer_new(const Network *network, const Committee *committee, Progr
     Annealer *a = aligned_alloc(_Alignof(Annealer), sizeof *a + effects);
     if (!a) return NULL;
     memset(a, 0, sizeof *a);
-    a->network = network, a->committee = committee, a->progress = progress, a->dice.state = seed;
+    a->network = network, a->committee = committee, a->progress = progress, a->rng.state = seed;
     a->effects = (void *)(a + 1), a->gates = gates_of(network, committee);
     a->editor =
-        (Editor){network, &a->dice, &a->trial.wiring, a->gates | BROADCAST, forwarding_slots(committee)};
+        (Editor){network, &a->rng, &a->trial.wiring, a->gates | BROADCAST, forwarding_slots(committee)};
     EACH_TIME (lane)
         a->clocks[lane] = network->silent_sets[lane % network->silent_set_count];
     return a;

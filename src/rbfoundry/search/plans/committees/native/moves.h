@@ -2,7 +2,7 @@
 
 typedef struct {
     const Network *network;
-    Dice *dice;
+    Rng *rng;
     Wiring *wiring;
     Slots signals, forwarders; /* the slots that always carry something, and those that can forward */
     Slots sent;
@@ -12,7 +12,7 @@ typedef struct {
 
 /* A member, or -1 if there is none. */
 static inline int draw(Editor *e, uint64_t set) {
-    return set ? roll_member(e->dice, set) : -1;
+    return set ? rng_member(e->rng, set) : -1;
 }
 
 static inline int draw_mate(Editor *e, int node) {
@@ -42,14 +42,14 @@ static inline Slots site_of(const Editor *e, int node) {
 
 /* Most often the signals of the same kind as the message's. */
 static inline Slots alike(Editor *e) {
-    return roll_below(e->dice, 3) ? of_kind(e->wiring->source[e->slot] % KINDS) | e->forwarders : ~(Slots)0;
+    return rng_below(e->rng, 3) ? of_kind(e->wiring->source[e->slot] % KINDS) | e->forwarders : ~(Slots)0;
 }
 
 static bool drop_message(Editor *e) {
     return drop(e, e->node, e->slot);
 }
 static bool add_message(Editor *e) {
-    return add_one_of(e, roll_coin(e->dice) ? ~(Slots)0 : site_of(e, e->node));
+    return add_one_of(e, rng_coin(e->rng) ? ~(Slots)0 : site_of(e, e->node));
 }
 static bool change_sender(Editor *e) {
     return add_one_of(e, alike(e)) && drop_message(e);
@@ -65,7 +65,7 @@ static bool rely_on_site(Editor *e) {
 static bool change_receiver(Editor *e) {
     int mate = draw_mate(e, e->node);
     if (!add(e, mate, e->slot)) return false;
-    int slot = roll_coin(e->dice) ? draw(e, e->wiring->heard[mate] & unheard(e, e->node) & alike(e)) : -1;
+    int slot = rng_coin(e->rng) ? draw(e, e->wiring->heard[mate] & unheard(e, e->node) & alike(e)) : -1;
     if (slot >= 0) add(e, e->node, slot), drop(e, mate, slot);
     return (slot >= 0 || add_one_of(e, own(mate))) && drop_message(e);
 }
@@ -80,12 +80,12 @@ static bool forward(Editor *e) {
     const Network *network = e->network;
     unsigned site = network->near[e->node];
     int source = e->wiring->source[e->slot];
-    int proxy = draw(e, (roll_below(e->dice, 4) ? site : network->linked[e->node]) & ~(1 << source / KINDS));
+    int proxy = draw(e, (rng_below(e->rng, 4) ? site : network->linked[e->node]) & ~(1 << source / KINDS));
     int slot = proxy < 0 ? -1 : draw(e, own(proxy) & e->forwarders & ~e->sent);
     if (slot < 0 || !(e->wiring->heard[proxy] >> source & 1 || add(e, proxy, source))) return false;
     e->wiring->source[slot] = source, e->sent |= one(slot);
     if (e->slot != source) drop(e, proxy, e->slot);
-    int way = roll_below(e->dice, 4);
+    int way = rng_below(e->rng, 4);
     EACH (node, (way ? way > 1 ? site : (1u << network->n) - 1 : 1u << e->node) & ~(1 << proxy)) {
         Slots old = e->wiring->heard[node] & (one(e->slot) | one(source));
         bool gains = way != 1 || network->price[node][proxy] < network->price[node][source / KINDS];
@@ -99,7 +99,7 @@ static bool share(Editor *e) {
     int slot = draw(e, own(e->node) & e->forwarders & ~e->sent);
     if (slot < 0 || e->forwarders >> e->slot & 1) return false;
     e->wiring->source[slot] = e->slot, e->sent |= one(slot);
-    EACH (mate, e->network->near[e->node] & (roll_coin(e->dice) ? roll(e->dice) : ~0u)) {
+    EACH (mate, e->network->near[e->node] & (rng_coin(e->rng) ? rng_next(e->rng) : ~0u)) {
         Slots heard = e->wiring->heard[mate], same = heard & (own(e->node) | own(e->slot / KINDS));
         int old = draw(e, same ? same : heard & ~site_of(e, mate));
         if (old >= 0 && add(e, mate, slot)) drop(e, mate, old);
@@ -118,8 +118,8 @@ static bool bridge(Editor *e) {
     for (int node = 0; node < e->network->n; node++)
         if (e->wiring->heard[node] >> slot & 1) drop(e, node, slot);
     add(e, proxy, source), e->wiring->source[slot] = source, e->sent |= one(slot);
-    bool is_instead = roll_coin(e->dice); /* of the proxy's own word, which would count twice if it lied */
-    EACH (node, roll_coin(e->dice) ? 1u << e->node : ~(unsigned)linked[source / KINDS] & linked[proxy])
+    bool is_instead = rng_coin(e->rng); /* of the proxy's own word, which would count twice if it lied */
+    EACH (node, rng_coin(e->rng) ? 1u << e->node : ~(unsigned)linked[source / KINDS] & linked[proxy])
         if (add(e, node, slot) && is_instead) drop(e, node, KINDS * proxy + FINAL);
     return e->edited;
 }
@@ -141,7 +141,7 @@ static inline void hear_instead(Editor *e, int node, Slots signals) {
 /* The receiver hears what another node does. That one may take over its messages in return, and its readers.
  */
 static bool imitate(Editor *e) {
-    int node = e->node, other = 1 + roll_below(e->dice, e->network->n - 1), way = roll_below(e->dice, 3);
+    int node = e->node, other = 1 + rng_below(e->rng, e->network->n - 1), way = rng_below(e->rng, 3);
     Slots *heard = e->wiring->heard, before = heard[node];
     if (!node || other == node) return false;
     hear_instead(e, node, exchanged(e, heard[other], node, other));
@@ -176,13 +176,12 @@ static inline bool mend_forwarders(Editor *e, const Wiring *old) {
 /* One edit, and perhaps more in the same site. False unless every node keeps the writers that it needs. */
 static inline bool edit(Editor *e, const Wiring *old, bool is_bridging) {
     const Network *network = e->network;
-    e->edited = 0, e->node = roll_below(e->dice, network->n);
+    e->edited = 0, e->node = rng_below(e->rng, network->n);
     do {
         if ((e->slot = draw(e, e->wiring->heard[e->node])) < 0) return false;
-        if (!(is_bridging ? bridge : EDITS[roll_below(e->dice, sizeof EDITS / sizeof *EDITS)])(e))
-            return false;
-        e->node = draw(e, roll_coin(e->dice) ? e->edited : network->near[e->node]);
-    } while (!roll_below(e->dice, 4));
+        if (!(is_bridging ? bridge : EDITS[rng_below(e->rng, sizeof EDITS / sizeof *EDITS)])(e)) return false;
+        e->node = draw(e, rng_coin(e->rng) ? e->edited : network->near[e->node]);
+    } while (!rng_below(e->rng, 4));
     EACH (node, e->edited & ~1u) {
         unsigned bit = node << network->n | owners(e->wiring->heard[node]);
         if (!(network->enough[bit / 8] >> bit % 8 & 1)) return false;

@@ -29,7 +29,7 @@ struct Annealer {
     Slots gates;
     bool must_gain; /* while the plan has a lack: whether the trial must have less */
     Editor editor;
-    Dice dice;
+    Rng rng;
     const Network *network;
     const Committee *committee;
     Progress *progress;
@@ -161,7 +161,7 @@ static inline unsigned restrain(Annealer *a, unsigned nodes) {
 }
 
 static inline void remember(Annealer *a, const Block *block, const Lanes *lanes) {
-    int lane = roll_below(&a->dice, LANES), place = a->next_recent++ % (RECENT_BLOCKS * LANES);
+    int lane = rng_below(&a->rng, LANES), place = a->next_recent++ % (RECENT_BLOCKS * LANES);
     while (!has_lane(lanes, lane))
         lane = (lane + 1) % LANES;
     Block *recent = &a->recent[place / LANES];
