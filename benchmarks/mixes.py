@@ -317,7 +317,7 @@ def hits(bench: Bench) -> None:
             for shape in draw.choices(shapes, [1 / rank for rank in range(1, len(shapes) + 1)], k=1000)
         ]
         quiet_until = time.monotonic() + 30
-        while time.monotonic() < quiet_until:  # Until the protocols have been carried to every size.
+        while time.monotonic() < quiet_until:  # Until the protocols have been resized to every size.
             time.sleep(2)
             if all(worker.doing == "idle" for worker in client.status().workers):
                 break

@@ -56,7 +56,7 @@ DESIGNS = {"shipped": _shipped, "solver": _solver_alone, "lazy": recheck_lazy, "
 
 
 def _grown() -> list[Case]:
-    """The cheapest way to carry each small record for two models to each larger group."""
+    """The cheapest way to resize each small record for two models to each larger group."""
     cases = []
     for record in read_records(OWN_RECORDS):
         if len(record.models) > 1 and (n := record.models[0].n) <= 10:

@@ -13,9 +13,9 @@ its director and ends inconclusive. Each 5% of new growth forgives one death, so
 
 **Tests.**
 
-- `test_a_check_that_kills_host_after_host_is_given_up` in [test_loans.py](../../tests/coordinator/test_loans.py)
-- `test_hosts_that_die_do_not_count_against_a_check_that_grows_or_is_small` in [test_loans.py](../../tests/coordinator/test_loans.py)
-- `test_restarting_every_host_once_does_not_count_against_a_check` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_check_that_kills_host_after_host_is_given_up` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_hosts_that_die_do_not_count_against_a_check_that_grows_or_is_small` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_restarting_every_host_once_does_not_count_against_a_check` in [test_loans.py](../../tests/coordinator/test_reservations.py)
 
 **Costs and choices.** Starting the count again at each 5% failed: noise in the reported size did that. About ten workers still die first, and a large check that makes no headway through
 eight unrelated deaths is given up too. A shard in a process of its own would spare the workers, but would need its own port or a relay for every batch.

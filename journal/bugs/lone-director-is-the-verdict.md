@@ -15,4 +15,4 @@ Rank 2. Found by the testing of the fix for [a check that never ended](too-large
 **Tests.**
 
 - `test_a_director_that_most_workers_do_not_stay_with_hands_the_check_back` and the next, in [test_proving.py](../../tests/worker/test_proving.py)
-- `test_a_host_that_has_not_stayed_is_lent_again_only_if_no_other_is_free` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_host_that_has_not_stayed_is_lent_again_only_if_no_other_is_free` in [test_loans.py](../../tests/coordinator/test_reservations.py)

@@ -12,4 +12,4 @@ Rank 3. Found by the testing of the fix for [a flood of sharded checks](sharded-
 
 **Cost.** Checks that wait for those hosts may wait up to a minute longer if no director comes.
 
-**Test.** `test_a_running_check_keeps_its_hosts_while_its_director_is_away` in [test_loans.py](../../tests/coordinator/test_loans.py)
+**Test.** `test_a_running_check_keeps_its_hosts_while_its_director_is_away` in [test_loans.py](../../tests/coordinator/test_reservations.py)

@@ -9,7 +9,7 @@ Rank 3. Found by the testing of the ledger's fixes.
 **How it shows.** `scripts/operator/replaced_process_says_nothing.py`. Replica 4 is paused, its name is given to a new machine, and it wakes. After
 30 s its last line is still "replica 4 is follower in view 5". It repeated 2 of 2. If the name leads to it again (`--control`), it says so at once.
 
-**Cause.** `Machine._note_claims` (ledger/machine.py) learns of the later claim only from a message. `Life._turn` (replica/life.py) sends each reply
+**Cause.** `Machine._note_claims` (ledger/machine.py) learns of the later claim only from a message. `Life._turn` (replica/incarnation.py) sends each reply
 to the number's address, which the procedure has given to the new machine, so the old process hears nothing.
 
 **Fix.** Each second, a process that hears no leader asks another replica for the status of whatever it finds at this process's address. That is a call, so

@@ -15,4 +15,4 @@ whose first loan ends goes to the back. So the head of the line always runs, and
 
 **What is not a bug.** After `up` with fewer workers, such a check waits ten minutes for the others, and says so. Until then nothing tells them from workers that are still starting. It now keeps no host idle meanwhile.
 
-**Tests.** `test_a_check_that_needs_every_host_waits_for_one_check_of_a_flood` and the three after it, in [test_loans.py](../../tests/coordinator/test_loans.py)
+**Tests.** `test_a_check_that_needs_every_host_waits_for_one_check_of_a_flood` and the three after it, in [test_loans.py](../../tests/coordinator/test_reservations.py)

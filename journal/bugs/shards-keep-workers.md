@@ -13,8 +13,8 @@ Progress is reported for each job, so a worker can direct several. A check that 
 
 **Tests.**
 
-- `test_each_engineer_gets_a_share_of_the_hosts` in [test_loans.py](../../tests/coordinator/test_loans.py)
-- `test_a_long_search_takes_half_back_and_always_the_same_half` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_each_engineer_gets_a_share_of_the_hosts` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_a_long_search_takes_half_back_and_always_the_same_half` in [test_loans.py](../../tests/coordinator/test_reservations.py)
 - `test_a_worker_that_stays_out_of_the_loan_is_let_go` in [test_keeping_on.py](../../tests/shard/test_keeping_on.py)
 - `test_a_full_shard_is_the_answer_only_at_full_strength` in [test_proving.py](../../tests/worker/test_proving.py)
 

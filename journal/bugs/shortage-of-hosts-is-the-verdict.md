@@ -23,9 +23,9 @@ Until that worker returns the two cases look the same, so any rule that ends the
 **Tests.**
 
 - `test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluster_has_shrunk` in [test_proving.py](../../tests/worker/test_proving.py)
-- `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/test_loans.py)
-- `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/test_loans.py)
-- `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_a_coordinator_that_never_saw_the_absent_workers_counts_them` in [test_loans.py](../../tests/coordinator/test_reservations.py)
+- `test_a_cluster_does_not_shrink_while_it_has_no_worker` in [test_loans.py](../../tests/coordinator/test_reservations.py)
 - `test_a_check_waits_for_workers_that_come_back_after_the_cluster_was_thought_to_have_shrunk` in [test_proving.py](../../tests/worker/test_proving.py), expected to fail
 
 The script now checks n=13 in 22 MiB, since its first check [fits two shards](more-shards-hold-less.md).

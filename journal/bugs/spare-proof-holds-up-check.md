@@ -16,5 +16,5 @@ Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-ho
 
 **Tests.**
 
-- `test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_filled_its_shards` in [test_loans.py](../../tests/coordinator/test_loans.py)
+- `test_a_proof_that_nobody_waits_for_keeps_no_host_from_a_check_that_has_filled_its_shards` in [test_loans.py](../../tests/coordinator/test_reservations.py)
 - `test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to` in [test_proving.py](../../tests/worker/test_proving.py)

@@ -76,10 +76,10 @@ class Changes:
             design, roster = "pair", world.honest[:1]
             roster.append(self._fresh_label(roster))
         self._certify(design, roster)
-        stays = [label for label in world.honest if world[label].program.facts.lives]
+        stays = [label for label in world.honest if world[label].program.facts.incarnations]
         world.give_files(random.sample(stays, min(len(stays), random.choice((1, 1, 2)))))
         if random.random() < 0.8:
-            world.start([label for label in world.honest if not world[label].program.facts.lives])
+            world.start([label for label in world.honest if not world[label].program.facts.incarnations])
 
     def leave_behind(self):
         """A few members are cut off with what only they have, while the rest change."""

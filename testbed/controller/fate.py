@@ -205,7 +205,7 @@ class Fate(Changes):
         used = [
             label
             for label in world.honest
-            if world[label].program.facts.lives and world.allows(crashers=[label])
+            if world[label].program.facts.incarnations and world.allows(crashers=[label])
         ]
         if not (
             label := self._any(

@@ -54,9 +54,9 @@ class Member:
         self.machine = Machine(
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
         )
-        life = facts.Life(timeline.now, first_start=first_start, kept_until=self._kept_until)
+        incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
-        self.program.attach(self.machine, life, gives_position)
+        self.program.attach(self.machine, incarnation, gives_position)
         self._record_certificate(self.machine.epoch[0])
         self.program.read()
         self._network.join(self)
@@ -84,7 +84,7 @@ class Member:
     def _end(self, store, drains):
         self.store, self.machine, self.crash_in = store, None, None
         self.key.signed, self._signed, self._met = [], [], []
-        self.program.facts.lives[-1].ended_at = self._timeline.now
+        self.program.facts.incarnations[-1].ended_at = self._timeline.now
         self._network.leave(self, drains)
 
     def backup(self):
@@ -119,9 +119,15 @@ class Member:
         health, record = self.machine.health(), self._world.record
         labels = {label[0]: label for label in record.certificates[health.epoch].roster}
         states = {labels[name]: state for name, state in health.members.items() if name in labels}
-        warnings, life = tuple(health.warnings), len(self.program.facts.lives) - 1
+        warnings, incarnation = tuple(health.warnings), len(self.program.facts.incarnations) - 1
         fact = facts.Health(
-            self._timeline.now, self.label, states, health.unconfirmed, health.faults_left, warnings, life
+            self._timeline.now,
+            self.label,
+            states,
+            health.unconfirmed,
+            health.faults_left,
+            warnings,
+            incarnation,
         )
         record.healths.append(fact)
         return fact
@@ -247,14 +253,14 @@ class Member:
             self._met, self._words = self._words, []
 
     def _record_headers(self, headers):
-        life, tap = self.program.facts.lives[-1], self._world.tap
-        if self._timeline.now < life.at + self.limits.timing.recovery and not self.machine.started:
+        incarnation, tap = self.program.facts.incarnations[-1], self._world.tap
+        if self._timeline.now < incarnation.at + self.limits.timing.recovery and not self.machine.started:
             for batch in (self._world.record.batches[tap.hash_of(header)] for header in headers):
-                life.shown[batch.lane] = max(batch.place, life.shown.get(batch.lane, ()))
+                incarnation.shown[batch.lane] = max(batch.place, incarnation.shown.get(batch.lane, ()))
 
     def _record_words(self):
         for lane in self._met:
-            self.program.facts.lives[-1].met.setdefault(lane, self._timeline.now)
+            self.program.facts.incarnations[-1].met.setdefault(lane, self._timeline.now)
         self._met = []
 
     def _perform(self, machine, number=None):

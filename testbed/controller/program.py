@@ -27,17 +27,17 @@ class Program:
         self._machine = self._reader = self._read_in = None
         self._waiting, self._tickets, self._accepted = deque(), {}, {}
 
-    def attach(self, machine, life, gives_position):
-        self.facts.lives.append(life)
+    def attach(self, machine, incarnation, gives_position):
+        self.facts.incarnations.append(incarnation)
         self._machine, self._read_in = machine, None
         self._waiting.clear()
         self._tickets.clear()
-        life.after = self.position if gives_position and not life.first_start else None
+        incarnation.after = self.position if gives_position and not incarnation.first_start else None
         try:
-            self._reader = machine.open_reader(life.after)
+            self._reader = machine.open_reader(incarnation.after)
         except InputError:
-            self._world.note(f"{self._label} refuses position {life.after}")
-            life.after, life.refused, self.position = None, True, None
+            self._world.note(f"{self._label} refuses position {incarnation.after}")
+            incarnation.after, incarnation.refused, self.position = None, True, None
             self._reader = machine.open_reader(None)
 
     def send(self, payload, urgent, lifetime, confirm):
@@ -63,8 +63,8 @@ class Program:
     def _broadcast(self, payload, urgent, lifetime, confirm):
         clock, machine = self._clock(), self._machine
         expires = lifetime and clock + _microseconds(lifetime)
-        life = len(self.facts.lives) - 1
-        sent = facts.Sent(self._world.now, life, payload, urgent, clock, expires, machine.epoch[0])
+        incarnation = len(self.facts.incarnations) - 1
+        sent = facts.Sent(self._world.now, incarnation, payload, urgent, clock, expires, machine.epoch[0])
         self.facts.sent.append(sent)
         try:
             machine.check(payload)
@@ -106,7 +106,7 @@ class Program:
 
     def _fact(self, event):
         world = self._world
-        seen = world.now, len(self.facts.lives) - 1
+        seen = world.now, len(self.facts.incarnations) - 1
         place = event.position, event.origin, self._clock(), self._read_in
         if isinstance(event, events.Missed):
             world.note(f"{self._label}: missed {event.count} of {event.origin}")

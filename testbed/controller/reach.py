@@ -29,9 +29,9 @@ def reached(world):
         facts = {
             MISSED: any(event.kind == MISSED for event in program.events),
             "a refused line": any(each.refused for each in program.sent),
-            "a refused position": any(life.refused for life in program.lives),
-            "an empty folder": any(life.kept_until == -1 for life in program.lives),
-            "an old folder": any(life.kept_until >= 0 for life in program.losses()),
+            "a refused position": any(incarnation.refused for incarnation in program.incarnations),
+            "an empty folder": any(incarnation.kept_until == -1 for incarnation in program.incarnations),
+            "an old folder": any(incarnation.kept_until >= 0 for incarnation in program.losses()),
             "a round": any(round for _, round in epochs),
             "a round without liars": any(round for _, round in epochs) and not record.liars,
             "an epoch slept through": any(

@@ -168,7 +168,7 @@ class World:
         """Sign a certificate, give it to one member that runs, start the new ones, and let a second pass."""
         self.certify(design, roster, **terms)
         self.give_files(via or [label for label in self.honest if self[label].is_running][:1])
-        self.start([label for label in self.honest if not self[label].program.facts.lives])
+        self.start([label for label in self.honest if not self[label].program.facts.incarnations])
         self.run(1)
 
     def all_are_up(self):
@@ -189,7 +189,7 @@ class World:
 
     def start(self, labels, gives_position=True):
         for label in labels:
-            self[label].start(gives_position, first_start=not self[label].program.facts.lives)
+            self[label].start(gives_position, first_start=not self[label].program.facts.incarnations)
 
     def crash(self, labels):
         for label in labels:

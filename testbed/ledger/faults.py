@@ -8,7 +8,7 @@ import math
 from collections import Counter
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Meta
-from rbfoundry.ledger.messages import Ack, Elect, Message, Standing, Vote
+from rbfoundry.ledger.messages import Ack, Elect, Message, Status, Vote
 from rbfoundry.ledger.timing import PATIENCE_TICKS
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.promises import Violation
@@ -23,7 +23,7 @@ EVERYONE = range(REPLICAS)
 
 class Storm:
     def __init__(self, world: World, slow_appliers: bool, twins: bool, second_chances: bool) -> None:
-        """With `second_chances`, many lives end in a disk error, and `attest` invites further disks."""
+        """With `second_chances`, many incarnations end in a disk error, and `attest` invites more disks."""
         self._world, self._second_chances = world, second_chances
         chance = self._chance = world.chance
         self._raging = True
@@ -71,7 +71,7 @@ class Storm:
 
     def _strike_at_promise(self, receiver: int, message: Message) -> None:
         """Make a replica forget a vote or an acknowledgement while it is still in flight."""
-        if not self._raging or not self._amnesia or message.header.standing is not Standing.RECOVERED:
+        if not self._raging or not self._amnesia or message.header.status is not Status.RECOVERED:
             return
         sender, odds = message.header.sender, 0.0
         if isinstance(message, Elect) and message.header.view not in self._campaigns:
@@ -282,7 +282,7 @@ def _settled(world: World) -> bool:
     return (
         not world.open_calls
         and not world.bad
-        and all(process.machine.standing is Standing.RECOVERED for process in world.processes)
+        and all(process.machine.status is Status.RECOVERED for process in world.processes)
         and all(process.machine.commit == len(world.promises.saved) for process in world.processes)
         and all(process.table.pairs == world.processes[0].table.pairs for process in world.processes)
     )

@@ -37,8 +37,11 @@ class Promises:
         self.basis: bytes | None = None
 
     def leads(self, machine: Machine) -> None:
-        """A view has one leader, in one life."""
-        if self.leaders.setdefault((machine.disk.meta.identity, machine.view), machine.life) != machine.life:
+        """A view has one leader, in one incarnation."""
+        if (
+            self.leaders.setdefault((machine.disk.meta.identity, machine.view), machine.incarnation)
+            != machine.incarnation
+        ):
             raise Violation(f"view {machine.view} had two leaders")
 
     def commits(

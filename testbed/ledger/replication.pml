@@ -30,7 +30,7 @@
 #define INVITES 0       /* whether an attestation may name further disks, current or old */
 #endif
 #ifndef RESUMES
-#define RESUMES 0       /* whether a restart may be a disk error, after which the life tries to go on */
+#define RESUMES 0       /* whether a restart may be a disk error, after which the incarnation tries to go on */
 #endif
 
 #ifdef PLANT_THREE_BAD_DISKS
@@ -92,8 +92,8 @@
 /* Replicas */
 byte view[5] = 1;
 byte log[5];
-byte standing[5] = RECOVERED;
-byte heard[5];          /* who has reported to this life */
+byte status[5] = RECOVERED;
+byte heard[5];          /* who has reported to this incarnation */
 byte highest[5];        /* the highest view they reported */
 byte bad;               /* spoiled, and not recovered since */
 
@@ -110,7 +110,7 @@ bool cold[CAMPAIGNS + 1];
 byte parent[CAMPAIGNS + 1];
 byte holds[CAMPAIGNS + 1];      /* the entries in this log, as a set */
 byte counted[CAMPAIGNS + 1];    /* votes, then confirmations, then acknowledgements */
-byte loyal[CAMPAIGNS + 1];      /* voters still in the life that voted */
+byte loyal[CAMPAIGNS + 1];      /* voters still in the incarnation that voted */
 byte fenced;                    /* the campaigns of earlier eras, as a set */
 
 byte campaigns = 1, restarts, outages;
@@ -121,7 +121,7 @@ hidden int rank[5], spare_rank;
 #define SAVED(c) (phase[c] == WON && SIZE(counted[c]) >= ACKS)
 #define LEADS(c) (phase[c] == WON && !HAS(fenced, c))
 #define OPEN(c) (phase[c] == VOTING || phase[c] == CONFIRMING)
-#define FOLLOWS(r, c) (LEADS(c) && standing[r] != DOUBTFUL && view[r] <= ballot[c])
+#define FOLLOWS(r, c) (LEADS(c) && status[r] != DOUBTFUL && view[r] <= ballot[c])
 #ifdef PLANT_VOTE_FOR_ANY_LOG
 #define AS_LATE(c, r) true
 #else
@@ -138,7 +138,7 @@ hidden int rank[5], spare_rank;
 /* Any renumbering is sound. How well `rank` tells replicas apart decides only how many states are saved. */
 inline renumber() {
     for (j : 0 .. 4) {
-        rank[j] = (((view[j] * 4 + log[j]) * 3 + standing[j]) * 4 + highest[j]) * 2 + HAS(bad, j);
+        rank[j] = (((view[j] * 4 + log[j]) * 3 + status[j]) * 4 + highest[j]) * 2 + HAS(bad, j);
         for (i : 1 .. CAMPAIGNS) {
             rank[j] = rank[j] * 8 + HAS(counted[i], j) * 4 + HAS(loyal[i], j) * 2 + (OPEN(i) && candidate[i] == j)
         }
@@ -153,7 +153,7 @@ inline renumber() {
     :: j < 5 && rank[j - 1] <= rank[j] -> j++
     :: else ->
         spare_rank = rank[j]; rank[j] = rank[j - 1]; rank[j - 1] = spare_rank;
-        SWAP(view[j], view[j - 1]); SWAP(log[j], log[j - 1]); SWAP(standing[j], standing[j - 1]);
+        SWAP(view[j], view[j - 1]); SWAP(log[j], log[j - 1]); SWAP(status[j], status[j - 1]);
         SWAP(heard[j], heard[j - 1]); SWAP(highest[j], highest[j - 1]); SWAP_MEMBERS(bad);
         for (i : 0 .. 4) { SWAP_MEMBERS(heard[i]) }
         for (i : 1 .. CAMPAIGNS) {
@@ -204,9 +204,9 @@ inline restart(r) {
     for (i : 1 .. CAMPAIGNS) { loyal[i] = loyal[i] & ~BIT(r) }
     heard[r] = 0; highest[r] = 0;
 #ifdef PLANT_VOTE_BEFORE_RECOVERY
-    standing[r] = RECOVERED
+    status[r] = RECOVERED
 #else
-    standing[r] = DOUBTFUL
+    status[r] = DOUBTFUL
 #endif
 }
 
@@ -226,7 +226,7 @@ inline maybe_spoil(r) {
     fi
 }
 
-/* A life that goes on forgets its campaign. It forgets its vote too, but its confirmation may be on its way. */
+/* An incarnation that goes on forgets its campaign. It forgets its vote too, but its confirmation may be on its way. */
 inline disk_error(r) {
     promised = view[r]; synced = log[r];
     view[r] = 1;
@@ -242,7 +242,7 @@ inline disk_error(r) {
 inline vote_and_replicate(r, c) {
     if
     :: d_step {     /* vote */
-        phase[c] == VOTING && view[r] < ballot[c] && (cold[c] || standing[r] == RECOVERED) && AS_LATE(c, r) ->
+        phase[c] == VOTING && view[r] < ballot[c] && (cold[c] || status[r] == RECOVERED) && AS_LATE(c, r) ->
         promise(r, ballot[c]);
         counted[c] = counted[c] | BIT(r); loyal[c] = loyal[c] | BIT(r);
         if
@@ -265,18 +265,18 @@ inline vote_and_replicate(r, c) {
         check_promises()
     }
     :: d_step {     /* be vouched for by the leader of a cold start */
-        phase[c] == WON && HAS(loyal[c], r) && standing[r] == DOUBTFUL && view[r] == ballot[c] ->
-        standing[r] = CATCHING_UP; heard[r] = 0; highest[r] = 0
+        phase[c] == WON && HAS(loyal[c], r) && status[r] == DOUBTFUL && view[r] == ballot[c] ->
+        status[r] = CATCHING_UP; heard[r] = 0; highest[r] = 0
     }
     :: d_step {     /* sync the leader's next entry, dropping any that conflict, and acknowledge its last */
-        FOLLOWS(r, c) && !(log[r] == c && standing[r] == RECOVERED && HAS(counted[c], r)) ->
+        FOLLOWS(r, c) && !(log[r] == c && status[r] == RECOVERED && HAS(counted[c], r)) ->
         promise(r, ballot[c]);
         i = c;
         do :: parent[i] != 0 && !HAS(holds[log[r]], parent[i]) -> i = parent[i] :: else -> break od;
         log[r] = i;
         if
         :: log[r] == c ->
-            standing[r] = RECOVERED; bad = bad & ~BIT(r); counted[c] = counted[c] | BIT(r);
+            status[r] = RECOVERED; bad = bad & ~BIT(r); counted[c] = counted[c] | BIT(r);
             check_promises()
         :: else
         fi
@@ -286,12 +286,12 @@ inline vote_and_replicate(r, c) {
 
 inline hear_report(r, other) {
     d_step {
-        standing[r] == DOUBTFUL && standing[other] == RECOVERED && !HAS(heard[r], other) ->
+        status[r] == DOUBTFUL && status[other] == RECOVERED && !HAS(heard[r], other) ->
         heard[r] = heard[r] | BIT(other);
         highest[r] = (view[other] > highest[r] -> view[other] : highest[r]);
         if
         :: SIZE(heard[r]) == WITNESSES ->
-            promise(r, highest[r]); standing[r] = CATCHING_UP; heard[r] = 0; highest[r] = 0
+            promise(r, highest[r]); status[r] = CATCHING_UP; heard[r] = 0; highest[r] = 0
         :: else
         fi
     }
@@ -318,12 +318,12 @@ end:
             ballot[campaigns] = view[_pid] + 1;
             do :: ballot[campaigns] < CAMPAIGNS -> ballot[campaigns]++ :: break od;
             promise(_pid, ballot[campaigns]);
-            if :: standing[_pid] == RECOVERED :: cold[campaigns] = true fi;
+            if :: status[_pid] == RECOVERED :: cold[campaigns] = true fi;
             phase[campaigns] = VOTING; candidate[campaigns] = _pid; parent[campaigns] = log[_pid];
             counted[campaigns] = BIT(_pid); loyal[campaigns] = BIT(_pid)
         :: /* restart */
             restarts < RESTARTS -> restarts++; restart(_pid); maybe_spoil(_pid)
-        :: RESUMES && restarts < RESTARTS && standing[_pid] != DOUBTFUL && SIZE(bad | BIT(_pid)) <= BAD_DISKS ->
+        :: RESUMES && restarts < RESTARTS && status[_pid] != DOUBTFUL && SIZE(bad | BIT(_pid)) <= BAD_DISKS ->
             restarts++; disk_error(_pid)
         fi;
         d_step { renumber() }
@@ -373,8 +373,8 @@ end:
                 for (r : 0 .. 4) {
                     restart(r);
                     if
-                    :: HAS(kept, r) -> standing[r] = RECOVERED
-                    :: HAS(named & ~kept, r) -> standing[r] = INVITED
+                    :: HAS(kept, r) -> status[r] = RECOVERED
+                    :: HAS(named & ~kept, r) -> status[r] = INVITED
                     :: else -> view[r] = 1; log[r] = 0
                     fi
                 }

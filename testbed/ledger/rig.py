@@ -18,7 +18,7 @@ from rbfoundry.ledger.storage.folder import prepare_ledger
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
-from rbfoundry.replica.life import Life
+from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.replica.process import run_replica
 
 ALL = (1, 2, 3, 4, 5)
@@ -72,13 +72,15 @@ def spoil(folder: Path, chance: random.Random) -> None:
 
 def obey_cuts(data: Path) -> None:
     """While `data` holds a file cut-N, replica N replicates with nobody. Clients still reach it."""
-    receive, flags = Life.receive, [str(data / f"cut-{number}") for number in ALL]
+    receive, flags = Incarnation.receive, [str(data / f"cut-{number}") for number in ALL]
 
-    def unless_cut(life: Life, message) -> None:
-        if not any(os.access(flags[index], os.F_OK) for index in (life.machine.index, message.header.sender)):
-            receive(life, message)
+    def unless_cut(incarnation: Incarnation, message) -> None:
+        if not any(
+            os.access(flags[index], os.F_OK) for index in (incarnation.machine.index, message.header.sender)
+        ):
+            receive(incarnation, message)
 
-    Life.receive = unless_cut
+    Incarnation.receive = unless_cut
 
 
 def _replica(prepare: Callable[[], None] | None, *arguments) -> None:

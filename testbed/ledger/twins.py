@@ -33,7 +33,9 @@ class Crowd(World):
     def deliver(self, receiver: int, message: Message) -> None:
         process = self._routes.get((message.header.sender, receiver), self.processes[receiver])
         reached = self._routes.get((receiver, message.header.sender))
-        old = next((old for old in self._replaced if old.machine.life == message.header.life), None)
+        old = next(
+            (old for old in self._replaced if old.machine.incarnation == message.header.incarnation), None
+        )
         if reached is old or old in self._asleep:
             self.give(process, process.machine.receive, message)
 

@@ -17,7 +17,7 @@ from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Lag, Machine
-from rbfoundry.ledger.messages import Message, Standing
+from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
 from rbfoundry.ledger.state import Command, Outcome, State, applied_position, basis, note_upgrade
 from testbed.ledger.memory import MemoryDisk, MemoryTable
@@ -39,15 +39,15 @@ class Weather:
 
 
 class Process:
-    """One life of a replica."""
+    """One incarnation of a replica."""
 
-    def __init__(self, index: int, life: int, disk: MemoryDisk) -> None:
+    def __init__(self, index: int, incarnation: int, disk: MemoryDisk) -> None:
         self.disk = disk
         self.table = MemoryTable(disk.checkpoint.pairs)
         state = State(self.table, Tickets())
-        born = life if life % 8 else 0  # Some clocks are far behind.
-        floor = disk.floor if life % 3 else 0  # It is not synced.
-        self.machine = Machine(index, life, disk, max(state.applied.op, floor), born)
+        born = incarnation if incarnation % 8 else 0  # Some clocks are far behind.
+        floor = disk.floor if incarnation % 3 else 0  # It is not synced.
+        self.machine = Machine(index, incarnation, disk, max(state.applied.op, floor), born)
         self.machine.basis = basis(self.table)
         self.service = Service(self.machine, state)
         self.checked = state.applied.op
@@ -83,7 +83,7 @@ class World:
         self.twins: dict[int, tuple[Process, set[int]]] = {}
         """A replica's earlier process that still runs, with the senders whose messages go to that one."""
         self.stopped: dict[int, Machine] = {}
-        """The lives that a disk error has stopped, while their processes remember them."""
+        """The incarnations that a disk error has stopped, while their processes remember them."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
         self.accepting = True
         self.open_calls = 0
@@ -138,7 +138,7 @@ class World:
         try:
             action(*arguments)
         except Superseded:
-            self.counts["superseded lives"] += 1
+            self.counts["superseded incarnations"] += 1
             if process is self.processes[machine.index]:
                 self.crash(machine.index)
                 self.restart(machine.index)
@@ -186,8 +186,8 @@ class World:
         process = Process(index, next(self._serial), self.disks[index])
         if (stopped := self.stopped.pop(index, None)) is not None:
             process.machine.resume(stopped)
-            self.counts["resumed lives"] += process.machine.life == stopped.life
-            self.counts["resumed while catching up"] += process.machine.standing is Standing.CATCHING_UP
+            self.counts["resumed incarnations"] += process.machine.incarnation == stopped.incarnation
+            self.counts["resumed while catching up"] += process.machine.status is Status.CATCHING_UP
         self.after(self.chance.random(), self._tick, process, self.chance.uniform(0.8, 1.25))
         self.after(0, self.give, process, lambda: None)
         return process
@@ -211,7 +211,7 @@ class World:
             self.promises.commits(machine, process.checked, self.disks, self.bad)
             process.checked = machine.commit
         current = process is self.processes[machine.index] and machine.disk.meta.identity == self.identity
-        if current and machine.standing is Standing.RECOVERED:
+        if current and machine.status is Status.RECOVERED:
             self.bad.discard(machine.index)
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:

@@ -128,7 +128,7 @@ class World:
         self.directors[address] = self.director
 
     def move(self, moves: dict[int, int]) -> None:
-        """Have the director give ranges to other lives, as it would to even out the work."""
+        """Have the director give ranges to other incarnations, as it would to even out the work."""
         self._send(self.director_address, self.director.move(moves))
 
     def post(self, address: str, message: Message) -> None:
@@ -164,11 +164,11 @@ class World:
                     self._send(address, self.directors.pop(address).dismiss())
 
     def _open_shard(self, job: Job) -> Shard:
-        life = self.random.getrandbits(63)
+        incarnation = self.random.getrandbits(63)
         holding = self.holding_class(
-            life, open_space(job), self.max_bytes, self.slice_states, self.reserve, self.slice_bytes
+            incarnation, open_space(job), self.max_bytes, self.slice_states, self.reserve, self.slice_bytes
         )
-        return self.shard_class(job.name, life, holding, self.timing, self.max_backlog)
+        return self.shard_class(job.name, incarnation, holding, self.timing, self.max_backlog)
 
     def _deliver(self, address: str, frame: bytes) -> None:
         message = _decode(frame)

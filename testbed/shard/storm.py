@@ -65,7 +65,7 @@ def keyed_storm(job, seed):
     def move():
         if plan := world.director.plan:
             ranges = rng.sample(range(len(plan.owners)), rng.choice([1, 3, len(plan.owners)]))
-            world.move({index: rng.choice(plan.members).life for index in ranges})
+            world.move({index: rng.choice(plan.members).incarnation for index in ranges})
 
     for _ in range(rng.randint(0, 6)):
         stored, delay = rng.uniform(0, len(map_of(job).successors)), rng.choice([0, rng.uniform(0, 1.5)])
@@ -95,7 +95,7 @@ def duel(job, seed):
         director = world.directors.get(address)
         if director and director.plan and address not in world.paused:
             plan = director.plan
-            moves = {rng.randrange(len(plan.owners)): rng.choice(plan.members).life}
+            moves = {rng.randrange(len(plan.owners)): rng.choice(plan.members).incarnation}
             for message in director.move(moves):
                 world.post(*message)
 

@@ -56,7 +56,7 @@ def commands(draw):
 def test_replicas_agree_whatever_they_remember(seed):
     draw, catalog, steady, restarting = random.Random(seed), Slipping(), MemoryTable(), MemoryTable()
     state, answered = State(steady, catalog), 0
-    opening = c.Join(STAMP.worker, STAMP.life), c.TakeLead(1, Leader())
+    opening = c.Join(STAMP.worker, STAMP.incarnation), c.TakeLead(1, Leader())
     for number, command in enumerate(chain(opening, islice(commands(draw), 400))):
         role = "worker" if isinstance(command, c.WorkerCommand) else "coordinator"
         time, payload = -1.0 if number >= len(opening) and draw.random() < 0.1 else 1.0, encode(command)

@@ -1,4 +1,4 @@
-"""A restart counts as evidence only if the clients saw the life before it."""
+"""A restart counts as evidence only if the clients saw the incarnation before it."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock

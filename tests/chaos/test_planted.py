@@ -52,8 +52,8 @@ BUGS = {
     ),
     "voting before recovery": Bug(
         "ledger/machine.py",
-        "\n        self.standing = Standing.DOUBTFUL",
-        "\n        self.standing = Standing.RECOVERED",
+        "\n        self.status = Status.DOUBTFUL",
+        "\n        self.status = Status.RECOVERED",
         "forgetful-voter",
         2,
         "was acknowledged",

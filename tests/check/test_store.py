@@ -10,7 +10,7 @@ from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason
 from rbfoundry.language.parse import parse
-from rbfoundry.shard.books import add_up
+from rbfoundry.shard.counters import add_up
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.plan import Epoch, Member, Plan
 from testbed.known import source
@@ -22,14 +22,17 @@ def space_of(name="bracha", n=7, fault="byzantine:2", reduce=Reduction.ORDER):
 
 
 def plan_of(ranges, shards, key=b""):
-    members = tuple(Member(life, "") for life in range(shards))
+    members = tuple(Member(incarnation, "") for incarnation in range(shards))
     return Plan(Epoch(), members, tuple(index % shards for index in range(ranges)), bytes(ranges), key)
 
 
 def search_by_ranges(space, ranges, stores, rng, key=b""):
     """A sharded search without the network, in a random order. Returns its accounts or a violating state."""
-    plan, lives = plan_of(ranges, stores, key), range(stores)
-    shards = [Holding(life, space, 1 << 30, slice_states=rng.randrange(1, 500)) for life in lives]
+    plan, incarnations = plan_of(ranges, stores, key), range(stores)
+    shards = [
+        Holding(incarnation, space, 1 << 30, slice_states=rng.randrange(1, 500))
+        for incarnation in incarnations
+    ]
     for shard in shards:
         shard.assign(plan)
     while busy := [shard for shard in shards if shard.has_work or shard.unsent_bytes]:
@@ -37,9 +40,11 @@ def search_by_ranges(space, ranges, stores, rng, key=b""):
         shard.work()
         if shard.violation:
             return shard.violation
-        for life, batch in shard.take_batches(flush=rng.sample(lives, rng.randint(0, stores))):
-            shards[life].insert(batch)
-    return add_up(plan, {life: shards[life].books() for life in lives}, space.reduce)
+        for incarnation, batch in shard.take_batches(flush=rng.sample(incarnations, rng.randint(0, stores))):
+            shards[incarnation].insert(batch)
+    return add_up(
+        plan, {incarnation: shards[incarnation].counters() for incarnation in incarnations}, space.reduce
+    )
 
 
 @pytest.mark.parametrize("reduce", list(Reduction)[1:])
@@ -67,11 +72,11 @@ def test_the_set_is_exact_while_it_grows():
     states = rng.randbytes(space.width * count)
     store = Store(space, Room(1 << 30))
     store.insert(states)
-    assert (len(store), store.books.duplicates.states) == (count, 0)
+    assert (len(store), store.counters.duplicates.states) == (count, 0)
     store.insert(states)
-    books = store.books
-    assert (books.received.states, books.stored.states) == (2 * count, count)
-    assert books.stored == books.duplicates
+    counters = store.counters
+    assert (counters.received.states, counters.stored.states) == (2 * count, count)
+    assert counters.stored == counters.duplicates
     assert store.states(0, count) == states
     assert store.bytes_used <= (space.width + 11) * count
 
@@ -82,7 +87,7 @@ def test_every_bit_of_a_state_is_in_its_checksum():
     for bit in range(8 * space.width):
         store = Store(space, Room(1 << 20))
         store.insert((1 << bit).to_bytes(space.width, "little"))
-        checksums.add(store.books.received.checksum)
+        checksums.add(store.counters.received.checksum)
     assert len(checksums) == 8 * space.width
 
 
@@ -131,6 +136,6 @@ def test_a_label_that_names_no_range_is_ignored():
     space = space_of()
     shard = Holding(0, space, 1 << 20)
     shard.assign(plan_of(2, 1))
-    before = shard.books()
+    before = shard.counters()
     shard.insert(b"\xff\xff\0\0" + bytes(range(space.width)))
-    assert shard.books() == before
+    assert shard.counters() == before

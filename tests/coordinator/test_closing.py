@@ -37,10 +37,10 @@ def test_an_optimal_front_closes_a_request_with_no_wait(options):
     assert world.submit("again", budget=19).closed
 
 
-def test_a_front_above_the_bound_is_improved_for_a_short_stretch_once():
+def test_a_front_above_the_bound_is_improved_for_a_short_time_limit_once():
     world = asked()
     world.find(BRACHA)
-    world.run(timing.LONG_STRETCH - TICK)
+    world.run(timing.LONG_TIME_LIMIT - TICK)
     world.find(FAIR)
     assert world.costs("r") is None
     world.run(TICK)
@@ -49,7 +49,7 @@ def test_a_front_above_the_bound_is_improved_for_a_short_stretch_once():
     assert not world.submit("another-limit", max_steps=2).closed
 
 
-def test_all_budgets_of_a_cell_share_one_search_that_aims_at_the_next_one_to_meet():
+def test_all_budgets_of_a_problem_share_one_search_that_aims_at_the_next_one_to_meet():
     world = asked(budget=100)
     for budget in (20, 25, 60):
         world.submit(f"r{budget}", "bob", budget=budget)
@@ -68,7 +68,7 @@ def test_finds_that_are_beaten_before_anyone_needs_them_are_not_proved_unless_th
     )
     for text in (BRACHA, TWO_STEP, padded, padded):
         world.find(text)
-    world.run(timing.LONG_STRETCH)
+    world.run(timing.LONG_TIME_LIMIT)
     assert {job.source for job in world.finished(ProveJob) if not job.grown} == {TWO_STEP, padded}
     assert world.request("r").answer.simplest.source == TWO_STEP
 
@@ -101,7 +101,7 @@ def test_an_open_budget_waits_longer_while_the_search_gains():
 
 @pytest.mark.parametrize("options", [{}, {"first": True}, {"seconds": 0}])
 @pytest.mark.parametrize("size", [5, 12])
-def test_a_protocol_of_another_size_is_carried_before_any_answer(size, options):
+def test_a_protocol_of_another_size_is_resized_before_any_answer(size, options):
     world = World(4, EVERYTHING)
     world.offer(evidence("bracha"))
     world.offer(proved(committee(size), Model(size, liars=1)))
@@ -111,7 +111,7 @@ def test_a_protocol_of_another_size_is_carried_before_any_answer(size, options):
     assert world.finished(ProveJob)[0].problem.models == (LIAR,)
 
 
-def test_a_protocol_that_cannot_be_carried_is_tried_once():
+def test_a_protocol_that_cannot_be_resized_is_tried_once():
     world = World(4, EVERYTHING)
     world.offer(evidence("bracha", Model(9, liars=1)))
     world.submit("r", seconds=0)
@@ -133,7 +133,7 @@ def test_a_request_for_the_ledger_alone_waits_for_a_worker_to_resize_and_says_so
     assert world.costs("r") == [(18, 2)]
 
 
-def test_idle_workers_carry_a_protocol_to_every_larger_size():
+def test_idle_workers_resize_a_protocol_to_every_larger_size():
     world = asked()
     world.find(OPTIMAL)
     world.run(3 * timing.CALM)
@@ -159,7 +159,7 @@ def test_the_front_stands_still_while_a_request_waits_for_its_live_run():
     world = asked(quick=(ProveJob, ResizeJob))
     world.submit("long", "bob", seconds=99)
     world.find(TWO_STEP)
-    world.run(timing.LONG_STRETCH)
+    world.run(timing.LONG_TIME_LIMIT)
     world.find(FAIR)
     world.run(3 * timing.SAVE)
     world.quick = EVERYTHING
@@ -189,7 +189,7 @@ def test_a_first_request_whose_effort_is_not_saved_yet_is_left_to_the_scheduler(
     assert world.costs("r") == [(30, 2)]
 
 
-def test_a_request_brings_its_family_along_only_if_that_has_no_cells():
+def test_a_request_brings_its_family_along_only_if_that_has_no_problems():
     world = World(1)
     world.submit("r")
     assert world.ask(c.GetChanges(world.cursor)).families == ["byzantine:1"]
@@ -232,10 +232,10 @@ def test_a_decision_that_a_dispute_overtakes_closes_nothing(options):
     assert not world.request("r").closed and world.sizes()
 
 
-def test_idle_workers_improve_an_open_cell_yield_at_once_and_back_off():
+def test_idle_workers_improve_an_open_problem_yield_at_once_and_back_off():
     world = asked()
     world.find(TWO_STEP)
-    world.run(timing.LONG_STRETCH + 2 * timing.CALM)
+    world.run(timing.LONG_TIME_LIMIT + 2 * timing.CALM)
     assert world.request("r").closed
     assert world.sizes().keys() == {7}
 
@@ -276,7 +276,7 @@ def test_a_sharded_proof_of_a_slight_gain_does_not_hold_up_an_answer():
     world.run(timing.SAVE)
     world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3),)
-    world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE)
+    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE)
     assert world.costs("r") == [(30, 2)]
 
 
@@ -289,7 +289,7 @@ def test_a_sharded_proof_is_awaited_for_as_long_as_its_gain_is_worth(messages, o
     world.run(timing.SAVE)
     world.quick, world.on_shards = (LiveJob,), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, messages, 3),)
-    world.run(timing.LONG_STRETCH - timing.SAVE + grace - TICK)
+    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + grace - TICK)
     assert world.costs("r") is None
     world.run(2 * TICK)
     assert world.costs("r") == [(30, 2)]
@@ -302,7 +302,7 @@ def test_the_winner_so_far_is_run_while_a_slow_proof_is_awaited():
     world.run(timing.SAVE)
     world.quick = ()
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 24, 3, checked=True),)
-    world.run(timing.LONG_STRETCH - timing.SAVE)
+    world.run(timing.LONG_TIME_LIMIT - timing.SAVE)
     assert not world.holders(LiveJob)
     world.run(timing.SLOW_PROOF)
     assert world.job(*world.holders(LiveJob), LiveJob).source == FAIR
@@ -314,7 +314,7 @@ def closing_beside_a_tight_request(**options):
     world = asked(workers=16, quick=(ProveJob, ResizeJob))
     world.find(FAIR)
     world.submit("tight", "bob", budget=29, **options)
-    world.run(timing.LONG_STRETCH + 2 * timing.TOGETHER)
+    world.run(timing.LONG_TIME_LIMIT + 2 * timing.TOGETHER)
     world.quick = ()
     world.finds["byzantine:1/07"] = (Find("# slight\n" + BRACHA, 29, 3, checked=True),)
     world.run(0)
@@ -353,7 +353,7 @@ def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
     world.run(timing.SAVE)
     world.quick, world.on_shards = (), True
     world.finds["byzantine:1/07"] = (Find("# slow\n" + BRACHA, 29, 3, checked=True),)
-    world.run(timing.LONG_STRETCH - timing.SAVE + timing.SLIGHT_GRACE - TICK)
+    world.run(timing.LONG_TIME_LIMIT - timing.SAVE + timing.SLIGHT_GRACE - TICK)
     assert world.holders(ProveJob)
     world.run(TICK)
     assert not world.holders(ProveJob)
@@ -364,18 +364,18 @@ def test_a_proof_that_is_no_longer_awaited_stops_until_its_request_has_closed():
     assert world.holders(ProveJob)
 
 
-def test_a_crowded_cluster_gives_each_cell_the_short_stretch():
+def test_a_crowded_cluster_gives_each_problem_the_short_time_limit():
     world = asked()
     world.submit("other", "bob", ("byzantine:2",), seconds=99)
     world.find(FAIR)
-    world.run(timing.CROWDED_STRETCH)
+    world.run(timing.CROWDED_TIME_LIMIT)
     assert world.costs("r") == [(30, 2)]
 
 
-def test_after_a_restore_idle_workers_search_the_cells_that_were_asked_about():
+def test_after_a_restore_idle_workers_search_the_problems_that_were_asked_about():
     world = asked()
     world.find(TWO_STEP)
-    world.run(timing.LONG_STRETCH + 2 * timing.CALM)
+    world.run(timing.LONG_TIME_LIMIT + 2 * timing.CALM)
     assert world.request("r").closed
     world.do(c.Restored("origin"), "operator")
     for job in world.jobs:
@@ -384,7 +384,7 @@ def test_after_a_restore_idle_workers_search_the_cells_that_were_asked_about():
     assert world.run(30)[7] > 15
 
 
-def test_after_a_restore_a_request_has_its_cells_own_protocols_proved_again_first():
+def test_after_a_restore_a_request_has_its_problems_own_protocols_proved_again_first():
     world = World(4, EVERYTHING)
     world.offer(proved(OPTIMAL, LIAR))
     world.do(c.Restored("origin"), "operator")

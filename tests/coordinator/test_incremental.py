@@ -15,7 +15,7 @@ from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import Phase
 from rbfoundry.coordinator.shares import SWAPS_A_SECOND, Claim, Shares
-from rbfoundry.coordinator.stretches import MOST_GROUPS, is_ripe
+from rbfoundry.coordinator.time_limits import MOST_GROUPS, is_ripe
 from rbfoundry.core.model import Model
 from rbfoundry.net import timing
 from rbfoundry.net.messages import JobReport
@@ -97,7 +97,7 @@ def test_a_request_that_has_stood_in_line_is_still_searched_for_its_cpu_time():
                 world.find_plan(text, LOCAL, networks[problem_id])
         world.run(TICK)
     assert list(spent) == list(networks) and world.now > timing.PATIENCE
-    assert 1.5 < min(spent.values()) <= max(spent.values()) < timing.PLAN_STRETCH
+    assert 1.5 < min(spent.values()) <= max(spent.values()) < timing.PLAN_TIME_LIMIT
     for number, network in enumerate(networks.values()):
         assert world.prices(f"r{number}") == everywhere(price(GOOD, network=network))
 
@@ -118,7 +118,7 @@ def test_under_a_backlog_only_the_last_plan_of_a_search_is_proved():
 def test_under_a_backlog_a_cheaper_unchecked_find_is_still_waited_for(found_at):
     world = Networked(1)
     fleet(world, 20)
-    report, slow_until = world.report, timing.PLAN_STRETCH + 2
+    report, slow_until = world.report, timing.PLAN_TIME_LIMIT + 2
 
     def slowly(name, order):
         is_slow = isinstance(order.job, PlanJob) and order.job.source == GOOD and world.now < slow_until
@@ -137,7 +137,9 @@ def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
         aims = (Aim(99, tenths / 10, found_at=0) for tenths in count())
         return next(aim.cpu_seconds for aim in aims if is_ripe(aim, 16, groups, gap, 99))
 
-    assert owed(1 / 16, 0.01) == timing.STRETCH_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
+    assert (
+        owed(1 / 16, 0.01) == timing.TIME_LIMIT_CPU < owed(1 / 16, 0.3) < owed(1 / 16, 0.5) < owed(1 / 4, 0.3)
+    )
     assert (
         owed(1, 0.9) == timing.MOST_PLAN_CPU < owed(20, 0.5) < owed(9999, 0.9) == MOST_GROUPS * owed(1, 0.9)
     )
@@ -153,7 +155,7 @@ def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_aga
         world.find_plan(text)
         world.run(2.25)
         assert text == GOOD or world.scheduler.searches.requests["r0"].phase is Phase.SEARCHING
-    world.run(timing.PLAN_STRETCH)
+    world.run(timing.PLAN_TIME_LIMIT)
     assert world.prices("r0") == everywhere(price(GOOD))
 
 
@@ -317,7 +319,7 @@ def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
     world.find_plan(GOOD, SPREAD, network)
     world.quick = (PriceJob, PlansLiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
-    latest = world.now + timing.PLAN_STRETCH
+    latest = world.now + timing.PLAN_TIME_LIMIT
     while world.sizes():
         world.run(TICK)
         assert world.now <= latest

@@ -258,7 +258,7 @@ def test_an_origin_without_a_plan_is_unserved_and_gets_the_others_as_starts():
     world, uneven = Networked(), PAIR.replace('"a4"]', '"a4", "a5"]')
     world.search("r", uneven, origins=("b1", "a1"))
     world.find_plan(committee(9), ("a1", "a2", "a3", "a4", "a5", "b1", "b2", "b3", "b4"), uneven)
-    world.run(timing.PLAN_STRETCH + 0.75)
+    world.run(timing.PLAN_TIME_LIMIT + 0.75)
     orders = {
         orders.search.problem.ranks[0]: orders.search for orders in world.orders.values() if orders.search
     }

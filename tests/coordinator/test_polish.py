@@ -9,7 +9,7 @@ from rbfoundry.catalog.records import LiveJob, PolishJob
 from rbfoundry.net import timing
 from rbfoundry.search.tidy import annealing, oracle
 from tests.coordinator.test_closing import EVERYTHING, FAIR, asked
-from tests.coordinator.test_stretches import seconds_until_closed
+from tests.coordinator.test_time_limits import seconds_until_closed
 from tests.coordinator.world import TICK
 
 LONG = FAIR + "".join(
@@ -29,7 +29,7 @@ def winner(world, request_id):
     return world.request(request_id).answer.protocols[0]
 
 
-def test_a_find_is_shortened_during_the_stretch_and_only_the_short_text_is_run():
+def test_a_find_is_shortened_during_the_time_limit_and_only_the_short_text_is_run():
     world = asked(8, (*EVERYTHING, PolishJob))
     world.find(LONG)
     seconds_until_closed(world)
@@ -40,11 +40,11 @@ def test_a_find_is_shortened_during_the_stretch_and_only_the_short_text_is_run()
 def test_a_slow_polish_holds_up_no_answer_and_serves_the_next():
     world = asked(8)
     world.find(LONG)
-    world.run(timing.LONG_STRETCH - timing.HEAD_START - TICK)
+    world.run(timing.LONG_TIME_LIMIT - timing.HEAD_START - TICK)
     assert len(world.holders(PolishJob)) == 1
     world.run(TICK)
     assert not world.holders(PolishJob)
-    assert seconds_until_closed(world) == timing.LONG_STRETCH
+    assert seconds_until_closed(world) == timing.LONG_TIME_LIMIT
 
     world.quick = (*EVERYTHING, PolishJob)
     world.run(3 * timing.CALM + timing.SAVE)

@@ -60,10 +60,10 @@ def test_fewer_steps_are_searched_for_until_a_theorem_rules_them_out():
     world = World(2, quick=EVERYTHING)
     world.submit("r", prefer="fastest", budget=40)
     world.find(SLOW)
-    world.run(timing.LONG_STRETCH + 2)
+    world.run(timing.LONG_TIME_LIMIT + 2)
     assert targets(world) == {(40, 2)} and not world.request("r").closed
     world.find(FAST)
-    world.run(timing.LONG_STRETCH + 2)
+    world.run(timing.LONG_TIME_LIMIT + 2)
     assert world.request("r").answer.winner.source == FAST
 
 
@@ -82,7 +82,7 @@ def test_on_a_network_a_lower_delay_is_searched_for_although_the_price_has_had_i
     world.search("r", prefer="fastest")
     assert {slow.delay, slow.delay - 1} <= {limits.max_delay for limits in targets(world)}
     world.find_plan(GOOD)
-    world.run(timing.PLAN_STRETCH + 2)
+    world.run(timing.PLAN_TIME_LIMIT + 2)
     assert world.request("r").closed and {plan.delay for plan in world.request("r").plans} == {slow.delay - 1}
 
 

@@ -317,7 +317,7 @@ def test_a_sharded_check_never_stops_more_than_half_from_searching():
     world.submit("r", seconds=99)
     world.run(1)
     assert world.sizes().total() == 4
-    world.run(3)  # The loan was not renewed.
+    world.run(3)  # The reservation was not renewed.
     assert world.sizes().total() == 8
     assert len(world.scheduler.lend(BorrowHosts("w0", 100, "c", "s"), world.now)) == 4
 
@@ -358,7 +358,7 @@ def test_a_newcomer_does_not_queue_behind_the_review_of_a_flood():
     assert 7 in world.sizes()
 
 
-def test_a_find_that_reaches_a_new_coordinator_before_its_cell_does_is_kept():
+def test_a_find_that_reaches_a_new_coordinator_before_its_problem_does_is_kept():
     world = World(1)
     world.submit("r", first=True)
     world.run(0)

@@ -14,7 +14,7 @@ SLOW = Find("# slow\n" + BRACHA, 27, 3)
 
 
 def with_a_background_proof(workers, found_at=15):
-    """The cell has a protocol and no open request. The proof of a cheaper find has had over 15 s."""
+    """The problem has a protocol and no open request. The proof of a cheaper find has had over 15 s."""
     world = asked(workers, seconds=3)
     world.find(FAIR)
     world.run(found_at)
@@ -51,7 +51,7 @@ def with_unchecked_finds(*finds):
     """A default request has 48 messages, and its search has just ended. These finds' proofs do not end."""
     world = asked(8)
     world.find(TWO_STEP)
-    world.run(timing.LONG_STRETCH - 1)
+    world.run(timing.LONG_TIME_LIMIT - 1)
     world.quick, world.finds["byzantine:1/07"] = (LiveJob,), finds
     world.run(1 + TICK)
     return world

@@ -32,7 +32,7 @@ def test_a_request_waits_for_the_proof_of_its_only_protocol_however_long(options
     assert world.costs("r") is None
     assert not world.submit("later", budget=31).closed
     world.quick = EVERYTHING
-    world.run(timing.LONG_STRETCH)
+    world.run(timing.LONG_TIME_LIMIT)
     assert world.costs("r") == world.costs("later") == [(30, 2)]
 
 
@@ -53,11 +53,11 @@ def test_a_cheaper_protocols_allowance_is_not_used_up_while_its_proof_waits():
 def test_a_checked_find_does_not_wait_behind_the_slow_proof_of_a_cheaper_one():
     candidates = Candidates()
     candidates.add(Find("slow", 30, 2, checked=True), [])
-    candidates.add(Find("carried", 40, 2, checked=True), [], carried=True)
+    candidates.add(Find("resized", 40, 2, checked=True), [], resized=True)
     candidates.owe()
     assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow"]
     candidates.advance(text_digest("slow"), SLOW_SECONDS)
-    assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow", "carried"]
+    assert [one.source for one in candidates.to_prove(roomy=False)] == ["slow", "resized"]
 
 
 @pytest.mark.parametrize("options", [{}, {"seconds": 2}])
@@ -70,7 +70,7 @@ def test_a_find_that_is_lost_with_its_coordinator_and_worker_is_searched_for_aga
     assert (world.costs("r"), world.sizes().keys()) == (None, {7})
     world.quick = EVERYTHING
     world.find(FAIR)
-    world.run(timing.LONG_STRETCH)
+    world.run(timing.LONG_TIME_LIMIT)
     assert world.costs("r") == [(30, 2)]
 
 
@@ -262,7 +262,7 @@ def test_a_request_follows_no_size_whose_texts_it_does_not_admit():
     assert three_steps.steps == 3
     tried = (f"9:{text_digest(committee(9, core=5))[:10]}",)
     world.record("byzantine:1/09", aims={2: Aim(ripe=True)})
-    world.record("byzantine:1/16", carried=tried)
+    world.record("byzantine:1/16", resized=tried)
     world.submit("r", "bob", n=16, max_steps=2)
     for number in range(20):
         world.submit(f"busy-{number}", faults=(f"crash:{number + 1}",), n=30, seconds=0.5)

@@ -56,7 +56,7 @@ def test_a_report_is_no_dearer_than_what_the_ledger_has_come_to_hold():
     assert [result.winner for result in results] == [RING, RING]
 
 
-def test_most_time_goes_to_the_sizes_that_the_others_are_carried_from():
+def test_most_time_goes_to_the_sizes_that_the_others_are_resized_from():
     gaps = {7: 9, 8: 5, 9: 5, 10: 5, 11: 0}
     groups = [Group(str(n), "row", n, ("crash:1",), 99, None) for n in gaps]
     _, asked = solved(groups, lambda q: replace(RING, messages=2 * (q.n - 1) + gaps[q.n]))

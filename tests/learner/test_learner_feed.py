@@ -80,7 +80,7 @@ def test_duplicates_late_arrivals_and_restarts_give_the_clean_weights(tmp_path, 
         if draw.random() < 0.2:
             old_stamps.append(bench.stamp)
             bench.do(c.Report(bench.epoch, (bench.stamp,)))
-            bench.stamp = bench.do(c.Join("worker", draw.choice([bench.stamp.life, f"life-{index}"])))
+            bench.stamp = bench.do(c.Join("worker", draw.choice([bench.stamp.incarnation, f"life-{index}"])))
         if old_stamps:
             bench.do(c.SaveVerdicts(draw.choice(old_stamps), (draw.choice(never),)))
         pages.append(page(bench, draw.randint(0, index), draw.randint(1, 30)))

@@ -1,7 +1,7 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
 from rbfoundry.ledger import election, leadership, machine, service, state
-from rbfoundry.ledger.messages import Standing
+from rbfoundry.ledger.messages import Status
 
 
 def acknowledge_at_two(patch):
@@ -21,7 +21,7 @@ def vote_before_recovery(patch):
     def trusting(self, *arguments):
         start(self, *arguments)
         if not self.disk.meta.blank:
-            self.standing = Standing.RECOVERED
+            self.status = Status.RECOVERED
 
     patch.setattr(machine.Machine, "__init__", trusting)
 
@@ -45,8 +45,8 @@ def recover_from_two(patch):
 
 def start_cold_with_three(patch):
     def any_three(own, reports):
-        doubtful = [r for r in reports if r.header.standing is Standing.DOUBTFUL and r.last <= own.last]
-        return own.header.standing is Standing.DOUBTFUL and not own.blank and len(doubtful) >= 2
+        doubtful = [r for r in reports if r.header.status is Status.DOUBTFUL and r.last <= own.last]
+        return own.header.status is Status.DOUBTFUL and not own.blank and len(doubtful) >= 2
 
     start_cold = election.should_start_cold
     patch.setattr(election, "should_start_cold", lambda *known: any_three(*known) or start_cold(*known))
@@ -58,9 +58,7 @@ def read_without_confirming(patch):
 
 
 def answer_before_the_read_index(patch):
-    patch.setattr(
-        service.Service, "has_reached", lambda self, index: self.machine.standing is Standing.RECOVERED
-    )
+    patch.setattr(service.Service, "has_reached", lambda self, index: self.machine.status is Status.RECOVERED)
 
 
 def forget_sessions(patch):

@@ -1,6 +1,6 @@
 """What a recovered replica loses by voting in a cold start, and when it has that back."""
 
-from rbfoundry.ledger.messages import Ack, Standing
+from rbfoundry.ledger.messages import Ack, Status
 from tests.ledger.test_open_limits import cut, goes_on
 from tests.ledger.test_replaced import Steered, world
 
@@ -37,4 +37,4 @@ def test_voters_that_are_behind_have_no_vote_while_the_winner_has_saved_nothing(
         assert world.now < deadline
         world.run(1)
     world.run(5)
-    assert all(world.processes[index].machine.standing is Standing.CATCHING_UP for index in BEHIND)
+    assert all(world.processes[index].machine.status is Status.CATCHING_UP for index in BEHIND)

@@ -22,15 +22,15 @@ ENTRIES = 90
 
 
 def filled_folder(data: Path) -> Path:
-    """Three lives, so that the table has several files and the log runs ahead of it."""
+    """Three incarnations, so that the table has several files and the log runs ahead of it."""
     folder = format_ledger(data)[0]
-    for life in range(3):
+    for incarnation in range(3):
         volume = Volume(folder)
         state = State(volume.table, Tickets())
         for op in range(volume.log.last.op + 1, volume.log.last.op + 1 + ENTRIES // 3):
             entry = Entry(1, msgspec.msgpack.encode(Command(b"client", op, op, 0, "worker", b"%d" % op)))
             volume.log.append([entry])
-            if life < 2:
+            if incarnation < 2:
                 state.apply(entry)
         job = volume.log.begin_sync()
         job.run()

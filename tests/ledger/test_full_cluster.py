@@ -36,7 +36,7 @@ def test_requests_are_cancelled_down_to_the_last_reserve_and_read_below_it(tmp_p
     try:
         addresses, token = json.loads(started.stdout)["addresses"], run("token", "ada", "--data", data)
         with Client(addresses, token, patience=60) as client, Client(addresses, token, patience=1) as hasty:
-            # So many cells that the coordinator's own reports are large commands, which wait.
+            # So many problems that the coordinator's own reports are large commands, which wait.
             ids = [
                 client.submit(api.Question(n, (fault,), 10 * n, seconds=600)).id
                 for n in range(10, 33)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
-from rbfoundry.replica import life as replica_life
+from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger.rig import ALL, read
 from tests.ledger.test_attesting import attest, running
 from tests.ledger.test_peeking import never_flush
@@ -45,7 +45,7 @@ async def start(rig, client, prepare) -> tuple[int, list[int]]:
 
 async def lag_is_noticed(client, number: int) -> None:
     await until(client, lambda health: (one := health.replicas[number - 1]).commit == one.head > one.applied)
-    await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    await asyncio.sleep(10 * replica_incarnation.TICK_SECONDS)
 
 
 async def another_serves(client, stalled: int, saved: dict[bytes, bytes]) -> None:

@@ -27,7 +27,7 @@ def test_they_hold_if_an_attestation_invites_further_disks():
     assert check_model(FURTHER_DISKS) == ("holds", 1_527_775)
 
 
-def test_they_hold_if_a_life_goes_on_after_a_disk_error():
+def test_they_hold_if_an_incarnation_goes_on_after_a_disk_error():
     assert check_model(DISK_ERROR) == ("holds", 100_079)
 
 

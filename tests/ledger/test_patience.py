@@ -3,7 +3,7 @@
 from rbfoundry.ledger.claims import NO_CLAIMS, Claim
 from rbfoundry.ledger.disk import START, Entry, Identity, Meta
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.messages import Append, Header, Report, Standing
+from rbfoundry.ledger.messages import Append, Header, Report, Status
 from rbfoundry.ledger.timing import HEARTBEAT_TICKS, PATIENCE_TICKS, TICK_SECONDS
 from testbed.ledger.memory import MemoryDisk
 
@@ -13,7 +13,7 @@ LEDGER = Identity("test")
 def patience_after(*silences: int, follower: Machine | None = None, view: int = 1) -> int:
     follower = follower or new_follower()
     heartbeat = Append(
-        Header(view % 5, 7, LEDGER, view, Standing.RECOVERED), 1, True, 1, START, [], 0, 0, False
+        Header(view % 5, 7, LEDGER, view, Status.RECOVERED), 1, True, 1, START, [], 0, 0, False
     )
     follower.receive(heartbeat)
     for silence in silences:
@@ -51,8 +51,8 @@ def test_what_the_others_said_before_the_last_leader_starts_no_campaign():
     follower = Machine(4, 1, MemoryDisk(Meta(LEDGER, blank=False)), 0)
     claimed = (*NO_CLAIMS[:4], Claim(1, 1))  # It makes that claim on the first answer.
     for other, heard in ((0, NO_CLAIMS), *((other, claimed) for other in range(4))):
-        follower.receive(Report(Header(other, 7, LEDGER, 0, Standing.DOUBTFUL, heard), 1, START, False, True))
-    leader = Header(0, 7, LEDGER, 5, Standing.RECOVERED)
+        follower.receive(Report(Header(other, 7, LEDGER, 0, Status.DOUBTFUL, heard), 1, START, False, True))
+    leader = Header(0, 7, LEDGER, 5, Status.RECOVERED)
     follower.receive(Append(leader, 1, True, 1, START, [Entry(5, b"")], 0, 1, False))
     for _ in range(PATIENCE_TICKS):
         follower.tick()

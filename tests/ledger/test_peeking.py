@@ -16,14 +16,14 @@ from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.replica import admin
-from rbfoundry.replica import life as replica_life
+from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger.rig import ALL, Rig
 from tests.ledger.test_earlier_formats import DATA
 from tests.ledger.test_processes import PATIENCE, keep_little_log, start_settled, until
 
 
 def never_flush() -> None:
-    replica_life.Life._checkpoint = lambda _: None
+    replica_incarnation.Incarnation._checkpoint = lambda _: None
 
 
 def on(data, body) -> None:

@@ -19,7 +19,7 @@ from rbfoundry.cli.main import cli
 from rbfoundry.ledger.application import MAX_COMMAND_BYTES, Rejected
 from rbfoundry.ledger.disk import Identity
 from rbfoundry.ledger.health import Health
-from rbfoundry.ledger.messages import Header, Probe, Standing
+from rbfoundry.ledger.messages import Header, Probe, Status
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage import segments, volume
 from rbfoundry.ledger.storage.table import RocksTable
@@ -27,7 +27,7 @@ from rbfoundry.net import ledger_wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused
-from rbfoundry.replica import life as replica_life
+from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger.rig import ALL, Rig, read, spoil, write
 
 PATIENCE = 120
@@ -279,7 +279,7 @@ async def test_writes_apply_once_while_leaders_are_killed_and_paused(rig, client
 def keep_little_log():
     segments.SEGMENT_BYTES = volume.MIN_LOG_BYTES = 4096
     volume.MAX_LOG_BYTES = 4096
-    replica_life.CHECKPOINT_TICKS = 1
+    replica_incarnation.CHECKPOINT_TICKS = 1
 
 
 @trial
@@ -401,7 +401,7 @@ async def test_roles_and_sizes_are_enforced(rig, client):
     learner.close()
     with pytest.raises(Rejected, match="expected at most"):
         await client.submit(bytes(MAX_COMMAND_BYTES + 1))
-    forged = Probe(Header(1, 1, None, 0, Standing.RECOVERED), returned=False)
+    forged = Probe(Header(1, 1, None, 0, Status.RECOVERED), returned=False)
     for request in (forged, ledger_wire.Borrow(), ledger_wire.Attest(0, Identity("x", 1))):
         with pytest.raises(Refused, match="a worker may not"):
             await client.channels[0].call(request, object, PATIENCE)

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from rbfoundry.ledger.disk import Meta
-from rbfoundry.ledger.messages import Append, Elect, Message, Report, Standing
+from rbfoundry.ledger.messages import Append, Elect, Message, Report, Status
 from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.twins import simulate_twins
 from testbed.ledger.world import Process, World
@@ -168,17 +168,17 @@ def test_a_process_that_takes_its_number_back_does_not_recover_by_what_it_was_se
     assert_waits_for_the_others(world)
 
 
-def test_a_cold_start_that_outdated_reports_began_takes_no_standing_from_three_that_have_it(world):
+def test_a_cold_start_that_outdated_reports_began_takes_no_status_from_three_that_have_it(world):
     world.run(30)
     world.holds = lambda receiver, message: isinstance(message, Append) and message.header.sender == TWIN
     candidate = world.processes[TWIN]
     world.give(candidate, lambda: candidate.machine._stand([], cold=True))
     world.run(1)
     world.crash(TWIN), world.crash(0)
-    assert all(process.machine.standing is Standing.RECOVERED for process in world.processes)
+    assert all(process.machine.status is Status.RECOVERED for process in world.processes)
     assert goes_on(world)
 
 
 def test_seeds_pass_with_replaced_processes_that_wake_at_any_time():
     counts = sum(map(simulate_twins, range(25)), Counter())
-    assert counts["superseded lives"] > 50 and counts["answers"] > 1000
+    assert counts["superseded incarnations"] > 50 and counts["answers"] > 1000

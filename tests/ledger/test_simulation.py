@@ -40,18 +40,18 @@ def test_after_an_upgrade_every_answer_comes_from_one_basis(slow_appliers):
 
 
 def test_a_replaced_process_that_runs_on_counts_for_nothing():
-    assert sum((simulate(seed, twins=True) for seed in range(100)), Counter())["superseded lives"] > 20
+    assert sum((simulate(seed, twins=True) for seed in range(100)), Counter())["superseded incarnations"] > 20
 
 
 @pytest.mark.parametrize("beside", ["slow_appliers", "upgraded", "twins"])
 def test_seeds_pass_with_passing_disk_errors_and_invited_disks(beside):
     counts = sum((simulate(seed, second_chances=True, **{beside: True}) for seed in range(75)), Counter())
-    assert counts["resumed lives"] > 50
+    assert counts["resumed incarnations"] > 50
     assert counts["resumed while catching up"] > 5
     assert beside == "twins" or counts["invited disks"] > 5
 
 
-def test_a_life_that_goes_on_though_its_disk_has_lost_something_is_caught(monkeypatch):
+def test_an_incarnation_that_goes_on_though_its_disk_has_lost_something_is_caught(monkeypatch):
     plants.resume_on_any_disk(monkeypatch)
     with pytest.raises((Violation, DiskUnusable)):
         for seed in range(3000):

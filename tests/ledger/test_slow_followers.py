@@ -12,7 +12,7 @@ from rbfoundry.ledger.machine import Lag
 from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.net.ledger_client import LedgerUnavailable
-from rbfoundry.replica import life as replica_life
+from rbfoundry.replica import incarnation as replica_incarnation
 from testbed.ledger import world as simulated
 from testbed.ledger.rig import ALL, obey_cuts, read, write
 from tests.ledger.test_open_limits import cut, goes_on, started
@@ -31,7 +31,7 @@ def obey_stalls(data: Path) -> None:
     election.should_stand = lambda own, reports, defer: (
         (own.header.sender == 0 or not (data / "steady").exists()) and should_stand(own, reports, defer=defer)
     )
-    replica_life.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
+    replica_incarnation.LAG_BYTES = {Lag.SOME: 20_000, Lag.MUCH: 50_000, Lag.HOPELESS: 500_000}
     obey_cuts(data)
     advance = Service.advance
     Service.advance = lambda own: not (data / f"stall-{own.machine.index + 1}").exists() and advance(own)
@@ -68,7 +68,7 @@ async def test_a_follower_that_is_behind_is_not_elected(rig, client):
     leader, [stalled] = await stall(rig, client, 1)
     saved = await fill(client, "early", size=1000)
     await until(client, lambda health: len({replica.commit for replica in health.replicas}) == 1)
-    await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    await asyncio.sleep(10 * replica_incarnation.TICK_SECONDS)
     (rig.data / "steady").unlink()
     rig.kill(leader)
     assert (await until(client, lambda health: health.available)).leader != stalled
@@ -84,7 +84,7 @@ async def test_a_follower_that_is_behind_hands_on_a_log_that_nobody_else_has(rig
     for number in fit:
         (rig.data / f"cut-{number}").touch()
     saved |= await fill(client, "late", 5)
-    await asyncio.sleep(10 * replica_life.TICK_SECONDS)
+    await asyncio.sleep(10 * replica_incarnation.TICK_SECONDS)
     (rig.data / "steady").unlink()
     rig.kill(leader, other)
     for number in fit:

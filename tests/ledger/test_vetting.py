@@ -122,7 +122,7 @@ def test_a_leader_that_cannot_start_a_thread_vets_all_the_same(monkeypatch):
     uvloop.run(main())
 
 
-def test_a_lack_of_memory_ends_the_leaders_life_and_rejects_no_command():
+def test_a_lack_of_memory_ends_the_leaders_incarnation_and_rejects_no_command():
     leader = leading(AsyncMock())
     leader.fail = Mock()
     intake = Intake(SimpleNamespace(vet=Mock(side_effect=MemoryError)))

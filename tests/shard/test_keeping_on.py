@@ -43,8 +43,8 @@ def work(held):
 def test_a_slice_ends_when_its_time_is_up(monkeypatch):
     monkeypatch.setattr(shard, "SLICE_SECONDS", -1, raising=False)
     held = lone_shard(10, "byzantine:2", Reduction.ORDER, 1 << 30)
-    assert max(work(held)[0] for _ in range(200)) <= 16 * len(held.cells)
-    assert held.frontier > 16 * len(held.cells)
+    assert max(work(held)[0] for _ in range(200)) <= 16 * len(held.partitions)
+    assert held.frontier > 16 * len(held.partitions)
 
 
 def test_a_slice_makes_few_successors_however_many_a_state_has(monkeypatch):
@@ -73,7 +73,7 @@ def test_ranges_that_move_while_a_slice_is_half_repaid_get_each_successor_once(j
     def move(index):
         for one in world.shards.values():
             one.holding._slice_bytes = 1
-        world.move({index: world.director.plan.members[index % 3].life})
+        world.move({index: world.director.plan.members[index % 3].incarnation})
 
     half_way(world, lambda: [world.after(0.05 * index, lambda at=index: move(at)) for index in range(8)])
     assert_like_one_process(world)
@@ -104,7 +104,7 @@ def test_another_check_does_not_take_the_shards_between_two_directors():
 
 
 @pytest.mark.parametrize(("seconds", "left"), [(TIMING.silence / 2, 3), (1e9, 2)])
-def test_a_worker_that_stays_out_of_the_loan_is_let_go(seconds, left):
+def test_a_worker_that_stays_out_of_the_reservation_is_let_go(seconds, left):
     world = World(GRAPH, 3, slice_states=1)
     run_until(world, 0.2)
     world.director.workers = world.addresses[:2]
@@ -114,12 +114,12 @@ def test_a_worker_that_stays_out_of_the_loan_is_let_go(seconds, left):
 
 
 @pytest.mark.parametrize("seconds", [TIMING.gather / 2, 2 * TIMING.gather])
-def test_a_check_whose_loan_is_empty_at_first_waits_and_then_uses_every_host(seconds):
+def test_a_check_whose_reservation_is_empty_at_first_waits_and_then_uses_every_host(seconds):
     world = World(GRAPH, 3, slice_states=4)
     world.director.workers = []
     world.after(seconds, lambda: setattr(world.director, "workers", world.addresses))
     assert_like_one_process(world)
-    assert len(set(world.director.plan.owner_lives())) == len(world.director.progress().stayed) == 3
+    assert len(set(world.director.plan.owner_incarnations())) == len(world.director.progress().stayed) == 3
 
 
 def test_a_check_that_is_never_lent_a_host_stops_and_says_so():

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from rbfoundry.check._native import ffi
 from rbfoundry.check.store import Room, Store
 from rbfoundry.core.verdict import Outcome, Reason
-from rbfoundry.shard.cell import Cell
 from rbfoundry.shard.holding import Holding
 from rbfoundry.shard.messages import Assign, Batch, Poll, Report
+from rbfoundry.shard.partition import Partition
 from rbfoundry.shard.router import LABEL_BYTES
 from rbfoundry.shard.shard import Shard
 from testbed.shard.simulator import World
@@ -58,25 +58,27 @@ class Aim:
     def hits(self, batch):
         return any(state == self.target for _, state in self.records(batch))
 
-    def cell_of(self, holding):
-        """The cell that has the target in its frontier."""
-        for cell in holding.cells.values():
-            cell.notice(cell.arrivals)
-            waiting = [cell.store.states(at.start, at.stop) for f in frontiers(cell) for at in f.intervals]
+    def partition_of(self, holding):
+        """The partition that has the target in its frontier."""
+        for partition in holding.partitions.values():
+            partition.notice(partition.arrivals)
+            waiting = [
+                partition.store.states(at.start, at.stop) for f in frontiers(partition) for at in f.intervals
+            ]
             if self.target in split(b"".join(waiting), self.map.width):
-                return cell
+                return partition
         return None
 
     def waits_in(self, holding):
-        return self.cell_of(holding) is not None
+        return self.partition_of(holding) is not None
 
     def holder(self, world):
         """The worker that has the target in its frontier."""
         return next((at for at, shard in world.shards.items() if self.waits_in(shard.holding)), None)
 
 
-def frontiers(cell):
-    return cell.arrivals, cell.interior
+def frontiers(partition):
+    return partition.arrivals, partition.interior
 
 
 def assert_caught(world):
@@ -151,7 +153,9 @@ def test_an_unflushed_buffer(aim):
 
         def take_batches(self, flush):
             batches = super().take_batches(flush)
-            self.stuck = self.stuck or next((life for life, states in batches if aim.hits(states)), None)
+            self.stuck = self.stuck or next(
+                (incarnation for incarnation, states in batches if aim.hits(states)), None
+            )
             return [batch for batch in batches if batch[0] != self.stuck]
 
     assert_caught(aim.world(holding_class=Forgetful))
@@ -164,14 +168,14 @@ def test_a_batch_counted_but_not_inserted(aim, counted_as_stored):
             if not aim.hits(batch):
                 return super().insert(batch)
             for label, state in aim.records(batch):
-                cell = self.cells[self.router.range_of(state)]
+                partition = self.partitions[self.router.range_of(state)]
                 elsewhere = Store(self.space, Room(1 << 24))
                 elsewhere.native.range = int.from_bytes(label[:2], "little")
-                elsewhere.native.received_from = cell.store.native.received_from
-                elsewhere.native.books = cell.store.native.books
+                elsewhere.native.received_from = partition.store.native.received_from
+                elsewhere.native.counters = partition.store.native.counters
                 elsewhere.insert(state)
                 if counted_as_stored:
-                    cell.store.native.books = elsewhere.native.books
+                    partition.store.native.counters = elsewhere.native.counters
             return None
 
     assert_caught(aim.world(holding_class=Skipping))
@@ -182,9 +186,11 @@ def test_an_initial_state_dropped_after_it_was_counted(aim):
     assert root in aim.map.initial
 
     class Dropping(Holding):
-        def seed(self, cell):
-            cell.store.seed(self.router.sink)
-            cell.store.insert(b"".join(s for s in split(self.router.sink.take(), len(root)) if s != root))
+        def seed(self, partition):
+            partition.store.seed(self.router.sink)
+            partition.store.insert(
+                b"".join(s for s in split(self.router.sink.take(), len(root)) if s != root)
+            )
 
     assert_caught(aim.world(holding_class=Dropping))
 
@@ -194,9 +200,9 @@ def test_a_placement_that_is_never_generated(aim):
     root = aim.map.gates()[0]
 
     class Overlooking(Holding):
-        def seed(self, cell):
-            if cell.index != self.router.range_of(root):
-                super().seed(cell)
+        def seed(self, partition):
+            if partition.index != self.router.range_of(root):
+                super().seed(partition)
 
     verdict = aim.world(holding_class=Overlooking).run()
     assert verdict.reason is Reason.UNBALANCED
@@ -211,14 +217,14 @@ def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, cha
             super().assign(plan)
             self.owed = 0
             moved = [index for index, tenure in enumerate(plan.tenures) if tenure]
-            for cell in self.cells.values() if moved else ():
-                cell.debts.clear()
-                cell.struck[:] = 0
+            for partition in self.partitions.values() if moved else ():
+                partition.debts.clear()
+                partition.struck[:] = 0
                 if reset == "the lost ranges":
-                    cell.generated[moved] = 0
+                    partition.generated[moved] = 0
                 elif reset == "every counter":
-                    cell.generated[:] = cell.received[:] = 0
-                    cell.store.native.books = ffi.new("Books *")[0]
+                    partition.generated[:] = partition.received[:] = 0
+                    partition.store.native.counters = ffi.new("Counters *")[0]
 
     strike = World.kill if change == "lost" else partial(move_the_target, aim)
     assert_caught(strike_at_target(aim, strike, holding_class=Resetting))
@@ -227,9 +233,11 @@ def test_a_recovery_that_resets_counters_instead_of_regenerating(aim, reset, cha
 def move_the_target(aim, world, address):
     """The old owner learns of it at once, so it never expands the target."""
     shard = world.shards[address]
-    heir = next(member.life for member in shard.plan.members if member.life != shard.life)
-    world.move({aim.cell_of(shard.holding).index: heir})
-    world.hosts[address].receive(Assign(shard.check, shard.life, world.director.plan), world.now)
+    heir = next(
+        member.incarnation for member in shard.plan.members if member.incarnation != shard.incarnation
+    )
+    world.move({aim.partition_of(shard.holding).index: heir})
+    world.hosts[address].receive(Assign(shard.check, shard.incarnation, world.director.plan), world.now)
 
 
 def test_a_moved_range_that_held_the_way_to_the_violation(aim):
@@ -237,7 +245,7 @@ def test_a_moved_range_that_held_the_way_to_the_violation(aim):
 
 
 def test_a_border_that_is_not_remembered(aim, monkeypatch):
-    monkeypatch.setattr(Cell, "_add_to_border", lambda *_: None)
+    monkeypatch.setattr(Partition, "_add_to_border", lambda *_: None)
     assert_caught(strike_at_target(aim, World.kill))
 
 
@@ -247,9 +255,9 @@ def test_a_successor_dropped_inside_its_range(aim):
             super().insert(b"".join(state for state in split(batch, aim.map.width) if state != aim.inner))
 
     class Leaking(Holding):
-        def seed(self, cell):
-            cell.store.__class__ = Dropping
-            super().seed(cell)
+        def seed(self, partition):
+            partition.store.__class__ = Dropping
+            super().seed(partition)
 
         def insert(self, batch):
             super().insert(b"".join(label + s for label, s in aim.records(batch) if s != aim.inner))
@@ -267,8 +275,11 @@ def test_a_batch_replaced_by_a_repeat_of_another(aim):
             super().insert(batch)
 
         def stand_in(self, state):
-            cells = [self.cells[self.router.range_of(state)], *self.cells.values()]
-            return next((cell.store.states(0, 1) for cell in cells if len(cell.store)), aim.map.initial[0])
+            partitions = [self.partitions[self.router.range_of(state)], *self.partitions.values()]
+            return next(
+                (partition.store.states(0, 1) for partition in partitions if len(partition.store)),
+                aim.map.initial[0],
+            )
 
     assert_caught(aim.world(holding_class=Repeating))
 
@@ -282,7 +293,7 @@ def test_a_shard_that_restarts_empty_and_reports_idle(aim):
             def insert(self, batch):
                 pass
 
-        shard.holding = Empty(shard.life, shard.holding.space, 1 << 24)
+        shard.holding = Empty(shard.incarnation, shard.holding.space, 1 << 24)
         shard.holding.assign(shard.plan)
 
     assert_caught(strike_at_target(aim, wipe))
@@ -299,7 +310,9 @@ def test_a_lost_frontier(aim):
     class Losing(Holding):
         def work(self):
             if aim.waits_in(self):
-                for frontier in [frontier for cell in self.cells.values() for frontier in frontiers(cell)]:
+                for frontier in [
+                    frontier for partition in self.partitions.values() for frontier in frontiers(partition)
+                ]:
                     while frontier:
                         frontier.take(self.stored)
             return super().work()
@@ -331,7 +344,7 @@ def test_late_messages_from_an_old_epoch(aim):
 
 def test_a_shard_that_takes_an_old_epochs_batch_in_place_of_a_new_one(aim):
     class Confused(Shard):
-        """It books what the heirs send as a repeat of what the fenced shard sent."""
+        """It counts what the heirs send as a repeat of what the fenced shard sent."""
 
         def _insert(self, states):
             if not (self._fenced and aim.hits(states)):
@@ -364,7 +377,7 @@ def test_a_flipped_bit(aim, where):
                 if where == "on the way":
                     records = aim.records(batch)
                     batch = b"".join(label + (damaged if s == aim.target else s) for label, s in records)
-                store = getattr(self.cells.get(self.router.range_of(aim.target)), "store", ())
+                store = getattr(self.partitions.get(self.router.range_of(aim.target)), "store", ())
                 start = len(store)
                 super().insert(batch)
                 for position in range(start, len(store)):
@@ -386,9 +399,9 @@ def test_a_bit_flipped_inside_a_range(aim):
 
         class Flipping(Holding):
             def work(self, damaged=damaged, ways=ways):
-                if ways and (cell := aim.cell_of(self)):
-                    position = split(cell.store.states(0, len(cell.store)), width).index(aim.target)
-                    ffi.memmove(cell.store.native.states.bytes + position * width, damaged, width)
+                if ways and (partition := aim.partition_of(self)):
+                    position = split(partition.store.states(0, len(partition.store)), width).index(aim.target)
+                    ffi.memmove(partition.store.native.states.bytes + position * width, damaged, width)
                     ways.pop()
                 return super().work()
 

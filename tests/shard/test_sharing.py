@@ -114,42 +114,45 @@ def test_a_lopsided_key_is_given_up(monkeypatch):
     assert all(account.stored.states for account in verdict.accounts.ranges)
 
 
-def packed_cell():
-    """A finished check, one of its packed cells, and a batch with a state from inside that cell."""
+def packed_partition():
+    """A finished check, one of its packed partitions, and a batch with a state from inside that partition."""
     world = keyed_world(1)
     world.run()
     (holding,) = holdings(world)
-    cell = next(cell for cell in holding.cells.values() if cell.packed)
-    return holding, cell, bytes(4) + zstandard.decompress(cell.packed[0])[: holding.space.width]
+    partition = next(partition for partition in holding.partitions.values() if partition.packed)
+    return holding, partition, bytes(4) + zstandard.decompress(partition.packed[0])[: holding.space.width]
 
 
 def test_a_packed_state_is_still_a_duplicate():
-    holding, cell, batch = packed_cell()
-    before, used = cell.store.books, holding.room.used - sum(map(len, cell.packed)) - cell.store.bytes_used
+    holding, partition, batch = packed_partition()
+    before, used = (
+        partition.store.counters,
+        holding.room.used - sum(map(len, partition.packed)) - partition.store.bytes_used,
+    )
     holding.insert(batch)
-    assert (cell.store.books.stored, cell.store.books.duplicates.states) == (before.stored, 1)
-    assert (len(cell.store), cell.waiting) == (before.stored.states, 0)
-    assert holding.room.used == used + cell.store.bytes_used
+    assert (partition.store.counters.stored, partition.store.counters.duplicates.states) == (before.stored, 1)
+    assert (len(partition.store), partition.waiting) == (before.stored.states, 0)
+    assert holding.room.used == used + partition.store.bytes_used
 
 
 def test_a_packed_range_takes_no_more_memory_than_it_is_charged():
-    _, cell, _ = packed_cell()
-    cell.unpack()
+    _, partition, _ = packed_partition()
+    partition.unpack()
     tracemalloc.start()
     try:
-        cell.pack(128)
+        partition.pack(128)
         kept = tracemalloc.get_traced_memory()[0]
     finally:
         tracemalloc.stop()
-    assert kept < 1.5 * sum(map(len, cell.packed))
+    assert kept < 1.5 * sum(map(len, partition.packed))
 
 
 def test_damage_to_a_packed_range_is_noticed():
-    holding, cell, batch = packed_cell()
-    states = bytearray(zstandard.decompress(cell.packed[-1]))
+    holding, partition, batch = packed_partition()
+    states = bytearray(zstandard.decompress(partition.packed[-1]))
     states[-1] ^= 1
-    cell.packed[-1] = zstandard.compress(states)
-    with pytest.raises(ValueError, match=f"range {cell.index} unpacked to"):
+    partition.packed[-1] = zstandard.compress(states)
+    with pytest.raises(ValueError, match=f"range {partition.index} unpacked to"):
         holding.insert(batch)
 
 
@@ -167,7 +170,7 @@ def test_a_check_that_fits_one_shard_fits_several(workers):
 
 def test_a_range_that_keeps_changing_hands_is_inconclusive():
     world = World(GRAPH, 2, slice_states=1)
-    half_way(world, lambda: [world.move({5: world.director.plan.members[0].life}) for _ in range(251)])
+    half_way(world, lambda: [world.move({5: world.director.plan.members[0].incarnation}) for _ in range(251)])
     verdict = world.run()
     assert (verdict.reason, verdict.detail) == (Reason.LOST, "range 5 changed hands more than 250 times")
 

@@ -201,7 +201,7 @@ def test_a_range_that_moves_from_a_slow_shard_counts_once_toward_the_state_limit
     def move() -> None:
         slow, other, *_ = (plan := world.director.plan).members
         world.pause(slow.address, TIMING.silence / 5)
-        world.move(dict.fromkeys(plan.ranges_of(slow.life), other.life))
+        world.move(dict.fromkeys(plan.ranges_of(slow.incarnation), other.incarnation))
 
     world.when(lambda: world.director.progress().states > 0.9 * states, move)
     if short:

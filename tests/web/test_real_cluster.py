@@ -275,7 +275,7 @@ def test_every_route_is_documented():
     assert set(documented) == {(route.method, route.path.replace("{name}", "{id}")) for route in routes.table}
 
 
-def test_a_protocol_is_carried_to_a_larger_group_and_shown_in_the_atlas(cluster):
+def test_a_protocol_is_resized_to_a_larger_group_and_shown_in_the_atlas(cluster):
     ask = ("search", "--fault", "byzantine:1", "--budget", 99)
     small = cluster.json(*ask, "--n", 13, "--label", "Six Towers")
     large = cluster.json(*ask, "--n", 21, "--time", 0)

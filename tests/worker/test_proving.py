@@ -131,13 +131,13 @@ def test_a_full_shard_is_the_answer_only_at_full_strength(shards, fenced, expect
 
 
 class Short(Shards):
-    """The check needs four hosts. Each question gets the next of the cluster's sizes, or of the loan's."""
+    """The check needs four hosts. Each question gets the next size of the cluster or the reservation."""
 
-    def __init__(self, sizes, loans):
-        self.sizes, self.loans = sizes, loans
+    def __init__(self, sizes, reservations):
+        self.sizes, self.reservations = sizes, reservations
 
     async def call(self, ask, *_):
-        answers = self.sizes if isinstance(ask, CountHosts) else self.loans
+        answers = self.sizes if isinstance(ask, CountHosts) else self.reservations
         answer = answers.pop(0) if answers[1:] else answers[0]
         return answer if answers is self.sizes else ["host"] * answer
 
@@ -193,7 +193,7 @@ def test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to(monkeypatch
             assert hosts() == left
             return await super().check(hosts, *arguments)
 
-    monkeypatch.setattr(proving.timing, "RENEW_LOAN", 0)
+    monkeypatch.setattr(proving.timing, "RENEW_RESERVATION", 0)
     assert outcome(Recalling(), shards=1) == "verified"
 
 
@@ -236,7 +236,7 @@ def test_hosts_that_the_coordinator_takes_back_are_not_given_up_as_hosts_that_do
             return await super().check(hosts, *arguments)
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(proving.timing, "RENEW_LOAN", 0)
+    monkeypatch.setattr(proving.timing, "RENEW_RESERVATION", 0)
     monkeypatch.setattr(proving.timing, "AWAY", 0)
     assert outcome(Robbed(*[Reason.MEMORY_LIMIT] * 8), shards=4) == "verified"
 

@@ -7,9 +7,9 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from rbfoundry.catalog.carrying import carries
 from rbfoundry.catalog.commands import Offer, Receipt
 from rbfoundry.catalog.records import Indexed, ProveJob, ResizeJob, Stamp
+from rbfoundry.catalog.resizing import resizes
 from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_offer
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
@@ -135,7 +135,7 @@ def test_resizing_never_does_better_than_the_catalog_foresees(record):
     fronts = {n: [Indexed("digest", record.messages, record.steps, 0, savings=saved)]}
     for size in {max(7, n - 8), max(7, n - 1), n + 2} - {n}:
         models = tuple(replace(model, n=size) for model in record.models)
-        hoped = carries(models, [], fronts)
+        hoped = resizes(models, [], fronts)
         for way in resized(text, n, models):
             assert hoped[0].messages <= way.messages
             assert hoped[0].steps <= way.steps

@@ -10,7 +10,6 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry.catalog import problems, requests
-from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
@@ -18,6 +17,7 @@ from rbfoundry.catalog.records import (
     Indexed,
     RequestRecord,
 )
+from rbfoundry.catalog.resizing import is_beaten
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.language.theorems import impossible_together
 from rbfoundry.ledger.application import Context, Reader, Store

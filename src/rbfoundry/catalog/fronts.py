@@ -9,7 +9,6 @@ from functools import cache
 from itertools import combinations
 
 from rbfoundry import api
-from rbfoundry.catalog.carrying import Carry, carries, earlier_carries, is_beaten
 from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.records import (
     Evidence,
@@ -20,6 +19,7 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.catalog.repeats import note_protocol
+from rbfoundry.catalog.resizing import Resize, earlier_resizes, is_beaten, resizes
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
@@ -143,7 +143,7 @@ class Fronts:
         self.indexed = cache(self._indexed)
         self.front = cache(self._front)
         self.sizes = cache(self._sizes)
-        self.carries = cache(self._carries)
+        self.resizes = cache(self._resizes)
 
     @classmethod
     def remembered(cls, tables: Tables) -> "Fronts":
@@ -193,13 +193,13 @@ class Fronts:
     def _sizes(self, family: FamilyId) -> dict[int, Problem]:
         return {problem.n: problem for problem in problems_after(self._tables, f"{family}/")}
 
-    def _carries(self, problem: Problem) -> list[Carry]:
+    def _resizes(self, problem: Problem) -> list[Resize]:
         sizes, models = self.sizes(problem.family), problem.thresholds
         if self._tables.format < 5:
-            return earlier_carries(models, {n: self.front(other) for n, other in sizes.items()})
+            return earlier_resizes(models, {n: self.front(other) for n, other in sizes.items()})
         held = {n: self.indexed(other) for n, other in sizes.items()}
-        hopeful = carries(models, self.front(problem), held, regrow=self._tables.format >= 6)
-        return [carry for carry in hopeful if not self.is_disputed(carry.digest, sizes[carry.n])]
+        hopeful = resizes(models, self.front(problem), held, regrow=self._tables.format >= 6)
+        return [resize for resize in hopeful if not self.is_disputed(resize.digest, sizes[resize.n])]
 
     def brief(self, problem: Problem) -> list[Indexed]:
         """Those off the front that are the simplest within some limits."""

@@ -14,9 +14,9 @@ from rbfoundry.catalog.tables import Tables
 def join(tables: Tables, command: Join) -> Stamp:
     tables.meta.lease_epoch += 1
     name, holder = command.worker, tables.leases.get(command.worker)
-    if command.again and holder is not None and holder.stamp.life != command.life:
-        name = f"{name}.{command.life[:6]}"
-    stamp = Stamp(name, command.life, tables.meta.lease_epoch)
+    if command.again and holder is not None and holder.stamp.incarnation != command.incarnation:
+        name = f"{name}.{command.incarnation[:6]}"
+    stamp = Stamp(name, command.incarnation, tables.meta.lease_epoch)
     tables.leases.put(name, Lease(stamp))
     return stamp
 
@@ -31,7 +31,11 @@ def staleness(tables: Tables, stamp: Stamp) -> Literal["earlier_life", "expired_
     lease = tables.leases.get(stamp.worker)
     if lease == Lease(stamp):
         return None
-    return "earlier_life" if lease is not None and lease.stamp.life != stamp.life else "expired_lease"
+    return (
+        "earlier_life"
+        if lease is not None and lease.stamp.incarnation != stamp.incarnation
+        else "expired_lease"
+    )
 
 
 def take_lead(tables: Tables, command: TakeLead) -> Leader:

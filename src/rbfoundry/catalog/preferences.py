@@ -6,8 +6,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from rbfoundry.api import Found, Question
-from rbfoundry.catalog.carrying import bounds
 from rbfoundry.catalog.records import MOST_STEPS, Indexed
+from rbfoundry.catalog.resizing import bounds
 
 Entry = TypeVar("Entry", Found, Indexed)
 

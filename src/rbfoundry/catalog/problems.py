@@ -6,9 +6,9 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.carrying import bounds
 from rbfoundry.catalog.fronts import Fronts, problems_after
 from rbfoundry.catalog.records import Aim, Indexed, SearchRecord
+from rbfoundry.catalog.resizing import bounds
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
 from rbfoundry.language.theorems import lower_bound
@@ -38,7 +38,7 @@ def current(record: SearchRecord, generation: int) -> SearchRecord:
 def _anew(record: SearchRecord, generation: int) -> SearchRecord:
     """The aims stay, with no effort, so that idle workers go on with what was asked for."""
     aims = dict.fromkeys(record.aims, Aim())
-    return replace(record, generation=generation, aims=aims, carried=(), gained_at=record.effort.seconds)
+    return replace(record, generation=generation, aims=aims, resized=(), gained_at=record.effort.seconds)
 
 
 def note_wanted(tables: Tables, family: FamilyId) -> None:

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import history, jobs, plan_requests, plan_runs, problems, repeats, runs
-from rbfoundry.catalog.carrying import untried
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import goals, winner_of
@@ -30,6 +29,7 @@ from rbfoundry.catalog.records import (
     other_sizes,
     task_id,
 )
+from rbfoundry.catalog.resizing import untried
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem
@@ -235,8 +235,8 @@ class Requests:
 
     def _may_close(self, question: api.Question) -> bool:
         problem, models = question.problem(), question.models()
-        hopeful = [c for c in self._fronts.carries(problem) if question.admits(c.messages, c.steps)]
-        if hopeful and untried(hopeful, set(self._search(problem).carried)):
+        hopeful = [c for c in self._fronts.resizes(problem) if question.admits(c.messages, c.steps)]
+        if hopeful and untried(hopeful, set(self._search(problem).resized)):
             return False
         entry = self._winner(question)
         winner = self._fronts.found(entry.digest, models) if entry else None

@@ -272,7 +272,7 @@ class LedgerStriker(_Faults):
         await self._written()
 
     async def _watched(self) -> None:
-        """Wait until the clients have seen the leader and each life, since the judge counts their changes."""
+        """Wait until the clients have seen the leader and each incarnation: the judge counts changes."""
         seen: set[int] = set()
         led = False
         async with self._owed("the clients had not heard from every replica"):

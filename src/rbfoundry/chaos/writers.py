@@ -75,7 +75,7 @@ class Writer:
 
     async def write(self, stop: threading.Event, rate: float) -> None:
         began = time.monotonic()
-        await self._join(new_life=True)
+        await self._join(new_incarnation=True)
         await self._save_new()
         for turn in (self._contradict, self._contradict_at_once, self._save_stale, self._repeat):
             await turn()
@@ -97,13 +97,13 @@ class Writer:
     async def aim(self) -> Callable[[], Awaitable[bool]]:
         """Take a lease and make a verdict. What this returns sends it, and says whether the lease held."""
         record = self._verdicts.new(BUILD)
-        await self._join(new_life=True)
+        await self._join(new_incarnation=True)
         return lambda: self._save([record])
 
-    async def _join(self, *, new_life: bool) -> None:
-        life = f"life-{len(self._stamps)}" if new_life else self._stamps[-1].life
+    async def _join(self, *, new_incarnation: bool) -> None:
+        incarnation = f"life-{len(self._stamps)}" if new_incarnation else self._stamps[-1].incarnation
         with self._history.call(JoinCall()) as call:
-            call.got = await self._catalog.submit(Join(self._name, life))
+            call.got = await self._catalog.submit(Join(self._name, incarnation))
             self._stamps.append(call.got)
 
     async def _send(
@@ -122,7 +122,7 @@ class Writer:
     async def _save(self, records: Sequence[VerdictRecord]) -> bool:
         """Returns whether the lease still held. It runs out because no coordinator hears from a writer."""
         if stale := await self._send(self._catalog, self._stamps[-1], records):
-            await self._join(new_life=False)
+            await self._join(new_incarnation=False)
         return not stale
 
     def _earlier(self, count: int) -> list[VerdictRecord]:
@@ -193,7 +193,7 @@ class Writer:
         await self._save([samples.by_another_build(passed, SECOND_BUILD)])  # The key stays disputed.
 
     async def _save_stale(self) -> None:
-        await self._join(new_life=self._random.random() < 0.5)
+        await self._join(new_incarnation=self._random.random() < 0.5)
         await self._send(self._catalog, self._random.choice(self._stamps[-4:-1]), [self._verdicts.new(BUILD)])
 
     def _withdrawn(self) -> VerdictRecord:

@@ -98,13 +98,13 @@ def explore(store: Store, deadline: Deadline = NEVER, progress: Progress | None 
                 Reason.STATE_LIMIT, f"stopped at {len(store):,} states, and sweeps worth {swept:,}"
             )
         if progress:
-            progress(len(store), len(store) - store.books.expanded.states)
+            progress(len(store), len(store) - store.counters.expanded.states)
     if status == lib.VIOLATION:
         return store.states(violating[0], violating[0] + 1)
     try:
         store.raise_if_full(status)
     except StoreFullError as error:
         return Stopped(error.reason, str(error))
-    generated, received, stored, duplicates, expanded, placements = store.books
+    generated, received, stored, duplicates, expanded, placements = store.counters
     whole = RangeAccount(0, HASH_SPACE, generated, received, stored, duplicates, expanded)
     return Accounts(store.space.reduce, placements, (whole,))

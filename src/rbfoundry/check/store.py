@@ -1,4 +1,4 @@
-"""A visited set: exact states in order of arrival, with their books. Knows nothing of who feeds it."""
+"""A visited set: exact states in order of arrival, with their counters. Knows nothing of who feeds it."""
 
 from typing import Any, NamedTuple
 
@@ -20,7 +20,7 @@ class StoreFullError(MemoryError):
         self.reason = reason
 
 
-class Books(NamedTuple):
+class Counters(NamedTuple):
     """`placements` tallies the initial states that were expanded, as `Accounts.placements` does."""
 
     generated: Tally
@@ -91,9 +91,9 @@ class Store:
         return int(self.native.count)
 
     @property
-    def books(self) -> Books:
-        tallies = (getattr(self.native.books, name) for name in Books._fields)
-        return Books(*[Tally(tally.states, tally.checksum) for tally in tallies])
+    def counters(self) -> Counters:
+        tallies = (getattr(self.native.counters, name) for name in Counters._fields)
+        return Counters(*[Tally(tally.states, tally.checksum) for tally in tallies])
 
     @property
     def bytes_used(self) -> int:
@@ -131,7 +131,7 @@ class Store:
         return range(part.start, end), self.states(end, end + 1) if status == lib.VIOLATION else None
 
     def clear(self) -> None:
-        """Give the states' memory back. The books stay."""
+        """Give the states' memory back. The counters stay."""
         self.room.charge(-self.bytes_used)
         _free_store(self.native)
         self.native.states = ffi.NULL, 0, 0

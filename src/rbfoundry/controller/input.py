@@ -1,4 +1,4 @@
-"""A process's input, and whether an earlier life left off in the middle of one of its lines.
+"""A process's input, and whether an earlier incarnation left off in the middle of one of its lines.
 
 A pipe or an open file may outlive the node, and what has been read is gone. The rest of a line is no line.
 

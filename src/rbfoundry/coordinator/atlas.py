@@ -101,8 +101,8 @@ class Atlas:
                 self._improving = None
                 searches = [*asked, *(one for one in family.larger() if not one.is_cancelled)]
                 for search in searches:
-                    family.carry_unasked(search)
-                yield [one for one in searches if one.carrying or one.spare_jobs(moment)]
+                    family.resize_unasked(search)
+                yield [one for one in searches if one.resizing or one.spare_jobs(moment)]
 
     def improving(self) -> list[Member]:
         """The open problems that idle workers should search."""

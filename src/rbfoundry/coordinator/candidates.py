@@ -8,8 +8,8 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from rbfoundry.catalog.carrying import is_beaten
 from rbfoundry.catalog.records import Indexed, text_digest
+from rbfoundry.catalog.resizing import is_beaten
 from rbfoundry.net.messages import Find
 
 MOST_CANDIDATES = 32
@@ -34,7 +34,7 @@ class Candidate:
     source: str
     checked: bool
     """The search's own check has passed it, so its proof is all but certain."""
-    carried: bool
+    resized: bool
     """It was made from a protocol of another size."""
     owed: bool = False
     large: bool = False
@@ -65,7 +65,7 @@ class Candidate:
 
     def may_overtake(self, better: "Candidate") -> bool:
         """Whether its proof could well end first. Finds of one cost are mostly one protocol, reworded."""
-        is_limited = better.checked or better.carried or self.carried
+        is_limited = better.checked or better.resized or self.resized
         return not is_limited and better.entry.messages < self.entry.messages
 
 
@@ -82,23 +82,23 @@ class Candidates:
     def __bool__(self) -> bool:
         return bool(self._all)
 
-    def add(self, find: Find, front: Sequence[Indexed], carried: bool = False) -> bool:
+    def add(self, find: Find, front: Sequence[Indexed], resized: bool = False) -> bool:
         """Returns whether it is news."""
         lines = len(find.source.splitlines())
         entry = Indexed(text_digest(find.source), find.messages, find.steps, lines, find.grown)
-        new = Candidate(entry, find.source, find.checked, carried, owed=carried, note=find.note)
-        sure = [*front, *(other.entry for other in self if other.checked and not carried)]
+        new = Candidate(entry, find.source, find.checked, resized, owed=resized, note=find.note)
+        sure = [*front, *(other.entry for other in self if other.checked and not resized)]
         if known := self._all.get(entry.digest):
-            known.carried |= carried
-            known.owed |= carried
+            known.resized |= resized
+            known.owed |= resized
         if known or entry.digest in self.rejected or any(map(new.is_beaten_by, sure)):
             return False
         for other in list(self) if new.checked else ():
-            if other.is_beaten_by(entry) and not (other.started or other.carried):
+            if other.is_beaten_by(entry) and not (other.started or other.resized):
                 new.owed |= self._all.pop(other.entry.digest).owed
                 new.held_since = other.held_since if new.held_since is None else new.held_since
         self._all[entry.digest] = new
-        if len(spare := [one for one in self if not (one.started or one.carried)]) > MOST_CANDIDATES:
+        if len(spare := [one for one in self if not (one.started or one.resized)]) > MOST_CANDIDATES:
             del self._all[max(spare, key=lambda one: (not one.checked, _cost(one))).entry.digest]
         return True
 
@@ -124,7 +124,7 @@ class Candidates:
             self._all[digest].saved_at = version
 
     def too_large(self, digest: str, awaited: bool) -> None:
-        """A carried text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
+        """A resized text has not failed, but needs shards. If it is `awaited`, it goes on as a find would."""
         if (one := self._all.pop(digest, None)) and awaited:
             self._all[digest] = Candidate(
                 one.entry, one.source, one.checked, False, True, True, computed=one.computed, tries=one.tries
@@ -154,8 +154,8 @@ class Candidates:
         chosen = [one for one in self if one.started]
         most = MOST_ROOMY_PROOFS if roomy else MOST_PROOFS
         for one in sorted((one for one in self if one.owed and not (one.started or one.held)), key=_cost):
-            # Requests wait for carried texts, whose proofs have a limit. Unchecked finds may take minutes.
-            ahead = [other for other in chosen if other.carried or other.checked or not one.carried]
+            # Requests wait for resized texts, whose proofs have a limit. Unchecked finds may take minutes.
+            ahead = [other for other in chosen if other.resized or other.checked or not one.resized]
             if one.checked or one.entry.digest in sole:
                 ahead = [other for other in ahead if other.computed < SLOW_SECONDS]
             rivals = [other for other in ahead if other.checked or not one.checked]

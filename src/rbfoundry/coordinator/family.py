@@ -11,7 +11,6 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog.carrying import Carry, carries, untried
 from rbfoundry.catalog.records import (
     MOST_STEPS,
     Aim,
@@ -25,13 +24,14 @@ from rbfoundry.catalog.records import (
     task_id,
     text_digest,
 )
+from rbfoundry.catalog.resizing import Resize, resizes, untried
 from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.coordinator.threshold_search import (
     SHORT_LINES,
-    Carrying,
     Kin,
     Needs,
+    Resizing,
     ThresholdSearch,
     ThresholdWaiter,
 )
@@ -42,7 +42,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find, JobReport, SearchOrder, Work
 
 QUICK_PLACEMENTS, QUICK_LINES = 2000, 60
-MOST_CARRIED = 16
+MOST_RESIZED = 16
 """In one job."""
 MOST_SEEDS = 8
 """From other sizes."""
@@ -55,7 +55,7 @@ class Family:
         """By size."""
         self.loaded = False
         """Whether the ledger has told of its problems. Nothing is decided for it before."""
-        self._hopeful: dict[int, list[Carry]] = {}
+        self._hopeful: dict[int, list[Resize]] = {}
 
     def search(self, problem: Problem) -> "Member":
         if problem.n not in self.searches:
@@ -68,7 +68,7 @@ class Family:
         for search in self.searches.values():
             search.learn((), None, generation)
             search.candidates.reconsider()
-            search.needs, search.carrying, search.reserve, search.brief = Needs(), [], (), ()
+            search.needs, search.resizing, search.reserve, search.brief = Needs(), [], (), ()
             for waiter in search.waiters.values():
                 waiter.phase = Phase.LOADING
         self.front_changed()
@@ -87,8 +87,8 @@ class Family:
         now, roomy = moment.clock, moment.roomy
         search.candidates.prune(search.entries, moment.version)
         hopeful, foreseen = self._hopeful_for(search), self._foreseen_for(search)
-        self._finish_carrying(search, [*hopeful, *foreseen])
-        tried = set(search.record.carried)
+        self._finish_resizing(search, [*hopeful, *foreseen])
+        tried = set(search.record.resized)
         awaited = untried(hopeful, tried)
         questions = {waiter.record.question for waiter in search.waiters.values()}
         coming = [
@@ -97,17 +97,17 @@ class Family:
             if any(question.admits(one.messages, one.steps) for question in questions)
         ]
         search.assess(moment, awaited, self._kin_of(search, coming, roomy))
-        self._start_carrying(search, coming)
+        self._start_resizing(search, coming)
         # A gain at any size can cost a closing request its winner, and so another live run. Until it has
         # closed, only what is owed is proved, so that the front stands still. On a crowded cluster, so it is
-        # until a search has had its stretch: its early finds would all be carried, and all be beaten.
-        lasting = roomy or search.record.effort.seconds > timing.LONG_STRETCH
+        # until a search has had its time limit: its early finds would all be resized, and all be beaten.
+        lasting = roomy or search.record.effort.seconds > timing.LONG_TIME_LIMIT
         closing = any(other.needs.closing for other in self.searches.values())
         if now >= search.flushed_at + timing.SAVE and lasting and not closing:
             search.flushed_at = now
             search.candidates.owe()
 
-    def _kin_of(self, search: "Member", coming: list[Carry], roomy: bool) -> Kin:
+    def _kin_of(self, search: "Member", coming: list[Resize], roomy: bool) -> Kin:
         """A problem follows only what is under way: a search, or texts that are `coming` from its size."""
         kin, size = Kin(), search.problem.n
         for steps in search.asked_aims():
@@ -122,65 +122,65 @@ class Family:
                 if aim.ripe and gaps and gap <= gaps[0]:
                     kin.covered.add(steps)
                 elif gaps and not roomy:
-                    ahead = steps in other.needs.aims and aim.seconds >= own.seconds - timing.TIGHT_STRETCH
-                    if any(carry.n == n for carry in coming) if aim.ripe else ahead:
+                    ahead = steps in other.needs.aims and aim.seconds >= own.seconds - timing.TIGHT_TIME_LIMIT
+                    if any(resize.n == n for resize in coming) if aim.ripe else ahead:
                         kin.leads.setdefault(steps, other.id)
         return kin
 
-    def carry_unasked(self, search: "Member") -> None:
-        self._start_carrying(
-            search, untried(self._hopeful_for(search), {*search.record.carried, *search.deferred})
+    def resize_unasked(self, search: "Member") -> None:
+        self._start_resizing(
+            search, untried(self._hopeful_for(search), {*search.record.resized, *search.deferred})
         )
 
-    def _start_carrying(self, search: "Member", wanted: list[Carry]) -> None:
+    def _start_resizing(self, search: "Member", wanted: list[Resize]) -> None:
         """Those that are not on their way yet. They do not wait for those that are."""
-        under_way = {name for one in search.carrying for name in one.names}
-        if not (chosen := sorted(untried(wanted, under_way))[: max(0, MOST_CARRIED - len(under_way))]):
+        under_way = {name for one in search.resizing for name in one.names}
+        if not (chosen := sorted(untried(wanted, under_way))[: max(0, MOST_RESIZED - len(under_way))]):
             return
-        texts = {carry: self.searches[carry.n].source_of(carry.digest) for carry in chosen}
-        sources = tuple((text, carry.n) for carry, text in texts.items() if text is not None)
-        stored = tuple((carry.digest, carry.n) for carry, text in texts.items() if text is None)
-        names = [carry.name for carry in chosen]
+        texts = {resize: self.searches[resize.n].source_of(resize.digest) for resize in chosen}
+        sources = tuple((text, resize.n) for resize, text in texts.items() if text is not None)
+        stored = tuple((resize.digest, resize.n) for resize, text in texts.items() if text is None)
+        names = [resize.name for resize in chosen]
         job_id = f"resize/{search.id}/{text_digest(' '.join(names))[:16]}"
         lines = [len(text.splitlines()) for text, _ in sources]
         lines += [
             one.lines for digest, n in stored for one in self.searches[n].reserve if one.digest == digest
         ]
         quick = _is_quick(search.problem, max(lines, default=0))
-        search.carrying.append(Carrying(ResizeJob(job_id, sources, search.problem, stored, quick), names))
+        search.resizing.append(Resizing(ResizeJob(job_id, sources, search.problem, stored, quick), names))
 
     def resized(self, search: "Member", job: ResizeJob, finds: tuple[Find, ...]) -> None:
-        for one in search.carrying:
+        for one in search.resizing:
             if one.job == job and one.digests is None:
                 one.digests = {text_digest(find.source) for find in finds}
                 for find in finds:
-                    search.candidates.add(find, search.entries, carried=True)
+                    search.candidates.add(find, search.entries, resized=True)
 
     def too_large(self, search: "Member", digest: str) -> None:
-        """Shards are taken for a carried text only if a request waits. Otherwise it stays untried."""
+        """Shards are taken for a resized text only if a request waits. Otherwise it stays untried."""
         search.candidates.too_large(digest, awaited=bool(search.waiters))
-        for one in [one for one in search.carrying if not search.waiters and digest in (one.digests or ())]:
+        for one in [one for one in search.resizing if not search.waiters and digest in (one.digests or ())]:
             search.deferred.update(one.names)
-            search.carrying.remove(one)
+            search.resizing.remove(one)
 
-    def _finish_carrying(self, search: "Member", hopeful: list[Carry]) -> None:
-        unproven = {one.entry.digest for one in search.candidates if one.carried}
-        if done := [one for one in search.carrying if one.digests is not None and not one.digests & unproven]:
-            tried = {*search.record.carried, *(name for one in done for name in one.names)}
-            search.change(carried=tuple(one.name for one in hopeful if one.name in tried))
-            search.carrying = [one for one in search.carrying if one not in done]
+    def _finish_resizing(self, search: "Member", hopeful: list[Resize]) -> None:
+        unproven = {one.entry.digest for one in search.candidates if one.resized}
+        if done := [one for one in search.resizing if one.digests is not None and not one.digests & unproven]:
+            tried = {*search.record.resized, *(name for one in done for name in one.names)}
+            search.change(resized=tuple(one.name for one in hopeful if one.name in tried))
+            search.resizing = [one for one in search.resizing if one not in done]
 
     def jobs(self, search: "Member", now: float) -> list[AnyJob]:
         """Short ones first."""
         search.hold_back(min(other.needs.closing_since for other in self.searches.values()), now)
-        jobs: list[AnyJob] = [one.job for one in search.carrying if one.digests is None]
+        jobs: list[AnyJob] = [one.job for one in search.resizing if one.digests is None]
         for one in search.candidates.to_prove(search.roomy, search.needs.sole):
             job_id = search.proof_id(one)
             quick = (one.checked and one.entry.lines <= SHORT_LINES) or (
-                (one.checked or one.carried) and _is_quick(search.problem, one.entry.lines)
+                (one.checked or one.resized) and _is_quick(search.problem, one.entry.lines)
             )
             grown = one.entry.grown
-            jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.carried, quick, one.note))
+            jobs.append(ProveJob(job_id, one.source, search.problem, grown, one.resized, quick, one.note))
         return [*jobs, *search.needs.live.values()]
 
     def advise(self, search: "Member", now: float) -> Advice:
@@ -211,16 +211,16 @@ class Family:
             search.advice, search.advised_at = advice, now
         return search.advice
 
-    def _hopeful_for(self, search: "Member") -> list[Carry]:
+    def _hopeful_for(self, search: "Member") -> list[Resize]:
         size = search.problem.n
         if size not in self._hopeful:
             held = {n: (*other.entries, *other.reserve) for n, other in self.searches.items()}
             models = search.problem.thresholds
-            self._hopeful[size] = carries(models, search.entries, held) if any(held.values()) else []
+            self._hopeful[size] = resizes(models, search.entries, held) if any(held.values()) else []
         return self._hopeful[size]
 
-    def _foreseen_for(self, search: "Member") -> list[Carry]:
-        """The checked finds of smaller sizes that are being proved. They are carried meanwhile."""
+    def _foreseen_for(self, search: "Member") -> list[Resize]:
+        """The checked finds of smaller sizes that are being proved. They are resized meanwhile."""
         proving = {
             n: [one.entry for one in other.candidates if one.checked and one.owed and not one.held]
             for n, other in self.searches.items()
@@ -230,7 +230,7 @@ class Family:
             return []
         known = {one.name for one in self._hopeful_for(search)}
         own = [entry for entry, _ in search.best_texts()]
-        return untried(carries(search.problem.thresholds, own, proving, regrow=False), known)
+        return untried(resizes(search.problem.thresholds, own, proving, regrow=False), known)
 
 
 class Member(ThresholdSearch):
@@ -253,7 +253,7 @@ class Member(ThresholdSearch):
 
     @property
     def is_over(self) -> bool:
-        return self.family.loaded and not (self.waiters or self.workers or self.candidates or self.carrying)
+        return self.family.loaded and not (self.waiters or self.workers or self.candidates or self.resizing)
 
     def join(self, request: Request) -> None:
         record = request.record
@@ -295,7 +295,7 @@ class Member(ThresholdSearch):
 
     def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
         if self.family.loaded and not self.is_cancelled:
-            if self.candidates or self.carrying or self.needs.live:
+            if self.candidates or self.resizing or self.needs.live:
                 yield from (
                     (job, not self.is_passed_over(job)) for job in self.family.jobs(self, moment.clock)
                 )
@@ -303,7 +303,7 @@ class Member(ThresholdSearch):
 
     def spare_jobs(self, moment: Moment) -> list[AnyJob]:
         """If engineers have asked about it: the runs that the next would wait for, and polish."""
-        at_rest = self.front and self.record.aims and not (self.waiters or self.candidates or self.carrying)
+        at_rest = self.front and self.record.aims and not (self.waiters or self.candidates or self.resizing)
         runs = self.runs(self.front[0], moment.attempts) if at_rest else ()
         return [*(run for run in runs if task_id(run.id) not in self.family.cancelled), *self.to_polish()]
 

@@ -31,7 +31,10 @@ _BARRED = (
 def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     searches, backlog = scheduler.searches, scheduler.backlog
     present = [worker for worker in scheduler.workers.values() if worker.poll]
-    barred, tasks = len(present) - len(scheduler.workers.usable), Tasks(searches, backlog, scheduler.loans)
+    barred, tasks = (
+        len(present) - len(scheduler.workers.usable),
+        Tasks(searches, backlog, scheduler.reservations),
+    )
     listed, running, staffed = list[WorkerStatus](), dict[str, dict[str, Any]](), dict[str, Search[Any]]()
     for worker in present:
         if search := searches.active.get(worker.search) if worker.search else None:

@@ -28,7 +28,7 @@ from rbfoundry.catalog.records import (
     aim_of,
     text_digest,
 )
-from rbfoundry.coordinator import stretches
+from rbfoundry.coordinator import time_limits
 from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request, Search, Waiter
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
@@ -375,12 +375,12 @@ class PlanSearch(Search[PlanWaiter]):
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
             gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)
-            aim = replace(aim, ripe=aim.ripe or stretches.is_ripe(aim, question.n, groups, gap, waited))
+            aim = replace(aim, ripe=aim.ripe or time_limits.is_ripe(aim, question.n, groups, gap, waited))
         elif question.seconds is None and aim.seconds >= timing.PATIENCE:
             lacking = sum(
                 isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches
             )
-            aim = replace(aim, spent=aim.spent or stretches.is_spent(aim, lacking, moment.workers))
+            aim = replace(aim, spent=aim.spent or time_limits.is_spent(aim, lacking, moment.workers))
         if aim != earlier:
             self.change(aims=self.record.aims | {name: aim})
         if question.seconds is not None:
@@ -446,7 +446,7 @@ class PlanSearch(Search[PlanWaiter]):
 def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, cost: int) -> bool:
     """For a request that has a proven plan at that price, or with that delay if it wants speed."""
     gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(unchecked.charges)[1] / max(1, cost)
-    return (unchecked.job is None or unchecked.job.local) and waiter.computed < stretches.for_proofs(gain)
+    return (unchecked.job is None or unchecked.job.local) and waiter.computed < time_limits.for_proofs(gain)
 
 
 def _rank(candidate: Candidate) -> tuple[int, int]:

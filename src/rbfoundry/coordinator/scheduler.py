@@ -32,8 +32,8 @@ from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import AuditJob, CheckJob, ProblemJob, ProveJob, Staff, Stamp, text_digest
 from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.family import Member
-from rbfoundry.coordinator.loans import Loans
 from rbfoundry.coordinator.placing import Placing
+from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.coordinator.slices import Limit, Steps
@@ -61,7 +61,7 @@ class Scheduler:
         self.placing = Placing(
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
         )
-        self.loans = Loans(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
+        self.reservations = Reservations(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
         self.is_behind = False
@@ -94,7 +94,7 @@ class Scheduler:
         self._advance(now)
         was_informed, self.informed = self.informed, False
         if self._ledger is None:
-            self.loans.review(False, changes.staff.hosts, now)
+            self.reservations.review(False, changes.staff.hosts, now)
         self._ledger = changes.ledger
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
@@ -103,7 +103,7 @@ class Scheduler:
         self.backlog.update(changes, now)
         for job_id, job in changes.jobs.items():
             if job is None:
-                self.loans.end(job_id)
+                self.reservations.end(job_id)
             elif isinstance(job, CheckJob) and not was_informed:
                 self._inherited.append(job_id)
                 self.backlog.rest(job_id, math.inf)
@@ -167,7 +167,7 @@ class Scheduler:
         self.outdated.pop(stamp.worker, None)
         self.lose(stamp.worker)
         born = earlier.born if earlier else -math.inf
-        if earlier and earlier.stamp.life != stamp.life:
+        if earlier and earlier.stamp.incarnation != stamp.incarnation:
             born = self._now
             if earlier.lost_with:
                 machine, jobs = earlier.lost_with
@@ -204,7 +204,7 @@ class Scheduler:
                 search.losses += 1
                 self.searches.stir(search)
             if worker.poll:
-                hosted, is_large = self.loans.job_on(worker), worker.poll.shard[1] >= LARGE_SHARD_BYTES
+                hosted, is_large = self.reservations.job_on(worker), worker.poll.shard[1] >= LARGE_SHARD_BYTES
                 worker.lost_with = (worker.machine, tuple(worker.jobs)) if hosted is None else None
                 worker.lost_hosting = (worker.machine, hosted) if hosted and is_large else None
             self._dismiss(worker)
@@ -213,10 +213,10 @@ class Scheduler:
         """Reserve hosts for a sharded check, and return their addresses."""
         job, usable = self.backlog.get(ask.job), list(self.workers.usable.values())
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
-        self.loans.review(bool(self.searches.needed), len(usable), now)
+        self.reservations.review(bool(self.searches.needed), len(usable), now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
         usable = [worker for worker in usable if worker.shard or not worker.is_draining]
-        hosts = self.loans.lend(ask, engineer, usable, now, spare)
+        hosts = self.reservations.lend(ask, engineer, usable, now, spare)
         is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
         if is_refused and isinstance(job, ProveJob) and (search := self._proving(job.id)):
             search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
@@ -232,7 +232,7 @@ class Scheduler:
     @property
     def hosts(self) -> int:
         """The most workers that there have been lately, which a sharded check may hope for. 0 if unknown."""
-        return 0 if self._ledger is None else self.loans.most_workers
+        return 0 if self._ledger is None else self.reservations.most_workers
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
@@ -329,7 +329,7 @@ class Scheduler:
         """A worker that has just arrived gets no orders until a plan has seen what it arrived with."""
         if not worker.is_seen:
             return False
-        dropped = worker.shard * (worker.shard in self.loans.unwanted)
+        dropped = worker.shard * (worker.shard in self.reservations.unwanted)
         orders = Orders(self._staffing.order(worker), tuple(worker.jobs.values()), dropped)
         if orders == worker.orders and worker.number:
             return False
@@ -396,10 +396,10 @@ class Scheduler:
             {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
             for workers in (self.strays, self.outdated)
         )
-        self.loans.review(bool(self.searches.needed), len(self.workers.usable), now)
-        for job_id in self.loans.closed_jobs():
+        self.reservations.review(bool(self.searches.needed), len(self.workers.usable), now)
+        for job_id in self.reservations.closed_jobs():
             if not self._proving(job_id):
-                self.loans.end(job_id)
+                self.reservations.end(job_id)
         while self._inherited and (not self._unheard or now >= self._began + timing.SILENT):
             self.backlog.rest(self._inherited.pop(), now)
         self._staffed_at = now if self.workers.usable else self._staffed_at

@@ -243,7 +243,7 @@ class Shares:
 
 
 def _is_young(claim: Claim | None) -> bool:
-    return claim is not None and claim.used < timing.STRETCH_CPU
+    return claim is not None and claim.used < timing.TIME_LIMIT_CPU
 
 
 def _file(queue: KeyedQueue[K], key: K, rank: object) -> None:

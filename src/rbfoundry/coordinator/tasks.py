@@ -12,7 +12,7 @@ from rbfoundry import api
 from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.family import Member
-from rbfoundry.coordinator.loans import Loans
+from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
@@ -47,8 +47,8 @@ class _Entry:
 
 
 class Tasks:
-    def __init__(self, searches: Searches, backlog: Backlog, loans: Loans) -> None:
-        self._searches, self._backlog, self._loans = searches, backlog, loans
+    def __init__(self, searches: Searches, backlog: Backlog, reservations: Reservations) -> None:
+        self._searches, self._backlog, self._reservations = searches, backlog, reservations
         self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
         self._by_problem: dict[ProblemId, _Entry] = {}
         self.proving: dict[ProblemId, str] = {}
@@ -70,7 +70,7 @@ class Tasks:
                 own := self._searches.active.get(job.problem.id), Member
             ):
                 self.proving[own.id] = r.task_id(own.subject)
-        if hosted := self._backlog.get(self._loans.job_served_by(worker)):
+        if hosted := self._backlog.get(self._reservations.job_served_by(worker)):
             self._of_job(hosted).workers["holding shards"].add(worker.name)
 
     def add_background(self) -> Steps[None]:

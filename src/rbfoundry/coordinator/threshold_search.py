@@ -2,7 +2,7 @@
 
 A request waits for four things in turn, and `assess` finds out where each stands:
 
-1. Search, until its front is optimal, its own `--time` is up, or its stretch is over (stretches.py).
+1. Search, until its front is optimal, its own `--time` is up, or its time limit is over (time_limits.py).
 2. The proofs of the candidates that it is owed. It waits however long they take for one that would be its
    only protocol. So it does for one that fits, was found in its time and needs no shards, if the search could
    check it or the request has a `--time`. Any other is allowed so much computing, and time in the queue for a
@@ -20,7 +20,6 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort, Question
-from rbfoundry.catalog.carrying import Carry, bounds, is_beaten
 from rbfoundry.catalog.commands import Proven
 from rbfoundry.catalog.preferences import goals, winner_of
 from rbfoundry.catalog.problems import current
@@ -38,8 +37,9 @@ from rbfoundry.catalog.records import (
     other_sizes,
 )
 from rbfoundry.catalog.requests import needs_live_run
+from rbfoundry.catalog.resizing import Resize, bounds, is_beaten
 from rbfoundry.catalog.runs import live_job_id
-from rbfoundry.coordinator import stretches
+from rbfoundry.coordinator import time_limits
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
 from rbfoundry.coordinator.search import Moment, Phase, Search, Waiter
 from rbfoundry.core.problem import Problem, ProblemId
@@ -61,7 +61,7 @@ class ThresholdWaiter(Waiter):
 
 
 @dataclass(slots=True)
-class Carrying:
+class Resizing:
     """Protocols of other sizes on their way here: first the job resizes them, then its texts are proved."""
 
     job: ResizeJob
@@ -75,7 +75,7 @@ class Kin:
     """What the searches of a family's smaller sizes do for a problem, by limit on steps."""
 
     covered: set[int] = field(default_factory=set)
-    """One of them has had its stretch, and this problem is as near its bound as that one."""
+    """One of them has had its time limit, and this problem is as near its bound as that one."""
     leads: dict[int, ProblemId] = field(default_factory=dict)
     """The one that is searched in this problem's place."""
 
@@ -119,9 +119,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         self._lost: dict[tuple[int, int], float] = {}
         """The costs of finds that an earlier coordinator had, each with the seconds of search then."""
         self.needs = Needs()
-        self.carrying: list[Carrying] = []
+        self.resizing: list[Resizing] = []
         self.deferred: set[str] = set()
-        """The names of carries whose proofs need shards. They are left untried until a request waits."""
+        """The names of resizes whose proofs need shards. They are left untried until a request waits."""
         self.depths: dict[str, float] = {}
         """The CPU time that each worker has given it, while it is active."""
         self.polished: Counter[tuple[int, int]] = Counter()
@@ -206,8 +206,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         entry = winner_of(question, (proven.entry for proven in texts))
         return next((proven for proven in texts if proven.entry is entry), None)
 
-    def assess(self, moment: Moment, untried: Sequence[Carry], kin: Kin) -> None:
-        """Work out `needs`, and each request's phase. `untried` might still be carried here."""
+    def assess(self, moment: Moment, untried: Sequence[Resize], kin: Kin) -> None:
+        """Work out `needs`, and each request's phase. `untried` might still be resized here."""
         now, attempts, roomy = moment.clock, moment.attempts, moment.roomy
         self.roomy = roomy
         self._mature(kin.covered)
@@ -219,7 +219,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             winner = self._winner(question)
             lefts = [(self._search_left(waiter, goal), goal) for goal in goals(question, self._best)]
             lefts.append((again := self._search_again(question, winner), question))
-            carries = [carry for carry in untried if question.admits(carry.messages, carry.steps)]
+            resizes = [resize for resize in untried if question.admits(resize.messages, resize.steps)]
             if (left := max(seconds for seconds, _ in lefts)) > 0:
                 wanted = [goal for seconds, goal in lefts if seconds > 0]
                 self._keep_searching(
@@ -235,13 +235,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 coming = self._best if left > 0 else [(entry.messages, entry.steps) for entry in proofs]
                 if roomy and waiter.decided_at is not None and now >= waiter.decided_at + timing.SLOW_PROOF:
                     coming = []  # They may not come in time, and then this run is the one that counts.
-                rivals = [*coming, *((carry.messages, carry.steps) for carry in carries)]
+                rivals = [*coming, *((resize.messages, resize.steps) for resize in resizes)]
                 own = question.rank(winner.entry.messages, winner.entry.steps)
                 if not any(question.rank(*rival) < own and question.admits(*rival) for rival in rivals):
                     needs.live |= {job.id: job for job in runs}
             if left <= 0:
                 waiter.phase = (
-                    Phase.PROVING if proofs or carries else Phase.CONFIRMING if runs else Phase.READY
+                    Phase.PROVING if proofs or resizes else Phase.CONFIRMING if runs else Phase.READY
                 )
             if waiter.phase is not Phase.READY and waiter.decided_at is not None:
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
@@ -267,7 +267,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         if winner is None:
             return math.inf
         lost_at = max(at for cost, at in self._lost.items() if question.admits(*cost))
-        again = 0.0 if question.first else question.seconds or timing.LONG_STRETCH
+        again = 0.0 if question.first else question.seconds or timing.LONG_TIME_LIMIT
         return max(0.0, lost_at + again - self.record.effort.seconds)
 
     def _keep_searching(
@@ -303,7 +303,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
     def hold_back(self, closing_since: float, now: float) -> None:
         """Put off the proofs that would keep the family's earliest closing request from closing.
 
-        A gain at any size must be carried to it, proved there and run, and on many workers the next gain
+        A gain at any size must be resized to it, proved there and run, and on many workers the next gain
         comes sooner than that. A held find is not in the ledger, so no answer is dearer than the ledger's.
         """
         needs = self.needs
@@ -313,7 +313,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             goes_on = (
                 closing_since == math.inf
                 or not one.owed
-                or one.carried
+                or one.resized
                 or one.saved_at is not None
                 or (entry.messages, entry.steps) in self._bounds
                 or since <= closing_since + timing.TOGETHER
@@ -338,13 +338,13 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         if met and (cheapest := _cheapest(self._best, steps)):
             # A first protocol may only just meet a loose budget, and starved workers stand at it for long.
             deep = replace(aim, seconds=min(aim.seconds, max(self.depths.values(), default=0.0)))
-            tight = stretches.left(deep, stretches.for_budget(cheapest[0], question.most_messages))
-            return min(stretches.left(aim, self._stretch(steps, aim)), tight)
+            tight = time_limits.left(deep, time_limits.for_budget(cheapest[0], question.most_messages))
+            return min(time_limits.left(aim, self._time_limit(steps, aim)), tight)
         return math.inf
 
-    def _stretch(self, steps: int, aim: Aim) -> float:
+    def _time_limit(self, steps: int, aim: Aim) -> float:
         least = (best := _cheapest(self._best, steps)) and _cheapest(self._bounds, steps)
-        return stretches.for_problem(aim, best[0], least[0], self.roomy) if best and least else math.inf
+        return time_limits.for_problem(aim, best[0], least[0], self.roomy) if best and least else math.inf
 
     def _is_optimal_for(self, question: Question) -> bool:
         return all(corner in self._best for corner in self._bounds if question.admits(*corner))
@@ -383,9 +383,9 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             ):  # It came after the request's time was up.
                 slight = winner is not None and _gain(question, entry, winner) <= SLIGHT_GAIN
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
-            has_turn = one.checked or one.carried or one.held or entry in in_line
+            has_turn = one.checked or one.resized or one.held or entry in in_line
             is_due = fits and waiter.searched and not one.large
-            if is_due and winner and not (one.checked or one.carried or self._is_patient(question, entry)):
+            if is_due and winner and not (one.checked or one.resized or self._is_patient(question, entry)):
                 worth = timing.SLIGHT_GRACE * _gain(question, entry, winner) / SLIGHT_GAIN
                 return has_turn and one.computed < min(max(worth, timing.HEAD_START), timing.GAIN_GRACE)
             return has_turn and (is_due or one.computed_since(waiter.in_time.get(entry, {})) < grace)
@@ -423,7 +423,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
 
     def long_proof(self) -> Indexed | None:
         """A candidate whose proof keeps requests waiting for longer than is usual."""
-        awaited = (one for one in self.candidates if one.carried or one.entry.digest in self.needs.awaited)
+        awaited = (one for one in self.candidates if one.resized or one.entry.digest in self.needs.awaited)
         return next((one.entry for one in awaited if one.computed > timing.GAIN_GRACE), None)
 
     def to_polish(self) -> Iterator[PolishJob]:
@@ -477,8 +477,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 aim = replace(aim, found_at=aim.seconds)
             corners = (corner for corner in self._bounds if corner[1] <= steps) if self.entries else None
             optimal = corners is not None and all(is_beaten(*corner, self.entries) for corner in corners)
-            improved = steps in covered or not stretches.left(aim, self._stretch(steps, aim))
-            aims[steps] = stretches.matured(aim, cheapest and cheapest[0], optimal, improved)
+            improved = steps in covered or not time_limits.left(aim, self._time_limit(steps, aim))
+            aims[steps] = time_limits.matured(aim, cheapest and cheapest[0], optimal, improved)
         if aims != self.record.aims:
             self.change(aims=aims)
 

@@ -1,7 +1,7 @@
 """Answers an inventory's groups on a cluster. Groups that differ only in budget share their requests.
 
 A request improves its whole cell whatever its budget, so each shape is asked for once, at its loosest budget.
-Most of the time then goes to the few sizes from which the others are carried. At the end each shape is asked
+Most of the time then goes to the few sizes from which the others are resized. At the end each shape is asked
 again, to get what has been found for the other sizes since.
 
 Offered protocols are sent first, once for each size and set of models. They are in the atlas from then on.

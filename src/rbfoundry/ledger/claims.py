@@ -1,15 +1,17 @@
-"""Which life holds each replica's number, in case two processes run with the same one.
+"""Which incarnation holds each replica's number, in case two processes run with the same one.
 
 A machine that was taken for lost can wake up after it has been replaced. If both counted, two quorums might
-share no process. So each life claims its number, above every claim that it hears of, and every message
-carries the highest claims that its sender knows. A life recovers only from three others that know its claim.
-Any two others that could make a quorum with an earlier life include one of those three, which tells the rest.
+share no process. So each incarnation claims its number, above every claim that it hears of, and every message
+carries the highest claims that its sender knows. An incarnation recovers only from three others that know its
+claim. Any two others that could make a quorum with an earlier incarnation include one of those three, which
+tells the rest.
 
-A life has one claim. It has no vote until it has made that, and to claim again it becomes a new life.
+An incarnation has one claim. It has no vote until it has made that, and to claim again it becomes a new
+incarnation.
 
-Claims are kept in memory, so a cold start may forget them. But every life that elects its leader is doubtful
-until it hears who won. So any other life that then hears of it has been replaced, and ends. Every message
-names the latest cold start known, and none counts together with one that names a later.
+Claims are kept in memory, so a cold start may forget them. But every incarnation that elects its leader is
+doubtful until it hears who won. So any other incarnation that then hears of it has been replaced, and ends.
+Every message names the latest cold start known, and none counts together with one that names a later.
 """
 
 from typing import Annotated, NamedTuple
@@ -20,12 +22,12 @@ from rbfoundry.ledger.disk import REPLICAS
 
 
 class Superseded(Exception):
-    """Another life has taken this replica's number, so this one must end."""
+    """Another incarnation has taken this replica's number, so this one must end."""
 
 
 class Claim(NamedTuple):
     rank: int
-    life: int
+    incarnation: int
 
 
 Claims = Annotated[tuple[Claim, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]
@@ -35,7 +37,7 @@ NO_CLAIMS: Claims = (UNCLAIMED,) * REPLICAS
 
 class Register:
     def __init__(self, index: int, least_rank: int) -> None:
-        """With the time as `least_rank`, a dead life's late messages do not outrank this one's claim."""
+        """With the time as `least_rank`, a dead incarnation's late messages do not outrank this claim."""
         self._index, self._least_rank = index, least_rank
         self.claims = NO_CLAIMS
         self.cold_start = 0
@@ -54,8 +56,8 @@ class Register:
     def superseded(self) -> Superseded:
         return Superseded(f"another process has taken its place as replica {self._index + 1}")
 
-    def claim_above(self, heard: Claim, life: int) -> None:
-        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), life))
+    def claim_above(self, heard: Claim, incarnation: int) -> None:
+        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), incarnation))
 
     def merge(self, heard: Claims) -> list[int]:
         """Returns the other replicas that have a new claimant."""

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
-from rbfoundry.ledger.messages import Report, Standing, Vote
+from rbfoundry.ledger.messages import Report, Status, Vote
 
 
 def leader_of(view: int) -> int:
@@ -27,7 +27,7 @@ def agreed_identity(reports: Iterable[Report]) -> Identity | None:
 
 def runs_without(own: Identity | None, reports: Iterable[Report]) -> bool:
     """Whether three recovered replicas of one ledger go on under another identity than `own`."""
-    headers = (report.header for report in reports if report.header.standing is Standing.RECOVERED)
+    headers = (report.header for report in reports if report.header.status is Status.RECOVERED)
     counts = Counter(header.identity for header in headers if header.identity != own)
     return max(counts.values(), default=0) >= QUORUM
 
@@ -36,7 +36,7 @@ def recovered_witnesses(own: Report, reports: Iterable[Report]) -> list[Report]:
     return [
         report
         for report in reports
-        if report.header.standing is Standing.RECOVERED
+        if report.header.status is Status.RECOVERED
         and (report.header.identity, report.header.cold_start) == (own.header.identity, own.header.cold_start)
     ]
 
@@ -62,7 +62,7 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     def could_win(candidate: Report) -> bool:
         return sum(voter.last <= candidate.last for voter in (own, *willing)) >= QUORUM
 
-    if own.header.standing is not Standing.RECOVERED or not could_win(own):
+    if own.header.status is not Status.RECOVERED or not could_win(own):
         return False
     if own.fit:
         return not (defer and any(_rank(report) > _rank(own) for report in willing))
@@ -87,8 +87,8 @@ class Campaign:
     """One candidate's bid for one view.
 
     A voter can restart and forget its vote before the others have voted. So once there are enough votes, a
-    further round asks the same lives again. If they all still stand, there was a moment at which a whole
-    quorum held the promise, and from then on no replica can recover without learning it.
+    further round asks the same incarnations again. If they all still stand, there was a moment at which a
+    whole quorum held the promise, and from then on no replica can recover without learning it.
     """
 
     def __init__(self, *, cold: bool, blank: bool) -> None:
@@ -102,7 +102,7 @@ class Campaign:
         """Take a granted vote. Returns whether that began a new round."""
         voter = vote.header.sender
         earlier = self.votes.get(voter)
-        if earlier is not None and earlier.header.life == vote.header.life:
+        if earlier is not None and earlier.header.incarnation == vote.header.incarnation:
             if self.round and vote.round == self.round:
                 self._confirmed[voter] = vote
             return False
@@ -113,16 +113,16 @@ class Campaign:
         self._confirmed.clear()
         return True
 
-    def replaced(self, voter: int, life: int) -> None:
-        """Only this life of the voter counts from now on."""
+    def replaced(self, voter: int, incarnation: int) -> None:
+        """Only this incarnation of the voter counts from now on."""
         for votes in (self.votes, self._confirmed):
-            if voter in votes and votes[voter].header.life != life:
+            if voter in votes and votes[voter].header.incarnation != incarnation:
                 del votes[voter]
 
-    def is_needless(self, own: Standing) -> bool:
-        """Whether it is a cold start, whose voters give up their standing, though three could elect."""
-        standings = [own, *(vote.header.standing for vote in self.votes.values())]
-        return self.cold and standings.count(Standing.RECOVERED) >= QUORUM
+    def is_needless(self, own: Status) -> bool:
+        """Whether it is a cold start, whose voters give up their status, though three could elect."""
+        statuses = [own, *(vote.header.status for vote in self.votes.values())]
+        return self.cold and statuses.count(Status.RECOVERED) >= QUORUM
 
     @property
     def won(self) -> bool:

@@ -12,7 +12,7 @@ from rbfoundry.ledger.timing import LEFT_TICKS
 
 
 class Readmitted(Exception):
-    """The disk has moved to a new era. This life ends, and the next recovers there as after any restart."""
+    """The disk is in a new era. This incarnation ends, and the next recovers there as after any restart."""
 
 
 class Membership:

@@ -19,25 +19,25 @@ from rbfoundry.ledger.space import Room
 RECENT_SECONDS = 600
 """For this long a restart is counted, and a disk error that has passed is still reported."""
 MANY_RESTARTS = 3
-MAX_LIVES_COUNTED = 1000
+MAX_INCARNATIONS_COUNTED = 1000
 
 
 class Restarts:
-    """Counts the lives of a replica, whose own count is lost if it returns with an empty disk."""
+    """Counts the incarnations of a replica, whose own count is lost if it returns with an empty disk."""
 
     def __init__(self) -> None:
-        self._lives: dict[int, float] = {}
+        self._incarnations: dict[int, float] = {}
 
-    def heard(self, life: int) -> None:
-        if life not in self._lives:
-            self._lives[life] = time.monotonic() if self._lives else -math.inf
-            if len(self._lives) > MAX_LIVES_COUNTED:
-                del self._lives[next(iter(self._lives))]
+    def heard(self, incarnation: int) -> None:
+        if incarnation not in self._incarnations:
+            self._incarnations[incarnation] = time.monotonic() if self._incarnations else -math.inf
+            if len(self._incarnations) > MAX_INCARNATIONS_COUNTED:
+                del self._incarnations[next(iter(self._incarnations))]
 
     @property
     def recent(self) -> int:
         since = time.monotonic() - RECENT_SECONDS
-        return sum(first_heard > since for first_heard in self._lives.values())
+        return sum(first_heard > since for first_heard in self._incarnations.values())
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
@@ -45,7 +45,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     state: str
     """leader, follower, catching up, recovering, disk fault or unreachable."""
     address: str = ""
-    life: int = 0
+    incarnation: int = msgspec.field(default=0, name="life")
     identity: Identity | None = None
     blank: bool = False
     view: int = 0

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position
-from rbfoundry.ledger.messages import Ack, Append, Header, Standing
+from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import GIVE_UP_TICKS, STALLED_TICKS
 
@@ -19,11 +19,11 @@ BATCHES_IN_FLIGHT = 8
 
 class Follower(msgspec.Struct):
     next_op: int
-    life: int | None = None
+    incarnation: int | None = None
     vouched: bool = False
     known_since: int = 0
-    """The first beat sent after this life was noticed. Acks of earlier beats may be an earlier life's."""
-    standing: Standing | None = None
+    """The first beat sent after this incarnation was noticed. Acks of earlier beats may be another's."""
+    status: Status | None = None
     synced: int = 0
     beat: int = 0
     rewound_at: int = 0
@@ -44,7 +44,7 @@ class Follower(msgspec.Struct):
 
 class Leadership:
     def __init__(self, index: int, log: Log, voters: Mapping[int, int], *, cold: bool) -> None:
-        """Call this with the view's opening entry last in `log`. `voters` gives each voter's life."""
+        """Call this with the view's opening entry last in `log`. `voters` gives each voter's incarnation."""
         self._log = log
         self.opening = log.last.op
         self._opened = False
@@ -61,19 +61,19 @@ class Leadership:
         sender, follower = ack.header.sender, self.followers[ack.header.sender]
         if ack.beat < follower.known_since:
             return
-        if follower.life is None:
-            follower.life, follower.due = ack.header.life, True
-        elif follower.life != ack.header.life:
-            self.replaced(sender, ack.header.life)
+        if follower.incarnation is None:
+            follower.incarnation, follower.due = ack.header.incarnation, True
+        elif follower.incarnation != ack.header.incarnation:
+            self.replaced(sender, ack.header.incarnation)
             return
-        follower.standing = max(ack.header.standing, follower.standing or Standing.DOUBTFUL)
-        if ack.header.standing is Standing.DOUBTFUL:
+        follower.status = max(ack.header.status, follower.status or Status.DOUBTFUL)
+        if ack.header.status is Status.DOUBTFUL:
             return
         follower.quiet_ticks = 0
         follower.room, follower.behind, follower.fit = ack.room, ack.behind, ack.fit
         if ack.synced > follower.synced:
             follower.synced, follower.stalled_ticks = ack.synced, 0
-        if ack.header.standing is Standing.RECOVERED:
+        if ack.header.status is Status.RECOVERED:
             follower.beat = max(follower.beat, ack.beat)
         while follower.in_flight and follower.in_flight[0] <= follower.synced:
             follower.in_flight.popleft()
@@ -84,10 +84,10 @@ class Leadership:
             follower.in_flight.clear()
         follower.next_op = max(follower.next_op, follower.synced + 1)
 
-    def replaced(self, index: int, life: int) -> None:
-        """Only this life of the follower counts from now on."""
-        if self.followers[index].life not in (None, life):
-            self.followers[index] = Follower(self._log.last.op + 1, life, known_since=self.beat + 1)
+    def replaced(self, index: int, incarnation: int) -> None:
+        """Only this incarnation of the follower counts from now on."""
+        if self.followers[index].incarnation not in (None, incarnation):
+            self.followers[index] = Follower(self._log.last.op + 1, incarnation, known_since=self.beat + 1)
 
     def committed(self) -> int:
         """The last op that three recovered replicas have synced, or 0 until the opening entry is one.
@@ -95,7 +95,7 @@ class Leadership:
         An earlier view's entry on three disks could still lose an election to a log that ends in a later
         view.
         """
-        held = [f.synced if f.standing is Standing.RECOVERED else 0 for f in self.followers.values()]
+        held = [f.synced if f.status is Status.RECOVERED else 0 for f in self.followers.values()]
         op = sorted([self._log.synced, *held])[-QUORUM]
         return op if op >= self.opening else 0
 
@@ -119,13 +119,13 @@ class Leadership:
         return 1 + sum(f.quiet_ticks < patience for f in self.followers.values()) >= QUORUM
 
     def in_touch(self, patience: int) -> list[int]:
-        return [i for i, f in self.followers.items() if f.standing is not None and f.quiet_ticks < patience]
+        return [i for i, f in self.followers.items() if f.status is not None and f.quiet_ticks < patience]
 
     def has_heir(self, patience: int) -> bool:
         """Whether a follower that is fit to lead could win the next election."""
         holding = (f for f in self.followers.values() if f.synced >= self._log.last.op)
         return bool(self.committed()) and any(
-            f.fit and f.standing is Standing.RECOVERED and f.quiet_ticks < patience for f in holding
+            f.fit and f.status is Status.RECOVERED and f.quiet_ticks < patience for f in holding
         )
 
     def useless(self) -> list[int]:
@@ -134,7 +134,7 @@ class Leadership:
 
     def room(self, own: Room, patience: int) -> Room:
         """The least room among the three roomiest replicas that can save a command now."""
-        voting = [f for f in self.followers.values() if f.standing is Standing.RECOVERED]
+        voting = [f for f in self.followers.values() if f.status is Status.RECOVERED]
         rooms = [own, *(f.room for f in voting if f.quiet_ticks < patience)]
         return min(sorted(rooms)[-QUORUM:])
 
@@ -153,7 +153,7 @@ class Leadership:
         if commit >= self.opening and not self._opened:
             self._opened = True
             for follower in self.followers.values():  # They may be waiting for this to vote again.
-                follower.due |= follower.vouched and follower.standing is not Standing.RECOVERED
+                follower.due |= follower.vouched and follower.status is not Status.RECOVERED
         for index, follower in self.followers.items():
             trimmed = follower.next_op <= log.base.op
             while True:
@@ -161,7 +161,7 @@ class Leadership:
                 if (
                     follower.next_op <= head
                     and not trimmed
-                    and follower.standing is not Standing.DOUBTFUL
+                    and follower.status is not Status.DOUBTFUL
                     and len(follower.in_flight) < BATCHES_IN_FLIGHT
                 ):
                     entries = log.read(follower.next_op, head, BATCH_BYTES)
@@ -174,7 +174,7 @@ class Leadership:
                     follower.in_flight.append(follower.next_op - 1)
                 follower.due = False
                 self.beat += 1
-                addressee = follower.life, follower.vouched, self.beat
+                addressee = follower.incarnation, follower.vouched, self.beat
                 condition = trimmed, basis, follower.is_useless
                 yield (
                     index,

@@ -1,4 +1,4 @@
-"""One life of one replica, as a state machine: messages and ticks in, messages and a commit point out.
+"""One incarnation of one replica, as a state machine: messages and ticks in, messages and a commit point out.
 
 Owns the protocol's rules. Knows nothing of sockets, clocks, files or what the entries mean. Time is a count
 of ticks, so a clock that jumps, or a process that was not scheduled, makes no timer run out.
@@ -12,28 +12,31 @@ An election needs three votes, and a replica votes only for a log as late as its
 with every committed entry. Entering a view is a durable promise to take nothing more from earlier leaders.
 
 That argument needs each replica to remember what it acknowledged and promised. Here a replica may come back
-with an old or empty disk, and cannot tell. So each start is a new *life*, with a random name, and nothing
-that an earlier life said counts for it. A life earns its vote in two steps (`Standing`):
+with an old or empty disk, and cannot tell. So each start is a new *incarnation*, with a random name, and
+nothing that an earlier incarnation said counts for it. An incarnation earns its vote in two steps (`Status`):
 
 1. DOUBTFUL to CATCHING_UP. It hears from three recovered others, and adopts their highest view. Three of the
-   other four include a member of any quorum that an earlier life belonged to, so it has its promises back.
+   other four include a member of any quorum that an earlier incarnation belonged to, so it has its promises
+   back.
 2. CATCHING_UP to RECOVERED. It syncs the leader's log up to `_target`, which is where that log ended once the
-   leader knew of this life. The leader counts no earlier life from then on, so it has its entries back.
+   leader knew of this incarnation. The leader counts no earlier incarnation from then on, so it has its
+   entries back.
 
-Only RECOVERED lives vote, count toward a commit, or confirm a read. Two rules complete this:
+Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two rules complete this:
 
 - A voter may restart between its vote and the last one needed, and recover from three that have not heard of
-  the election. So a candidate with enough votes asks the same lives again (`election.Campaign`).
+  the election. So a candidate with enough votes asks the same incarnations again (`election.Campaign`).
 - If fewer than three are recovered, nobody can recover. Then all five hold a *cold start*: every one must
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
-  A voter that confirms its vote in a cold start is DOUBTFUL again, so no standing outlasts one (`claims.py`).
+  A voter that confirms its vote in a cold start is DOUBTFUL again, so no status outlasts one (`claims.py`).
   If it was RECOVERED, it is so again once the winner tells it that the view's opening entry is committed.
   Three disks then hold every saved entry, so it is only a replica that is behind.
 
-A disk error stops a life but not its process, which remembers what the disk must hold. If the disk still
-holds that, the same life goes on (`resume`). To the others it was only paused. One that was catching up
-keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until it is there.
+A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
+still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
+catching up keeps step 1, which is its view. It takes `_target` anew, as in a new view, and has no vote until
+it is there.
 
 A release may apply an old entry differently from the release that logged it, so states that were upgraded at
 different entries have different *bases* (`state.basis`). A follower takes no entries while its basis is not
@@ -44,10 +47,10 @@ A leader opens its view with an empty entry, and commits nothing until that entr
 query only after two recovered followers have confirmed a heartbeat sent since the query came (`service.py`).
 
 Who owns what: `election.py` counts reports and votes, `leadership.py` and `following.py` are the two sides of
-one view, `claims.py` keeps an earlier life that still runs from counting, `eras.py` attests and fences disks,
-and `patience.py` and `timing.py` hold the timeouts. This file decides when a life changes view or standing.
-`replica/life.py` performs the effects. The simulator in `testbed/ledger` runs this same class under faults,
-and `replication.pml` beside it is a model of these rules.
+one view, `claims.py` keeps an earlier incarnation that still runs from counting, `eras.py` attests and fences
+disks, and `patience.py` and `timing.py` hold the timeouts. This file decides when an incarnation changes view
+or status. `replica/incarnation.py` performs the effects. The simulator in `testbed/ledger` runs this same
+class under faults, and `replication.pml` beside it is a model of these rules.
 """
 
 import enum
@@ -61,7 +64,7 @@ from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
-from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Standing, Vote
+from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Status, Vote
 from rbfoundry.ledger.patience import Patience
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
@@ -88,14 +91,14 @@ class Lag(enum.IntEnum):
 class Machine:
     """After any inputs, the caller sends what `flush` returns, syncs the log and applies up to `commit`."""
 
-    def __init__(self, index: int, life: int, disk: Disk, commit: int, born: int = 0) -> None:
+    def __init__(self, index: int, incarnation: int, disk: Disk, commit: int, born: int = 0) -> None:
         """The disk shows that the entries up to `commit` are saved, so they need no leader to be applied."""
         self.index = index
-        self.life = life
+        self.incarnation = incarnation
         self.disk = disk
         self.log = disk.log
         self.commit = commit
-        self.standing = Standing.DOUBTFUL
+        self.status = Status.DOUBTFUL
         self.leadership: Leadership | None = None
         self.leader: int | None = None
         """Who leads the current view, if it has been heard from lately."""
@@ -113,18 +116,18 @@ class Machine:
         self._membership = Membership(disk)
         self._patience = Patience()
         self._reports: dict[int, tuple[int, Report]] = {}
-        """Each replica's latest answer to this life's probes, with the tick at which it came."""
+        """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
         self._campaign: election.Campaign | None = None
         self._was_recovered = False
-        """This life had recovered before it voted in a cold start."""
+        """This incarnation had recovered before it voted in a cold start."""
         self._durable = self.log.base
         """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
         self._voted_for: int | None = None
-        """The life of the candidate that has this replica's vote."""
+        """The incarnation of the candidate that has this replica's vote."""
         self._following = Following(self.log, commit, self._release_from)
         self._target: int | None = None
-        """Having synced this op, a life that is catching up has recovered."""
+        """Having synced this op, an incarnation that is catching up has recovered."""
         self._probe_all()
 
     @property
@@ -150,7 +153,7 @@ class Machine:
     def is_current(self) -> bool:
         """Whether it helps a leader to save, as far as it knows. No rule rests on this."""
         is_of_use = self.leader is not None and not (self.diverged or self._following.is_useless)
-        return is_of_use and self.standing is Standing.RECOVERED
+        return is_of_use and self.status is Status.RECOVERED
 
     @property
     def quorum_room(self) -> Room:
@@ -160,16 +163,20 @@ class Machine:
     # Inputs
 
     def resume(self, earlier: "Machine") -> None:
-        """Go on as the life that a disk error stopped, if nothing of it is lost. Call this first of all."""
+        """Go on as the incarnation that a disk error stopped, if nothing of it is lost. Call this first."""
         synced, meta = earlier._durable, earlier.disk.meta
         if (
-            earlier.standing is not Standing.DOUBTFUL
+            earlier.status is not Status.DOUBTFUL
             and self.disk.meta.identity == meta.identity
             and (meta.blank or not self.disk.meta.blank)
             and self.view >= meta.view
             and (synced.op < self.log.base.op or self.log.view_at(synced.op) == synced.view)
         ):
-            self.life, self._register, self.standing = earlier.life, earlier._register, earlier.standing
+            self.incarnation, self._register, self.status = (
+                earlier.incarnation,
+                earlier._register,
+                earlier.status,
+            )
             self._durable, self._was_recovered = synced, earlier._was_recovered
             self._outbox.clear()
             self._probe_all()
@@ -220,7 +227,7 @@ class Machine:
             self._consider_reports()
         elif self._campaign is not None:
             self._canvass(self._campaign)
-        elif self.standing is Standing.DOUBTFUL:
+        elif self.status is Status.DOUBTFUL:
             self._probe_all()
 
     def suspect(self, index: int) -> None:
@@ -250,7 +257,7 @@ class Machine:
         return is_current and snapshot.op > self.log.last.op
 
     def release_log(self) -> None:
-        """The caller has ended this life to empty its outdone disk, and may `resume` it there."""
+        """The caller has ended this incarnation to empty its outdone disk, and may `resume` it there."""
         self._durable = START
 
     def restoring(self, snapshot: Position) -> None:
@@ -270,7 +277,7 @@ class Machine:
         self._membership.move_to(identity)
         self._register.cold_start = 0
         self._enter(self.view)
-        self.standing = Standing.RECOVERED
+        self.status = Status.RECOVERED
         self._give_up()
 
     def invite(self, identity: Identity) -> None:
@@ -283,10 +290,10 @@ class Machine:
         """Act on whatever the log has synced, and return the messages to send, each with its receiver."""
         synced = self.held
         self._durable = Position(self.log.view_at(self.log.synced) or 0, self.log.synced)
-        if self.standing is Standing.CATCHING_UP and self._target is not None and synced >= self._target:
+        if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
-            self.standing = Standing.RECOVERED
+            self.status = Status.RECOVERED
             self._following.acknowledged = -1
         if self.leadership is not None:
             self.commit = max(self.commit, self.leadership.committed())
@@ -302,7 +309,7 @@ class Machine:
         """Returns False if the sender has missed one."""
         if header.identity != self.disk.meta.identity:
             return True
-        self._register.hear_of_cold_start(header.cold_start, is_doubtful=self.standing is Standing.DOUBTFUL)
+        self._register.hear_of_cold_start(header.cold_start, is_doubtful=self.status is Status.DOUBTFUL)
         return header.cold_start == self._register.cold_start
 
     def _note_claims(self, message: Message) -> bool:
@@ -312,13 +319,13 @@ class Machine:
             self._reports.pop(index, None)
             for counting in (self.leadership, self._campaign):
                 if counting is not None:
-                    counting.replaced(index, heard[index].life)
+                    counting.replaced(index, heard[index].incarnation)
         outranked, unclaimed = heard[self.index] > register.own, register.own == UNCLAIMED
-        if outranked and not unclaimed and self.standing is not Standing.DOUBTFUL:
+        if outranked and not unclaimed and self.status is not Status.DOUBTFUL:
             raise register.superseded()
         if unclaimed and isinstance(message, Elect):
             return False  # It could recover with no claim, and make one after it has been replaced.
-        if isinstance(message, Report) and message.to_life == self.life:
+        if isinstance(message, Report) and message.to_incarnation == self.incarnation:
             # Only now, or a stray process that nobody answers would take the number.
             if outranked or unclaimed:
                 self._claim_above(heard[self.index])
@@ -328,24 +335,24 @@ class Machine:
 
     def _claim_above(self, heard: Claim) -> None:
         if self._register.own != UNCLAIMED:
-            # Another life may have counted in between, so nothing that was sent to this one holds any more.
-            self.life = random.Random(self.life).getrandbits(63)
+            # Another incarnation may have counted in between, so nothing sent to this one holds any more.
+            self.incarnation = random.Random(self.incarnation).getrandbits(63)
             self._was_recovered = False
             self._enter(self.view)
-        self._register.claim_above(heard, self.life)
+        self._register.claim_above(heard, self.incarnation)
         self._reports.clear()
         self._probe_all()
 
     def _on_probe(self, probe: Probe) -> None:
         sender = probe.header.sender
-        self._outbox.append((sender, self._report(probe.header.life)))
+        self._outbox.append((sender, self._report(probe.header.incarnation)))
         if not probe.returned and self._leaderless():
             _, known = self._reports.get(sender, (0, None))
             if known is None or not known.leaderless or known.header != probe.header:
                 self._outbox.append((sender, Probe(self._header(), returned=True)))
 
     def _on_report(self, report: Report) -> None:
-        if report.to_life == self.life:
+        if report.to_incarnation == self.incarnation:
             self._reports[report.header.sender] = self._patience.now, report
             self._consider_reports()
 
@@ -355,14 +362,14 @@ class Machine:
         self._membership.consider(reports, now)
         for report in reports:  # A blank disk had no identity when these came.
             self._note_cold_start(report.header)
-        own = self._report(self.life)
+        own = self._report(self.incarnation)
         witnesses = election.recovered_witnesses(own, reports)
-        if self.standing is Standing.DOUBTFUL and len(witnesses) >= QUORUM:
-            # Three of the other four include a member of any quorum that an earlier life belonged to.
+        if self.status is Status.DOUBTFUL and len(witnesses) >= QUORUM:
+            # Three of the other four include a member of any quorum that an earlier incarnation belonged to.
             highest = max(report.header.view for report in witnesses)
             if highest > self.view:
                 self._enter(highest)
-            self.standing = Standing.CATCHING_UP
+            self.status = Status.CATCHING_UP
         elif own.leaderless:
             if self._campaign is not None and self._awaits_votes(self._campaign, reports):
                 return
@@ -376,8 +383,7 @@ class Machine:
         """A new campaign would cost every voter another save, so this one goes on while it could be won."""
         voters = (r.header for r in reports if r.header.identity == self.disk.meta.identity)
         return any(
-            voter.view < self.view and (campaign.cold or voter.standing is Standing.RECOVERED)
-            for voter in voters
+            voter.view < self.view and (campaign.cold or voter.status is Status.RECOVERED) for voter in voters
         )
 
     # Electing a leader
@@ -395,7 +401,7 @@ class Machine:
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
-        if not elect.cold and self.standing is not Standing.RECOVERED:
+        if not elect.cold and self.status is not Status.RECOVERED:
             return
         if self.disk.meta.identity is None:
             self._membership.follow(candidate.identity)
@@ -403,25 +409,25 @@ class Machine:
             return
         if candidate.view > self.view:
             self._enter(candidate.view)
-            self._voted_for = candidate.life if elect.last >= self.log.last else None
+            self._voted_for = candidate.incarnation if elect.last >= self.log.last else None
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
-        granted = candidate.view == self.view and self._voted_for == candidate.life
-        if granted and elect.cold and elect.round and self.standing is not Standing.DOUBTFUL:
-            self._was_recovered |= self.standing is Standing.RECOVERED
-            self.standing = Standing.DOUBTFUL
+        granted = candidate.view == self.view and self._voted_for == candidate.incarnation
+        if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
+            self._was_recovered |= self.status is Status.RECOVERED
+            self.status = Status.DOUBTFUL
             self._reports.clear()
-        vote = Vote(self._header(), candidate.life, elect.round, granted, self.disk.meta.blank)
+        vote = Vote(self._header(), candidate.incarnation, elect.round, granted, self.disk.meta.blank)
         self._outbox.append((candidate.sender, vote))
 
     def _on_vote(self, vote: Vote) -> None:
         campaign = self._campaign
-        if campaign is None or vote.to_life != self.life:
+        if campaign is None or vote.to_incarnation != self.incarnation:
             return
         if not vote.granted:
             if campaign.cold:
                 self._give_up()
         elif campaign.count(vote):
-            if campaign.is_needless(self.standing):
+            if campaign.is_needless(self.status):
                 self._give_up()
             else:
                 self._canvass(campaign)
@@ -433,11 +439,11 @@ class Machine:
         if campaign.cold:
             self._register.cold_start = max(self._register.cold_start, self.view)
         self.log.append([Entry(self.view, b"")])
-        voters = {voter: vote.header.life for voter, vote in campaign.votes.items()}
+        voters = {voter: vote.header.incarnation for voter, vote in campaign.votes.items()}
         self.leadership = Leadership(self.index, self.log, voters, cold=campaign.cold)
         self.leadership.caretaker = self.lag > Lag.LITTLE
         self.leader = self.index
-        self.standing = max(self.standing, Standing.CATCHING_UP)
+        self.status = max(self.status, Status.CATCHING_UP)
         self._target = self.log.last.op
 
     def _give_up(self) -> None:
@@ -479,14 +485,14 @@ class Machine:
         following = self._following
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
-        if append.to_life == self.life and append.vouched:
-            earned = Standing.RECOVERED if append.opened and self._was_recovered else Standing.CATCHING_UP
-            self.standing = max(self.standing, earned)
-        if self.standing is Standing.DOUBTFUL:
+        if append.to_incarnation == self.incarnation and append.vouched:
+            earned = Status.RECOVERED if append.opened and self._was_recovered else Status.CATCHING_UP
+            self.status = max(self.status, earned)
+        if self.status is Status.DOUBTFUL:
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return
-        if append.to_life == self.life and self._target is None:
-            # The leader had heard of this life, so its log held all that an earlier life acknowledged.
+        if append.to_incarnation == self.incarnation and self._target is None:
+            # The leader had heard of this incarnation, so its log held all that an earlier one acknowledged.
             self._target = append.head
         following.beat = max(following.beat, append.beat)
         if self.diverged:
@@ -520,11 +526,11 @@ class Machine:
 
     def _header(self) -> Header:
         known = self._register.claims, self._register.cold_start
-        return Header(self.index, self.life, self.disk.meta.identity, self.view, self.standing, *known)
+        return Header(self.index, self.incarnation, self.disk.meta.identity, self.view, self.status, *known)
 
-    def _report(self, to_life: int) -> Report:
+    def _report(self, to_incarnation: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        return Report(self._header(), to_life, self.log.last, *condition)
+        return Report(self._header(), to_incarnation, self.log.last, *condition)
 
     def _probe_all(self) -> None:
         self._broadcast(Probe(self._header(), returned=False))

@@ -11,7 +11,7 @@ from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
 from rbfoundry.ledger.space import Room
 
 
-class Standing(enum.IntEnum):
+class Status(enum.IntEnum):
     """How far a replica has come since it started. It falls only by a vote in a cold start."""
 
     DOUBTFUL = 0
@@ -24,11 +24,11 @@ class Standing(enum.IntEnum):
 
 class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     sender: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
-    life: int
+    incarnation: int
     """A random number, drawn at each start of the sender."""
     identity: Identity | None
     view: int
-    standing: Standing
+    status: Status
     claims: Claims = NO_CLAIMS
     cold_start: int = 0
 
@@ -47,7 +47,7 @@ class Probe(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True):
-    to_life: int
+    to_incarnation: int
     last: Position
     blank: bool
     leaderless: bool
@@ -64,7 +64,7 @@ class Elect(_Message, frozen=True):
 
 
 class Vote(_Message, frozen=True):
-    to_life: int
+    to_incarnation: int
     round: int
     granted: bool
     blank: bool
@@ -73,9 +73,9 @@ class Vote(_Message, frozen=True):
 class Append(_Message, frozen=True):
     """Entries from the leader, or with none, its heartbeat."""
 
-    to_life: int | None
+    to_incarnation: int | None
     vouched: bool
-    """`to_life` voted in the cold start that made this leader."""
+    """`to_incarnation` voted in the cold start that made this leader."""
     beat: int
     """Rises with each Append, so an Ack that repeats it was sent after it."""
     previous: Position

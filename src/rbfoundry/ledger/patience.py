@@ -6,7 +6,7 @@ from rbfoundry.ledger.timing import HEARTBEAT_TICKS, LEAST_PATIENCE_TICKS, PATIE
 class Patience:
     def __init__(self) -> None:
         self.now = 0
-        """The ticks of this life so far."""
+        """The ticks of this incarnation so far."""
         self._ends_at = 0
         self._heard_at: int | None = None
         """When this view's leader was last heard."""

@@ -15,7 +15,7 @@ from rbfoundry.ledger.application import Wait
 from rbfoundry.ledger.disk import Identity, Position
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.messages import Standing
+from rbfoundry.ledger.messages import Status
 from rbfoundry.ledger.state import Command, Outcome, State
 from rbfoundry.ledger.timing import READ_SECONDS
 
@@ -76,7 +76,7 @@ class Service:
         """A state that has an entry of the leader's view has that leader's basis too."""
         machine = self.machine
         return (
-            machine.standing is Standing.RECOVERED
+            machine.status is Status.RECOVERED
             and machine.disk.meta.identity == index.identity
             and self.state.applied >= index.position
         )

@@ -375,8 +375,8 @@ class LedgerClient:
                 await self.directory.share(channel, timeout)
         except (Unreachable, Refused) as error:
             status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
-        if status.life:
-            self._restarts[index].heard(status.life)
+        if status.incarnation:
+            self._restarts[index].heard(status.incarnation)
         restarts = max(status.restarts, self._restarts[index].recent)
         return replace(status, address=str(channel.address), restarts=restarts)
 

@@ -87,14 +87,14 @@ class Passed(_Wire, frozen=True):
 class Attest(_Wire, frozen=True):
     """From an operator. Answered with a ReplicaStatus."""
 
-    life: int
+    incarnation: int
     identity: Identity
 
 
 class Invite(_Wire, frozen=True):
     """From an operator, to a further disk that is to join the attested. Answered with a ReplicaStatus."""
 
-    life: int
+    incarnation: int
     identity: Identity
 
 

@@ -36,9 +36,9 @@ LEASE = 10.0
 """After this, its lease is ended, and what it then sends does not count."""
 STUCK = 30.0
 """A job that has stood still for this long on a worker that is in no trouble is started again."""
-RENEW_LOAN, LOAN = 1.0, 2.5
+RENEW_RESERVATION, RESERVATION = 1.0, 2.5
 """How often the director of a sharded check asks for its hosts again, and how long they stay lent."""
-ASK_AGAIN = RENEW_LOAN / 2
+ASK_AGAIN = RENEW_RESERVATION / 2
 """How often it asks while it has none."""
 AWAY = 600.0
 """A check that fills its shards waits this long for workers that have left. Then the cluster has shrunk."""
@@ -46,14 +46,14 @@ RECALL = 5.0
 """Once searches have been open for this long, sharded checks give back the hosts beyond half."""
 
 # Requests
-STRETCH, STRETCH_CPU = 1.0, 1.5
+TIME_LIMIT, TIME_LIMIT_CPU = 1.0, 1.5
 """The least time for which a search runs before it gives out its protocols, and the least CPU time."""
-TIGHT_STRETCH = 0.5
+TIGHT_TIME_LIMIT = 0.5
 """The same for a request whose budget the cheapest protocol only just meets."""
-STRETCH_GROWTH = 10.0
+TIME_LIMIT_GROWTH = 10.0
 """A second is added to those for each 10% by which that is above the lower bound, or below the budget."""
-LONG_STRETCH, CROWDED_STRETCH = 3.5, 2.0
-"""The longest stretch on a cluster with workers to spare, and on one without."""
+LONG_TIME_LIMIT, CROWDED_TIME_LIMIT = 3.5, 2.0
+"""The longest time limit on a cluster with workers to spare, and on one without."""
 PATIENCE, PATIENCE_CPU, BARREN_CPU = 24.0, 20.0, 5.0
 """How long a search runs for a budget that nothing meets, and the least CPU time for that. The last is
 enough if it has a protocol, and has gained nothing in the second half."""
@@ -75,7 +75,7 @@ SLOW_PROOF = 0.25
 """With workers to spare, the winner so far is run once a cheaper one's proof has been awaited this long."""
 HELD, TOGETHER = 3.0, 0.25
 """The longest that a proof is put off for a closing request. Searches that end together hold back nothing."""
-PLAN_STRETCH, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
+PLAN_TIME_LIMIT, STALLED_CPU, PLAN_NODES = 5.25, 60.0, 9
 """How long a request on a network is searched, and the least CPU time after which one origin's search may end
 early. With fewer nodes, both go by their square."""
 PLAN_CPU, MOST_PLAN_CPU, PLAN_CPU_NODES = 32.0, 8.0, 14
@@ -92,7 +92,7 @@ CALM = 1.0
 OVERDUE = 10.0
 """A live run that was promised starts after this even if there is no calm."""
 POLISH = 0.3, 1.0, 8.0
-"""The CPU time of each try at shortening a protocol. The first ones end within a request's stretch."""
+"""The CPU time of each try at shortening a protocol. The first ones end within a request's time limit."""
 FIRST_ROUND, FIRST_REST, LONGEST_REST = 30.0, 60.0, 86_400.0
 """Idle workers run a search until it has gone this long without a gain, and then leave it for a rest. Each
 further round doubles the time without a gain, and is followed by four times the rest."""
@@ -109,11 +109,14 @@ _RELATIONS = {
     "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD <= LONGEST_HOLD < SILENT - OVERDUE_POLL,
     "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - LONGEST_HOLD,
-    "a loan outlasts one lost renewal": 2 * RENEW_LOAN < LOAN,
-    "a search starts before its winner is run": HEAD_START <= TIGHT_STRETCH <= STRETCH <= CROWDED_STRETCH,
+    "a reservation outlasts one lost renewal": 2 * RENEW_RESERVATION < RESERVATION,
+    "a search starts before its winner is run": HEAD_START
+    <= TIGHT_TIME_LIMIT
+    <= TIME_LIMIT
+    <= CROWDED_TIME_LIMIT,
     "the winner so far is run while a slow proof is awaited": SLOW_PROOF + HEAD_START < SLIGHT_GRACE,
-    "a request with a protocol waits less than one without": CROWDED_STRETCH
-    < LONG_STRETCH
+    "a request with a protocol waits less than one without": CROWDED_TIME_LIMIT
+    < LONG_TIME_LIMIT
     < YOUNG
     < PATIENCE,
 }

@@ -54,7 +54,9 @@ async def attest(client: LedgerClient, numbers: Collection[int]) -> list[int]:
     identity = Identity(current.origin, current.era + 1, secrets.randbits(32))
     try:
         for replica in (*ranked[QUORUM:], *ranked[:QUORUM]):
-            request = (wire.Attest if replica in ranked[:QUORUM] else wire.Invite)(replica.life, identity)
+            request = (wire.Attest if replica in ranked[:QUORUM] else wire.Invite)(
+                replica.incarnation, identity
+            )
             await client.channels[replica.number - 1].call(request, ReplicaStatus, PATIENCE_SECONDS)
     except (Unreachable, Refused) as error:
         raise LedgerUnavailable(f"the attestation was cut short, so run it again: {error}") from error

@@ -19,7 +19,7 @@ from rbfoundry.ledger.state import MACHINE_FAILURES, Command, Outcome, vet
 from rbfoundry.ledger.timing import HOLD_SECONDS, VET_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
-from rbfoundry.replica.life import Life
+from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.pools import end_pool
 from rbfoundry.system.processes import end_with_parent, usable_cores
@@ -46,25 +46,28 @@ class Intake:
         self._bulk_turn = asyncio.Semaphore(BULK_AT_ONCE)
         self._waiting_bytes = {True: 0, False: 0}
 
-    async def submit(self, life: Life, request: wire.Submit, role: Role) -> wire.Answer:
-        redirect = await life.locate()
-        if redirect.leader != life.machine.index:
+    async def submit(self, incarnation: Incarnation, request: wire.Submit, role: Role) -> wire.Answer:
+        redirect = await incarnation.locate()
+        if redirect.leader != incarnation.machine.index:
             return redirect
         bulk, size = request.bulk, len(request.payload)
-        if not life.has_room(Room.needed(size, bulk=bulk)) or self._waiting_bytes[bulk] > MAX_WAITING_BYTES:
+        if (
+            not incarnation.has_room(Room.needed(size, bulk=bulk))
+            or self._waiting_bytes[bulk] > MAX_WAITING_BYTES
+        ):
             await asyncio.sleep(HOLD_SECONDS)
-            return await life.locate()
+            return await incarnation.locate()
         self._waiting_bytes[bulk] += size
         try:
             if not bulk:
-                return await self._save(life, request, role)
+                return await self._save(incarnation, request, role)
             async with self._bulk_turn:
-                await life.wait_for_followers()
-                if life.machine.leadership is None or not life.has_room(Room.BULK):
-                    return await life.locate()
-                return await self._save(life, request, role)
+                await incarnation.wait_for_followers()
+                if incarnation.machine.leadership is None or not incarnation.has_room(Room.BULK):
+                    return await incarnation.locate()
+                return await self._save(incarnation, request, role)
         except MACHINE_FAILURES as error:  # It says nothing of the command, which another leader will take.
-            life.fail(error)
+            incarnation.fail(error)
             return wire.Redirect(None)
         finally:
             self._waiting_bytes[bulk] -= size
@@ -74,12 +77,12 @@ class Intake:
             end_pool(self._pool)
             self._pool = None
 
-    async def _save(self, life: Life, request: wire.Submit, role: Role) -> wire.Answer:
+    async def _save(self, incarnation: Incarnation, request: wire.Submit, role: Role) -> wire.Answer:
         if (vetted := await self.vet(request.payload, bulk=request.bulk)).rejection is not None:
             return vetted
         payload = None if request.bulk and self._vetting else request.payload
         sender = request.client, request.number, request.oldest_open
-        return await life.save(Command(*sender, time.time(), role, payload, vetted.answer))
+        return await incarnation.save(Command(*sender, time.time(), role, payload, vetted.answer))
 
     async def vet(self, command: bytes, *, bulk: bool) -> Outcome:
         if self._vetting is None or len(command) <= SMALL_BYTES:

@@ -29,7 +29,7 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.messages import Append, Standing
+from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.net import ledger_wire as wire
@@ -39,8 +39,8 @@ from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
+from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.life import Life, NeedsOwnRoom
 from rbfoundry.replica.moves import load_moves, save_moves
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
@@ -72,22 +72,22 @@ class _Replica:
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
         self._surroundings = self._directory, credentials, application
-        self._life: Life | None = None
+        self._incarnation: Incarnation | None = None
         self._problem: str | None = None
         self._problem_at = 0.0
         self._superseded: str | None = None
         self._replaced: str | None = None
         self._stopped: Machine | None = None
-        """That of the life which a disk error, or making room, ended."""
+        """That of the incarnation which a disk error, or making room, ended."""
         self._senders: dict[Peer, int] = {}
         self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
         self._saved_seen = 0
         self._before_fault: ReplicaStatus | None = None
-        """What the disk held when the last life ended. An attestation must not overlook it."""
+        """What the disk held when the last incarnation ended. An attestation must not overlook it."""
 
     async def live(self) -> None:
-        """Run one life after another."""
+        """Run one incarnation after another."""
         damage: DiskUnusable | None = None
         while True:
             try:
@@ -98,7 +98,7 @@ class _Replica:
                     damage = self._before_fault = self._stopped = None
                     self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
-                await self._one_life()
+                await self._one_incarnation()
             except DiskUnusable as error:
                 if damage is not None or last_set_aside(self._folder) is not None:
                     await asyncio.sleep(RETRY_SECONDS)
@@ -117,28 +117,30 @@ class _Replica:
                 while self._nearly_full():
                     await asyncio.sleep(RETRY_SECONDS)
 
-    async def _one_life(self) -> None:
+    async def _one_incarnation(self) -> None:
         with contextlib.ExitStack() as held:
             held.callback(os.close, self._lock())
             self.starts.note()
             volume = held.enter_context(closing(Volume(self._folder)))
-            life = self._life = Life(self._number - 1, volume, *self._surroundings, self._stopped)
+            incarnation = self._incarnation = Incarnation(
+                self._number - 1, volume, *self._surroundings, self._stopped
+            )
             self._stopped = None
             try:
-                while not life.failure.done():
+                while not incarnation.failure.done():
                     self._ballast.take()
-                    await asyncio.wait([life.failure], timeout=RETRY_SECONDS)
-                raise life.failure.result()
+                    await asyncio.wait([incarnation.failure], timeout=RETRY_SECONDS)
+                raise incarnation.failure.result()
             except OSError:
-                self._stopped = life.machine
+                self._stopped = incarnation.machine
                 raise
             except NeedsOwnRoom:
                 _log.warning("replica %d deletes its old state, to make room for the leader's", self._number)
-                life.machine.release_log()
-                self._stopped = life.machine
+                incarnation.machine.release_log()
+                self._stopped = incarnation.machine
             finally:
-                self._life, self._before_fault = None, life.status()
-                await life.close()
+                self._incarnation, self._before_fault = None, incarnation.status()
+                await incarnation.close()
             volume.discard()
 
     async def watch_place(self) -> None:
@@ -146,14 +148,14 @@ class _Replica:
         index = self._number - 1
         for other in itertools.cycle(other for other in range(REPLICAS) if other != index):
             await asyncio.sleep(RETRY_SECONDS)
-            if (life := self._life) is None or life.machine.leader is not None:
+            if (incarnation := self._incarnation) is None or incarnation.machine.leader is not None:
                 self._replaced = None
                 continue
             with contextlib.suppress(Refused):
                 found = await self.relay.inspect(other, index)
-                if found.number != self._number or found.life in (0, life.machine.life):
+                if found.number != self._number or found.incarnation in (0, incarnation.machine.incarnation):
                     self._replaced = None
-                elif life is self._life and self._replaced is None:
+                elif incarnation is self._incarnation and self._replaced is None:
                     self._replaced = f"another process has taken its place as replica {self._number}"
                     _log.error("replica %d: %s. Stop one of the two", self._number, self._replaced)
 
@@ -193,14 +195,14 @@ class _Replica:
             )
             return replace(status, peers=peers, started=started)
         problems = [self._replaced] if self._replaced else []
-        if self._life is None and self._problem:
+        if self._incarnation is None and self._problem:
             problems.append(f"{self._problem}. It rejoins once the disk works")
         elif self._problem and (age := time.monotonic() - self._problem_at) < RECENT_SECONDS:
             problems.append(f"its disk failed {age:.0f} s ago ({self._problem})")
         if aside := last_set_aside(self._folder):
             problems.append(f"{aside}. Check the disk, and delete that folder once all five are current")
-        if self._life is not None:
-            status = self._life.status()
+        if self._incarnation is not None:
+            status = self._incarnation.status()
         else:
             before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
             status = replace(before, state="disk fault", problem=None, follows=None, serving=False, hears=())
@@ -216,9 +218,9 @@ class _Replica:
         )
 
     def samples(self) -> list[Sample]:
-        status, life = self._status(), self._life
+        status, incarnation = self._status(), self._incarnation
         return [
-            Sample(READY, READY_MEANS, life is not None and life.is_ready),
+            Sample(READY, READY_MEANS, incarnation is not None and incarnation.is_ready),
             Sample("replica_leads", "1 at the leader.", status.state == "leader"),
             Sample("replica_recovered", "1 once the replica counts toward a quorum.", status.recovered),
             Sample("replica_view", "Rises with each election.", status.view),
@@ -240,28 +242,32 @@ class _Replica:
         ]
 
     def handle(self, request: wire.Request, peer: Peer) -> object:
-        life = self._life
+        incarnation = self._incarnation
         match request:
             case wire.Submit() | wire.Query() | wire.QueryAt() | wire.Peek() if (
                 len(request.payload) > MAX_COMMAND_BYTES
             ):
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
             case wire.Submit():
-                return self.intake.submit(life, request, peer.role) if life else wire.Redirect(None)
+                return (
+                    self.intake.submit(incarnation, request, peer.role)
+                    if incarnation
+                    else wire.Redirect(None)
+                )
             case wire.Query():
-                return life.query(request, peer.role) if life else wire.Redirect(None)
+                return incarnation.query(request, peer.role) if incarnation else wire.Redirect(None)
             case wire.QueryAt():
                 return self._allow(peer, *Role).query_at(request, peer.role)
             case wire.Peek():
                 return self._allow(peer, Role.COORDINATOR).peek(request, peer.role)
             case wire.Locate():
-                return life.locate(request.suspect) if life else wire.Redirect(None)
+                return incarnation.locate(request.suspect) if incarnation else wire.Redirect(None)
             case wire.Inspect():
                 return self._status() if request.peer is None else self.relay.inspect(request.peer)
             case wire.PassOn():
                 return (
-                    self.relay.pass_on(life, wire.Passed(request.call, peer.role))
-                    if life
+                    self.relay.pass_on(incarnation, wire.Passed(request.call, peer.role))
+                    if incarnation
                     else wire.Redirect(None)
                 )
             case wire.Passed() if peer.role is Role.REPLICA:
@@ -282,27 +288,30 @@ class _Replica:
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
         self._senders[peer] = request.header.sender
-        self._restarts[request.header.sender].heard(request.header.life)
-        if life is not None:
+        self._restarts[request.header.sender].heard(request.header.incarnation)
+        if incarnation is not None:
             header = request.header
-            if header.standing is Standing.RECOVERED and header.identity == life.machine.disk.meta.identity:
+            if (
+                header.status is Status.RECOVERED
+                and header.identity == incarnation.machine.disk.meta.identity
+            ):
                 self._views_seen[header.sender] = header.view
                 if isinstance(request, Append):
                     self._saved_seen = max(self._saved_seen, request.commit)
-            life.receive(request)
+            incarnation.receive(request)
         return None
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)
-        if sender is not None and self._life is not None:
-            self._life.suspect(sender)
+        if sender is not None and self._incarnation is not None:
+            self._incarnation.suspect(sender)
 
-    def _allow(self, peer: Peer, *roles: Role) -> Life:
+    def _allow(self, peer: Peer, *roles: Role) -> Incarnation:
         if peer.role not in roles:
             raise Refused(f"a {peer.role} may not ask for this: expected {' or '.join(roles)} credentials")
-        if self._life is None:
+        if self._incarnation is None:
             raise Refused(f"replica {self._number}: {self._problem}")
-        return self._life
+        return self._incarnation
 
 
 def run_replica(

@@ -9,7 +9,7 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.transport import Refused, Unreachable
-from rbfoundry.replica.life import Life
+from rbfoundry.replica.incarnation import Incarnation
 
 
 class Relay:
@@ -17,20 +17,20 @@ class Relay:
         # Connections of its own keep acknowledgements from queueing behind the calls.
         self.channels = directory.channels(credentials)
 
-    async def pass_on(self, life: Life, passed: wire.Passed) -> wire.Answer | ReplicaStatus:
+    async def pass_on(self, incarnation: Incarnation, passed: wire.Passed) -> wire.Answer | ReplicaStatus:
         """A call whose leader is replaced meanwhile is given up, and its client tries again."""
-        redirect = await life.locate()
+        redirect = await incarnation.locate()
         reply = ReplicaStatus if isinstance(passed.call, wire.Inspect) else wire.Answer
-        if redirect.leader is None or redirect.leader == life.machine.index:
+        if redirect.leader is None or redirect.leader == incarnation.machine.index:
             return redirect
         seconds = ATTEMPT_SECONDS + (passed.call.wait if isinstance(passed.call, wire.Query) else 0)
         calling: asyncio.Task[wire.Answer | ReplicaStatus] = asyncio.create_task(
             self.channels[redirect.leader].call(passed, reply, seconds)
         )
         try:
-            either: list[asyncio.Future[Any]] = [calling, life.leader_changed]
+            either: list[asyncio.Future[Any]] = [calling, incarnation.leader_changed]
             await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            return calling.result() if calling.done() else await life.locate()
+            return calling.result() if calling.done() else await incarnation.locate()
         except Unreachable:
             return wire.Redirect(None)
         finally:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from rbfoundry.ledger.health import MAX_LIVES_COUNTED, RECENT_SECONDS
+from rbfoundry.ledger.health import MAX_INCARNATIONS_COUNTED, RECENT_SECONDS
 
 STARTS_FILE = "starts"
 
@@ -27,7 +27,7 @@ class Starts:
             return
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self._times = msgspec.json.decode(self._file.read_bytes(), type=list[float])
-        self._times = [*self._times[-MAX_LIVES_COUNTED:], self.started]
+        self._times = [*self._times[-MAX_INCARNATIONS_COUNTED:], self.started]
         with contextlib.suppress(OSError):
             self._file.write_bytes(msgspec.json.encode(self._times))
 

@@ -25,7 +25,7 @@ LOPSIDED_STATES = 4_000_000
 class _Load:
     """`queue` has each range with the states that it is thought to end with, and to have left."""
 
-    life: int
+    incarnation: int
     speed: float
     queue: list[tuple[int, float, float]]
     roomy: bool
@@ -41,7 +41,7 @@ def borders_are_thin(reports: Sequence[Report]) -> bool:
 
 
 def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
-    """The new owner's life for each range that should move. `reports` are those made under this plan."""
+    """The new owner's incarnation for each range that should move. `reports` were made under this plan."""
     stored = sum(report.stored for report in reports)
     queued = [size for report in reports for _, size in report.queue]
     finished = sum(report.ranges for report in reports) - len(queued)
@@ -55,7 +55,8 @@ def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
         return index, size, size - so_far
 
     loads = [
-        _Load(r.life, r.speed or usual_speed, [forecast(*cell) for cell in r.queue], r.roomy) for r in reports
+        _Load(r.incarnation, r.speed or usual_speed, [forecast(*partition) for partition in r.queue], r.roomy)
+        for r in reports
     ]
     givers = [load for load in loads if load.queue]
     takers = [load for load in loads if load.roomy and len(load.queue) <= SHORT_QUEUE]
@@ -67,7 +68,7 @@ def choose_moves(plan: Plan, reports: Sequence[Report]) -> dict[int, int]:
         finish = taker.seconds + size / taker.speed
         worthwhile = MARGIN * finish < giver.seconds and plan.tenures[index] < MAX_MOVES_PER_RANGE
         if worthwhile:
-            moves[index] = taker.life
+            moves[index] = taker.incarnation
             giver.queue.pop()
             giver.seconds -= left / giver.speed
             taker.seconds = finish

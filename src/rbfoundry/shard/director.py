@@ -1,7 +1,7 @@
 """The director of one sharded check: it gathers shards, fences lost ones, moves ranges and sees the end.
 
 It holds nothing that its shards do not. A new director invites the same workers, adopts the latest
-plan that any of them follows, and carries on under a higher term. It only collects the books; whether
+plan that any of them follows, and carries on under a higher term. It only collects the counters; whether
 they prove anything is for `core.accounts` to say.
 """
 
@@ -15,7 +15,7 @@ from rbfoundry.check.conclude import Stopped
 from rbfoundry.core.accounts import Accounts
 from rbfoundry.core.verdict import Reason
 from rbfoundry.shard.balance import borders_are_thin, choose_moves, in_step, is_lopsided
-from rbfoundry.shard.books import Books, add_up
+from rbfoundry.shard.counters import Counters, add_up
 from rbfoundry.shard.messages import (
     Assign,
     End,
@@ -72,7 +72,7 @@ class _Audit:
 
     after_poll: int
     activity: dict[int, int]
-    books: dict[int, Books] = field(default_factory=dict)
+    counters: dict[int, Counters] = field(default_factory=dict)
 
 
 class Director:
@@ -129,11 +129,11 @@ class Director:
                 self._heard_at = self._clock
             case Refusal():
                 self._refusals[message.address] = message
-            case Gone() if message.life in self._watches and message.ended_by.outranks(self._epoch):
+            case Gone() if message.incarnation in self._watches and message.ended_by.outranks(self._epoch):
                 self._meet_rival(message.ended_by)
-            case Gone() if message.life in self._watches:
-                self._lost.add(message.life)
-            case Report() if message.life in self._watches:
+            case Gone() if message.incarnation in self._watches:
+                self._lost.add(message.incarnation)
+            case Report() if message.incarnation in self._watches:
                 self._take_report(message)
 
     def tick(self, now: float) -> Outgoing:
@@ -152,14 +152,16 @@ class Director:
     def stop(self, reason: Reason, detail: str) -> None:
         """End without a result, and name what is left unexplored."""
         if self.plan:
-            owners = self.plan.owner_lives()
-            open_ranges = [index for index, life in enumerate(owners) if not self._is_idle(life)]
+            owners = self.plan.owner_incarnations()
+            open_ranges = [
+                index for index, incarnation in enumerate(owners) if not self._is_idle(incarnation)
+            ]
             detail += f": {name_ranges(open_ranges)} not accounted for" if open_ranges else ""
         if self.ending is None:
             self.ending = Stopped(reason, detail)
 
     def move(self, moves: Mapping[int, int]) -> Outgoing:
-        """Start each of these ranges again, with the member whose life is given."""
+        """Start each of these ranges again, with the member whose incarnation is given."""
         return self._announce(list(self.plan.members), [], moves) if self.plan and moves else []
 
     def dismiss(self) -> Outgoing:
@@ -173,8 +175,8 @@ class Director:
 
     def progress(self) -> Progress:
         members = self.plan.members if self.plan else ()
-        reports = {m.address: report for m in members if (report := self._watches[m.life].report)}
-        settled = self._founders & self.plan.settled_lives() if self.plan else set()
+        reports = {m.address: report for m in members if (report := self._watches[m.incarnation].report)}
+        settled = self._founders & self.plan.settled_incarnations() if self.plan else set()
         slowest = max(reports, key=lambda at: reports[at].frontier + reports[at].owed, default=None)
         return Progress(
             states=sum(report.stored for report in reports.values()),
@@ -182,7 +184,7 @@ class Director:
             regenerating=sum(report.owed for report in reports.values()),
             shards=len(members),
             fenced=len(self._fenced),
-            stayed=tuple(member.address for member in members if member.life in settled),
+            stayed=tuple(member.address for member in members if member.incarnation in settled),
             slowest=slowest,
             slowest_frontier=reports[slowest].frontier if slowest else 0,
         )
@@ -191,7 +193,9 @@ class Director:
         if self._clock < self._invite_at:
             return []
         self._invite_at = self._clock + self._timing.resend
-        members = {m.address for m in self.plan.members if m.life not in self._lost} if self.plan else set()
+        members = (
+            {m.address for m in self.plan.members if m.incarnation not in self._lost} if self.plan else set()
+        )
         return [
             (address, Invite(self._check, self._job, address, self._address))
             for address in self.workers[:MAX_SHARDS]
@@ -223,7 +227,7 @@ class Director:
         )
         members = list(self.plan.members) if self.plan else []
         newcomers, outcasts = self._sort_offers(members)
-        self._founders = {member.life for member in members or newcomers}
+        self._founders = {member.incarnation for member in members or newcomers}
         return self._announce(members + newcomers, outcasts)
 
     def _replan(self) -> Outgoing:
@@ -232,21 +236,25 @@ class Director:
         self._replan_at = self._clock + self._poll_interval
         recalled = self._recalled(self.plan)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
-        lost = self._lost | self._silent() | self._cut_off() | {member.life for member in recalled}
+        lost = self._lost | self._silent() | self._cut_off() | {member.incarnation for member in recalled}
         return ends + self._replace(self.plan, lost)
 
     def _recalled(self, plan: Plan) -> list[Member]:
-        """A new coordinator may leave a worker out of the loan for a moment, which must cost no states."""
+        """A new coordinator may briefly leave a worker out of the reservation, which must cost no states."""
         lent = set(self.workers)
         for member in plan.members:
             if member.address in lent:
-                self._watches[member.life].lent_at = self._clock
-        return [m for m in plan.members if self._clock - self._watches[m.life].lent_at > self._timing.silence]
+                self._watches[member.incarnation].lent_at = self._clock
+        return [
+            m
+            for m in plan.members
+            if self._clock - self._watches[m.incarnation].lent_at > self._timing.silence
+        ]
 
     def _replace(self, plan: Plan, lost: set[int]) -> Outgoing:
         if not lost and not self._offers:
             return self._rebalance(plan)
-        survivors = [member for member in plan.members if member.life not in lost]
+        survivors = [member for member in plan.members if member.incarnation not in lost]
         newcomers, outcasts = self._sort_offers(survivors)
         if not survivors and not newcomers:
             self._lost = lost
@@ -267,7 +275,7 @@ class Director:
         reports = self._reports
         if is_lopsided(plan, reports):
             self.plan = replace(plan, key=WHOLE_STATE)
-            return self.move(dict(enumerate(plan.owner_lives())))
+            return self.move(dict(enumerate(plan.owner_incarnations())))
         return [] if self._even else self.move(choose_moves(plan, reports))
 
     def _silent(self) -> set[int]:
@@ -278,8 +286,8 @@ class Director:
 
         def silent_for(seconds: float) -> set[int]:
             return {
-                life
-                for life, watch in self._watches.items()
+                incarnation
+                for incarnation, watch in self._watches.items()
                 if self._clock - watch.heard_at > max(seconds, watch.longest_stall)
             }
 
@@ -294,19 +302,21 @@ class Director:
     def _cut_off(self) -> set[int]:
         """Of the shards that answer the director but not each other, the one with the most broken links."""
         broken: Counter[int] = Counter()
-        for life, watch in self._watches.items():
+        for incarnation, watch in self._watches.items():
             for peer in watch.report.unreachable if watch.report else ():
                 if peer in self._watches:
-                    broken.update((peer, life))
-        return {life for life, _ in broken.most_common(1)}
+                    broken.update((peer, incarnation))
+        return {incarnation for incarnation, _ in broken.most_common(1)}
 
     def _sort_offers(self, members: Sequence[Member]) -> tuple[list[Member], list[Offer]]:
         """Split the offers of non-members into fresh shards and those with a past, which must start anew."""
-        lives = {member.life for member in members}
-        offers = [offer for _, offer in sorted(self._offers.items()) if offer.life not in lives]
+        incarnations = {member.incarnation for member in members}
+        offers = [offer for _, offer in sorted(self._offers.items()) if offer.incarnation not in incarnations]
         self._offers.clear()
-        outcasts = [o for o in offers if o.plan or o.life in self._fenced or o.life in self._watches]
-        fresh = [Member(offer.life, offer.address) for offer in offers if offer not in outcasts]
+        outcasts = [
+            o for o in offers if o.plan or o.incarnation in self._fenced or o.incarnation in self._watches
+        ]
+        fresh = [Member(offer.incarnation, offer.address) for offer in offers if offer not in outcasts]
         return fresh[: MAX_SHARDS - len(members)], outcasts
 
     def _announce(
@@ -326,15 +336,18 @@ class Director:
         self._lost.clear()
         self._audit = None
         self._watches = {
-            m.life: self._watches.get(m.life) or _Watch(self._clock, 0.0, self._clock) for m in members
+            m.incarnation: self._watches.get(m.incarnation) or _Watch(self._clock, 0.0, self._clock)
+            for m in members
         }
         for watch in self._watches.values():
             watch.assigned_at = self._clock
-        assigned: Outgoing = [(member.address, Assign(self._check, member.life, plan)) for member in members]
+        assigned: Outgoing = [
+            (member.address, Assign(self._check, member.incarnation, plan)) for member in members
+        ]
         return assigned + self._cast_out(plan, outcasts)
 
     def _cast_out(self, plan: Plan, outcasts: list[Offer]) -> Outgoing:
-        return [(offer.address, Assign(self._check, offer.life, plan)) for offer in outcasts]
+        return [(offer.address, Assign(self._check, offer.incarnation, plan)) for offer in outcasts]
 
     @property
     def _poll_interval(self) -> float:
@@ -352,23 +365,27 @@ class Director:
         up_to = in_step([watch.report for watch in self._watches.values()]) if self._even else None
         outgoing: Outgoing = []
         for member in self.plan.members:
-            watch = self._watches[member.life]
+            watch = self._watches[member.incarnation]
             behind = watch.report is not None and watch.report.epoch < self._epoch
             if behind and self._clock - watch.assigned_at > self._timing.resend:
                 watch.assigned_at = self._clock
-                outgoing.append((member.address, Assign(self._check, member.life, self.plan)))
+                outgoing.append((member.address, Assign(self._check, member.incarnation, self.plan)))
             audit = self._audit
-            books_at = audit.activity[member.life] if audit and member.life not in audit.books else None
-            poll = Poll(self._check, member.life, self._address, self._polls, books_at, up_to)
+            counters_at = (
+                audit.activity[member.incarnation]
+                if audit and member.incarnation not in audit.counters
+                else None
+            )
+            poll = Poll(self._check, member.incarnation, self._address, self._polls, counters_at, up_to)
             outgoing.append((member.address, poll))
         return outgoing
 
-    def _is_idle(self, life: int) -> bool:
-        report = self._watches[life].report
+    def _is_idle(self, incarnation: int) -> bool:
+        report = self._watches[incarnation].report
         return report is not None and report.idle and report.epoch == self._epoch
 
     def _take_report(self, report: Report) -> None:
-        watch = self._watches[report.life]
+        watch = self._watches[report.incarnation]
         watch.heard_at = self._heard_at = self._clock
         if watch.report and watch.report.number >= report.number:
             return
@@ -378,7 +395,7 @@ class Director:
         if report.violation is not None:
             self.ending = report.violation
         elif report.problem is not None and self.plan:
-            where = name_ranges(self.plan.ranges_of(report.life))
+            where = name_ranges(self.plan.ranges_of(report.incarnation))
             self.ending = Stopped(Reason.MEMORY_LIMIT, f"the shard of {where} is full: {report.problem}")
         watch.report = report
         if self.ending is None and self._max_states is not None:
@@ -406,19 +423,23 @@ class Director:
         self._begin_by = self._clock + self._timing.gather
 
     def _look_for_the_end(self, report: Report) -> None:
-        """Once all are idle, ask again with the books. If none has stirred between, nothing is in flight."""
+        """Once all are idle, ask again with the counters. If none has stirred since, nothing is in flight."""
         audit = self._audit
-        if audit and report.idle and report.activity == audit.activity[report.life]:
-            if report.books and report.number > audit.after_poll:
-                audit.books[report.life] = report.books
-            if self.plan and len(audit.books) == len(self._watches):
+        if audit and report.idle and report.activity == audit.activity[report.incarnation]:
+            if report.counters and report.number > audit.after_poll:
+                audit.counters[report.incarnation] = report.counters
+            if self.plan and len(audit.counters) == len(self._watches):
                 try:
-                    self.ending = add_up(self.plan, audit.books, self._job.reduce)
+                    self.ending = add_up(self.plan, audit.counters, self._job.reduce)
                 except ValueError as error:
                     self.ending = Stopped(Reason.UNBALANCED, f"the accounts do not balance: {error}")
             return
         self._audit = None
         if report.idle and all(map(self._is_idle, self._watches)):
-            activity = {life: watch.report.activity for life, watch in self._watches.items() if watch.report}
+            activity = {
+                incarnation: watch.report.activity
+                for incarnation, watch in self._watches.items()
+                if watch.report
+            }
             self._audit = _Audit(self._polls, activity)
             self._poll_at = self._clock

@@ -1,4 +1,4 @@
-"""Which stored states a cell expands next. Knows states only as positions in the store.
+"""Which stored states a partition expands next. Knows states only as positions in the store.
 
 Newest first goes deep, and meets a violation after a small part of a large space. Oldest first goes wide,
 and yields enough work to ride out a pause in the peers' batches. So it goes wide only until it has a reserve.

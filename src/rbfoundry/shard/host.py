@@ -33,7 +33,7 @@ class NotReadyError(Exception):
 
 
 class Host:
-    """`open_shard` makes a shard with a life never used before. It may raise NotReadyError."""
+    """`open_shard` makes a shard with an incarnation never used before. It may raise NotReadyError."""
 
     def __init__(self, open_shard: Callable[[Job], Shard], timing: Timing) -> None:
         self.shard: Shard | None = None
@@ -44,7 +44,7 @@ class Host:
         self._job: Job | None = None
         self._subject = ""
         self._ended: dict[int, Epoch] = {}
-        """The life of the last shard that a director has ended, with that director's epoch."""
+        """The incarnation of the last shard that a director has ended, with that director's epoch."""
 
     @property
     def subject(self) -> str:
@@ -71,13 +71,13 @@ class Host:
             return [(message.reply_to, self._answer(message, now))]
         if isinstance(message, End):
             if shard and not shard.epoch.outranks(message.epoch):
-                self.shard, self._ended = None, {shard.life: message.epoch}
+                self.shard, self._ended = None, {shard.incarnation: message.epoch}
             return []
-        if shard is None or shard.life != message.life:
+        if shard is None or shard.incarnation != message.incarnation:
             if not isinstance(message, Poll):
                 return []
-            ended_by = self._ended.get(message.life, Epoch())
-            return [(message.reply_to, Gone(message.check, message.life, ended_by))]
+            ended_by = self._ended.get(message.incarnation, Epoch())
+            return [(message.reply_to, Gone(message.check, message.incarnation, ended_by))]
         match message:
             case Batch():
                 return shard.take(message, now)
@@ -87,7 +87,7 @@ class Host:
             case Assign(plan=plan) if plan.epoch > shard.epoch:
                 if shard.can_follow(plan):
                     return shard.follow(plan, now)
-                self.shard, self._ended = None, {shard.life: plan.epoch}
+                self.shard, self._ended = None, {shard.incarnation: plan.epoch}
         return []
 
     def turn(self, now: float) -> Outgoing:
@@ -124,4 +124,4 @@ class Host:
                 return Refusal(invite.check, invite.address, str(error), for_now=False)
         if self.shard.plan is None:
             self._directed_at = now
-        return Offer(invite.check, invite.address, self.shard.life, self.shard.plan)
+        return Offer(invite.check, invite.address, self.shard.incarnation, self.shard.plan)

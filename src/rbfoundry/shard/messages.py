@@ -11,7 +11,7 @@ import msgspec
 
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
-from rbfoundry.shard.books import Books
+from rbfoundry.shard.counters import Counters
 from rbfoundry.shard.plan import Epoch, Plan
 
 
@@ -78,7 +78,7 @@ class Offer(_Message, frozen=True):
     """A shard, with the plan that it follows if it is already at work."""
 
     address: str
-    life: int
+    incarnation: int
     plan: Plan | None
 
 
@@ -89,22 +89,22 @@ class Refusal(_Message, frozen=True):
 
 
 class Assign(_Message, frozen=True):
-    """A new plan for the shard `life`. If that shard is not a member, this fences it out."""
+    """A new plan for the shard `incarnation`. If that shard is not a member, this fences it out."""
 
-    life: int
+    incarnation: int
     plan: Plan
 
 
 class Poll(_Message, frozen=True):
-    """Asks for a report, with the books if the shard is idle and still at `books_at` activity.
+    """Asks for a report, with the counters if the shard is idle and still at `counters_at` activity.
 
     Until the next poll, the shard begins no slice once it has expanded `up_to` states.
     """
 
-    life: int
+    incarnation: int
     reply_to: str
     number: int
-    books_at: int | None
+    counters_at: int | None
     up_to: int | None = None
 
 
@@ -115,7 +115,7 @@ class Report(_Message, frozen=True):
     `speed` is in states expanded a second, and `roomy` is whether the shard has memory for more ranges.
     """
 
-    life: int
+    incarnation: int
     number: int
     epoch: Epoch
     activity: int = 0
@@ -131,13 +131,13 @@ class Report(_Message, frozen=True):
     unreachable: tuple[int, ...] = ()
     violation: bytes | None = None
     problem: str | None = None
-    books: Books | None = None
+    counters: Counters | None = None
 
 
 class Gone(_Message, frozen=True):
-    """The worker no longer holds the shard `life`. If a director ended it, `ended_by` is that one's epoch."""
+    """The worker no longer holds this shard. If a director ended it, `ended_by` is that one's epoch."""
 
-    life: int
+    incarnation: int
     ended_by: Epoch = Epoch()
 
 
@@ -149,7 +149,7 @@ class Batch(_Message, frozen=True):
     """Labelled states for their owner, and an acknowledgement. With no states it is only that."""
 
     sender: int
-    life: int
+    incarnation: int
     epoch: Epoch
     acknowledged: int
     number: int

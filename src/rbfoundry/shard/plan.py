@@ -24,9 +24,9 @@ class Split(msgspec.Struct, frozen=True):
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True):
-    """One life of a shard. A worker that restarts, or is fenced and returns, has a new `life`."""
+    """One incarnation of a shard. A worker that restarts, or is fenced and returns, has a new one."""
 
-    life: int
+    incarnation: int
     address: str
 
 
@@ -64,25 +64,33 @@ class Plan(msgspec.Struct, frozen=True):
 
     def continues(self, earlier: Self) -> bool:
         """Whether every range is in a later tenure, or in the same one with the same owner and key."""
-        rows = zip(earlier.tenures, self.tenures, earlier.owner_lives(), self.owner_lives(), strict=False)
+        rows = zip(
+            earlier.tenures,
+            self.tenures,
+            earlier.owner_incarnations(),
+            self.owner_incarnations(),
+            strict=False,
+        )
         return len(self.owners) == len(earlier.owners) and all(
             now > before or (now == before and owner == old_owner and self.key == earlier.key)
             for before, now, old_owner, owner in rows
         )
 
-    def owner_lives(self) -> list[int]:
-        """The life that owns each range."""
-        return [self.members[owner].life for owner in self.owners]
+    def owner_incarnations(self) -> list[int]:
+        """The incarnation that owns each range."""
+        return [self.members[owner].incarnation for owner in self.owners]
 
-    def settled_lives(self) -> set[int]:
+    def settled_incarnations(self) -> set[int]:
         """Those that own a range which has changed hands least."""
         least = min(self.tenures)
         return {
-            life for life, tenure in zip(self.owner_lives(), self.tenures, strict=True) if tenure == least
+            incarnation
+            for incarnation, tenure in zip(self.owner_incarnations(), self.tenures, strict=True)
+            if tenure == least
         }
 
-    def ranges_of(self, life: int) -> list[int]:
-        return [index for index, owner in enumerate(self.owner_lives()) if owner == life]
+    def ranges_of(self, incarnation: int) -> list[int]:
+        return [index for index, owner in enumerate(self.owner_incarnations()) if owner == incarnation]
 
 
 def first_plan(epoch: Epoch, members: Sequence[Member], split: Split) -> Plan:
@@ -92,20 +100,30 @@ def first_plan(epoch: Epoch, members: Sequence[Member], split: Split) -> Plan:
 
 
 def next_plan(plan: Plan, epoch: Epoch, members: Sequence[Member], moves: Mapping[int, int]) -> Plan:
-    """Give the ranges in `moves` to the lives that it names, and deal out those whose owners are lost.
+    """Give the ranges in `moves` to the incarnations that it names, and deal out those whose owners are lost.
 
     Each member takes one before any takes two: an adopter must catch up on all that was ever
     destined for its new ranges, so handing many to one empty newcomer would make everyone wait for it.
     """
-    positions = {member.life: position for position, member in enumerate(members)}
-    lives, tenures = plan.owner_lives(), bytearray(plan.tenures)
-    load = Counter(lives)
-    adopters = cycle(sorted(positions, key=lambda life: load[life]))
-    dealt = {index: next(adopters) for index, life in enumerate(lives) if life not in positions}
-    for index, life in {**moves, **dealt}.items():
-        lives[index] = life
+    positions = {member.incarnation: position for position, member in enumerate(members)}
+    incarnations, tenures = plan.owner_incarnations(), bytearray(plan.tenures)
+    load = Counter(incarnations)
+    adopters = cycle(sorted(positions, key=lambda incarnation: load[incarnation]))
+    dealt = {
+        index: next(adopters)
+        for index, incarnation in enumerate(incarnations)
+        if incarnation not in positions
+    }
+    for index, incarnation in {**moves, **dealt}.items():
+        incarnations[index] = incarnation
         tenures[index] += 1
-    return Plan(epoch, tuple(members), tuple(positions[life] for life in lives), bytes(tenures), plan.key)
+    return Plan(
+        epoch,
+        tuple(members),
+        tuple(positions[incarnation] for incarnation in incarnations),
+        bytes(tenures),
+        plan.key,
+    )
 
 
 def name_ranges(ranges: Sequence[int]) -> str:

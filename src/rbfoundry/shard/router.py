@@ -29,12 +29,14 @@ class Router:
         if len(plan.key) not in (0, width):
             raise ValueError(f"a key of {len(plan.key)} bytes: expected {width}, or none")
         self._width, self._stores = width, dict(stores)
-        self._lives = [member.life for member in plan.members]
-        self._batch_bytes = min(max(OUTBOX_BYTES // len(self._lives), MIN_BATCH_BYTES), MAX_BATCH_BYTES)
+        self._incarnations = [member.incarnation for member in plan.members]
+        self._batch_bytes = min(
+            max(OUTBOX_BYTES // len(self._incarnations), MIN_BATCH_BYTES), MAX_BATCH_BYTES
+        )
         self._owners = np.array(plan.owners, np.int32)
         self._route = self._owners.copy()
         self._served: int | None = None
-        self._outboxes = ffi.new("Buffer[]", len(self._lives))
+        self._outboxes = ffi.new("Buffer[]", len(self._incarnations))
         weakref.finalize(self, _free_buffers, self._outboxes).atexit = False
         self.sizes: NDArray[np.uintp] = np.frombuffer(ffi.buffer(self._outboxes), np.uintp)[1::3]
         """The bytes that wait for each member."""
@@ -68,14 +70,14 @@ class Router:
             self._route[np.unpackbits(bits, count=len(self._route), bitorder="little") == 0] = _DROP
 
     def take_batches(self, flush: Container[int]) -> list[tuple[int, bytes]]:
-        """Empty the outboxes that are full, and those of the lives in `flush`, as (life, batch)."""
+        """Empty the full outboxes, and those of the incarnations in `flush`, as (incarnation, batch)."""
         batches = []
         most = 4 * MAX_BATCH_BYTES // (LABEL_BYTES + self._width) * (LABEL_BYTES + self._width)
         for slot in np.flatnonzero(self.sizes >= (1 if flush else self._batch_bytes)).tolist():
-            life, outbox = self._lives[slot], self._outboxes[slot]
-            if outbox.used >= self._batch_bytes or (flush and life in flush):
+            incarnation, outbox = self._incarnations[slot], self._outboxes[slot]
+            if outbox.used >= self._batch_bytes or (flush and incarnation in flush):
                 records = drain(outbox)
-                batches += [(life, records[at : at + most]) for at in range(0, len(records), most)]
+                batches += [(incarnation, records[at : at + most]) for at in range(0, len(records), most)]
         return batches
 
     def deliver(self, batch: bytes, reopen: Callable[[int], None]) -> None:

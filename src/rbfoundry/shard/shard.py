@@ -52,9 +52,11 @@ class Shard:
     GRID_FROM = 16
     """With fewer members than this, every batch goes directly."""
 
-    def __init__(self, check: str, life: int, holding: Holding, timing: Timing, max_backlog: int) -> None:
+    def __init__(
+        self, check: str, incarnation: int, holding: Holding, timing: Timing, max_backlog: int
+    ) -> None:
         self.check = check
-        self.life = life
+        self.incarnation = incarnation
         self.holding = holding
         self.plan: Plan | None = None
         self.backlog = 0
@@ -72,14 +74,14 @@ class Shard:
         self._problem: str | None = None
 
     @classmethod
-    def within(cls, max_bytes: int, check: str, life: int, space: Space, timing: Timing) -> Self:
+    def within(cls, max_bytes: int, check: str, incarnation: int, space: Space, timing: Timing) -> Self:
         """A shard whose states and unacknowledged batches together fit in about `max_bytes`."""
         max_backlog = min(max_bytes // 8, MAX_BACKLOG_BYTES)
         slice_bytes = min(max_backlog, SLICE_BYTES)
         holding = Holding(
-            life, space, max_bytes - max_backlog, slice_bytes=slice_bytes, slice_seconds=SLICE_SECONDS
+            incarnation, space, max_bytes - max_backlog, slice_bytes=slice_bytes, slice_seconds=SLICE_SECONDS
         )
-        return cls(check, life, holding, timing, max_backlog)
+        return cls(check, incarnation, holding, timing, max_backlog)
 
     @property
     def epoch(self) -> Epoch:
@@ -104,21 +106,25 @@ class Shard:
 
     def can_follow(self, plan: Plan) -> bool:
         """False when the plan fences this shard out, revives a fenced peer, or undoes a change of hands."""
-        lives = {member.life for member in plan.members}
-        if self.life not in lives or lives & self._fenced:
+        incarnations = {member.incarnation for member in plan.members}
+        if self.incarnation not in incarnations or incarnations & self._fenced:
             return False
         return self.plan is None or plan.continues(self.plan)
 
     def follow(self, plan: Plan, now: float) -> Outgoing:
         """Enter a later epoch, which `can_follow` has allowed."""
         self.plan = plan
-        self._addresses = {member.life: member.address for member in plan.members if member.life != self.life}
+        self._addresses = {
+            member.incarnation: member.address
+            for member in plan.members
+            if member.incarnation != self.incarnation
+        }
         self._relays = self._relays_in(plan) if len(plan.members) >= self.GRID_FROM else {}
-        for life in self._links.keys() - self._addresses.keys():
-            self._fenced.add(life)
-            self.backlog -= self._links.pop(life).abandon()
-        for life in self._addresses.keys() - self._links.keys():
-            self._links[life] = Link()
+        for incarnation in self._links.keys() - self._addresses.keys():
+            self._fenced.add(incarnation)
+            self.backlog -= self._links.pop(incarnation).abandon()
+        for incarnation in self._addresses.keys() - self._links.keys():
+            self._links[incarnation] = Link()
         self._activity += 1
         try:
             self.holding.assign(plan)
@@ -164,17 +170,17 @@ class Shard:
         if now >= self._round_at:
             interval = SECONDS_BETWEEN_ROUNDS_PER_LINK * len(self._links)
             self._round_at = now + min(interval, self._timing.resend / 4)
-            for life, link in self._links.items():
+            for incarnation, link in self._links.items():
                 link.rewind_if_silent(now, self._timing.resend)
-                outgoing += self._transmit(life, acknowledge_from=1)
+                outgoing += self._transmit(incarnation, acknowledge_from=1)
         return outgoing
 
     def _flush(self, now: float) -> Outgoing:
         """Part-filled batches go when this shard runs short or they would be slow to fill, but not to a
         peer that is behind."""
-        ready = {self.life}
+        ready = {self.incarnation}
         if self._held_back or self.holding.sends_little or not self.holding.frontier:
-            ready.update(life for life, link in self._links.items() if link.keeps_up)
+            ready.update(incarnation for incarnation, link in self._links.items() if link.keeps_up)
         outgoing = self._ship(self.holding.take_batches(flush=ready), now)
         self._flush_at = now + SECONDS_PER_SMALL_BATCH * max(len(outgoing), 4)
         return outgoing
@@ -185,7 +191,7 @@ class Shard:
         patience = 3 * self._timing.silence
         return Report(
             self.check,
-            self.life,
+            self.incarnation,
             poll.number,
             self.epoch,
             activity=self._activity,
@@ -194,14 +200,16 @@ class Shard:
             frontier=holding.frontier,
             owed=holding.owed,
             border=holding.border,
-            ranges=len(holding.cells),
-            queue=tuple((cell.index, cell.stored) for cell in holding.queue()),
+            ranges=len(holding.partitions),
+            queue=tuple((partition.index, partition.stored) for partition in holding.queue()),
             speed=self._speedometer.speed,
             roomy=2 * holding.room.used < holding.room.size,
-            unreachable=tuple(life for life, link in self._links.items() if link.stalled_for(now) > patience),
+            unreachable=tuple(
+                incarnation for incarnation, link in self._links.items() if link.stalled_for(now) > patience
+            ),
             violation=holding.violation,
             problem=self._problem,
-            books=holding.books() if idle and poll.books_at == self._activity else None,
+            counters=holding.counters() if idle and poll.counters_at == self._activity else None,
         )
 
     def _insert(self, states: bytes) -> None:
@@ -215,25 +223,27 @@ class Shard:
 
     def _ship(self, batches: list[tuple[int, bytes]], now: float) -> Outgoing:
         outgoing: Outgoing = []
-        for life, states in batches:
-            if life == self.life:
+        for incarnation, states in batches:
+            if incarnation == self.incarnation:
                 self._insert(states)
             else:
-                self._links[life].queue(states, now)
+                self._links[incarnation].queue(states, now)
                 self.backlog += len(states)
-                outgoing += self._transmit(life, acknowledge_from=WINDOW // 2)
+                outgoing += self._transmit(incarnation, acknowledge_from=WINDOW // 2)
         return outgoing
 
-    def _transmit(self, life: int, acknowledge_from: int) -> Outgoing:
+    def _transmit(self, incarnation: int, acknowledge_from: int) -> Outgoing:
         """The batches that may go to a peer, or else a bare acknowledgement if enough are due."""
-        link = self._links[life]
+        link = self._links[incarnation]
         batches = link.release()
         if not batches and link.acknowledgements_due >= acknowledge_from:
             batches = [(-1, b"")]
         outgoing: Outgoing = []
-        address, relay = self._addresses[life], self._relays.get(life)
+        address, relay = self._addresses[incarnation], self._relays.get(incarnation)
         for number, states in batches:
-            batch = Batch(self.check, self.life, life, self.epoch, link.announce(), number, states)
+            batch = Batch(
+                self.check, self.incarnation, incarnation, self.epoch, link.announce(), number, states
+            )
             if relay is None or link.has_lost or len(states) > MAX_RELAYED_BYTES:
                 outgoing.append((address, batch))
             else:
@@ -245,5 +255,7 @@ class Shard:
     def _relays_in(self, plan: Plan) -> dict[int, str]:
         """The first stop on the way to each member."""
         members = plan.members
-        own = [member.life for member in members].index(self.life)
-        return {to.life: members[corner(own, at, len(members))].address for at, to in enumerate(members)}
+        own = [member.incarnation for member in members].index(self.incarnation)
+        return {
+            to.incarnation: members[corner(own, at, len(members))].address for at, to in enumerate(members)
+        }

@@ -1,4 +1,4 @@
-"""A director's side of a loan: asking the coordinator for the hosts of a sharded check, and keeping them."""
+"""A director's reservation: asking the coordinator for a sharded check's hosts, and keeping them."""
 
 import asyncio
 import contextlib
@@ -20,7 +20,7 @@ WORTH_A_TRY = 0.9
 CALL_SECONDS = 2.0
 
 
-class Loan:
+class Reservation:
     """Hosts are lent for a few seconds at a time, so none stays lent to a worker that has gone."""
 
     def __init__(self, coordinator: CoordinatorClient, ask: BorrowHosts) -> None:
@@ -77,7 +77,7 @@ class Loan:
         self.ask = replace(self.ask, shunned=tuple(sorted(hosts)))
 
     async def rest(self, seconds: float, delay: str) -> None:
-        """Let the loan lapse, so that others may have their turns."""
+        """Let the reservation lapse, so that others may have their turns."""
         self._is_resting = True
         await _wait(seconds, delay)
         self._is_resting = False
@@ -88,7 +88,7 @@ class Loan:
 
     async def _renew(self) -> None:
         while True:
-            await asyncio.sleep(timing.RENEW_LOAN)
+            await asyncio.sleep(timing.RENEW_RESERVATION)
             if not self._is_resting and (hosts := await self._call(self.ask)) is not None:
                 self.hosts, lent = hosts, set(hosts)
                 self.kept = [host for host in self.kept if host in lent]

@@ -76,14 +76,14 @@ class Worker:
             CatalogClient(self.layout, credentials),
             CoordinatorClient(self.layout, credentials),
         )
-        host, life = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8)
+        host, incarnation = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8)
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)
         offload, policy = Offload(), self._first_policy
         while self._is_wanted():
             began = time.monotonic()
-            stamp = await catalog.submit(Join(self.name, life, again=self.tally["leases"] > 0))
+            stamp = await catalog.submit(Join(self.name, incarnation, again=self.tally["leases"] > 0))
             self.name = stamp.worker
             self.tally["leases"] += 1
             _log.info("took a lease", extra={"worker": stamp.worker, "epoch": stamp.epoch})

@@ -32,7 +32,7 @@ from rbfoundry.recheck import build_id, recheck, recheck_plan
 from rbfoundry.shard.job import draft_job
 from rbfoundry.shard.progress import Progress
 from rbfoundry.worker import pace
-from rbfoundry.worker.borrowing import Loan
+from rbfoundry.worker.borrowing import Reservation
 from rbfoundry.worker.offload import ChildFailed, Offload, OutOfTime, Unable, lift_cpu_limit
 from rbfoundry.worker.shards.host import PROGRESS_SECONDS, ShardHost
 
@@ -138,30 +138,30 @@ class _Fills:
     That says something of the protocol only if the check had all the hosts that it can have.
     """
 
-    def __init__(self, loan: Loan) -> None:
-        self._loan, self._count, self._pause = loan, 0, RETRY_SECONDS
+    def __init__(self, reservation: Reservation) -> None:
+        self._reservation, self._count, self._pause = reservation, 0, RETRY_SECONDS
         self._short_at: list[float] = []
         """The ends of the latest tries in a row in which a host did not stay, though it was lent."""
 
     async def judge(self, verdict: Verdict, last: Progress) -> Verdict | None:
         """The check's result, or None once it has the hosts for another try."""
-        loan, stayed = self._loan, last.stayed if last.shards else self._loan.kept
-        if len(stayed) >= await loan.most():
+        reservation, stayed = self._reservation, last.stayed if last.shards else self._reservation.kept
+        if len(stayed) >= await reservation.most():
             return verdict
         self._count += 1
-        if missing := set(loan.kept) - set(stayed):
+        if missing := set(reservation.kept) - set(stayed):
             self._short_at.append(time.monotonic())
-            loan.shun(missing | (set(loan.ask.shunned) - set(stayed)))
+            reservation.shun(missing | (set(reservation.ask.shunned) - set(stayed)))
         else:
             self._short_at.clear()
         if len(self._short_at) > QUICK_FILLS and (why := await self._give_up_or_rest(len(stayed))):
             return replace(verdict, detail=f"{verdict.detail}, and {why}")
-        await loan.borrow_more(hopeful=self._count == 1)
+        await reservation.borrow_more(hopeful=self._count == 1)
         return None
 
     async def _give_up_or_rest(self, stayed: int) -> str | None:
         """Why it gives up the hosts that do not stay, if it does."""
-        workers, shunned = await self._loan.count_workers(), len(self._loan.ask.shunned)
+        workers, shunned = await self._reservation.count_workers(), len(self._reservation.ask.shunned)
         short = f"only {stayed} of {stayed + shunned} workers stay in it"
         why = f"it fills its shards, and {short}: can they reach each other?"
         if 2 * shunned > workers:  # This worker may be the one that is cut off.
@@ -169,7 +169,7 @@ class _Fills:
         first, last = self._short_at[QUICK_FILLS], self._short_at[-1]
         if stayed + shunned >= workers and len(self._short_at) >= LEAST_FILLS and last >= first + timing.AWAY:
             return short
-        await self._loan.rest(self._pause, why)
+        await self._reservation.rest(self._pause, why)
         self._pause = min(2 * self._pause, LONGEST_RETRY_SECONDS)
         return None
 
@@ -241,33 +241,37 @@ class Prover:
             return evidence_of(source, verdict, note, recheck_seconds, on)
 
         @cache
-        def loan() -> Loan:
+        def reservation() -> Reservation:
             job = pace.current().job
             subject = draft_job(parse(source, model), model, reduce, job).subject
-            return Loan(self._coordinator, BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject))
+            return Reservation(
+                self._coordinator, BorrowHosts(self._worker, shards or ALL_HOSTS, job, subject)
+            )
 
         if shards is None:
             gauge.checking(0)
             here = self.offload.in_child("check", locally, Evidence, nice, None if local else LOCAL_SECONDS)
-            if evidence := await (here if local else self._unless_on_shards(here, loan)):
+            if evidence := await (here if local else self._unless_on_shards(here, reservation)):
                 reason = evidence.verdict.result().reason
                 capped = reason == Reason.STATE_LIMIT and (max_states is None or max_states > LOCAL_STATES)
                 if local or not (capped or reason is Reason.MEMORY_LIMIT):
                     return evidence
         with pace.current().delegated():
-            verdict = await self._on_shards(parse(source, model), model, reduce, max_states, loan())
+            verdict = await self._on_shards(parse(source, model), model, reduce, max_states, reservation())
         if verdict.reason is Reason.LOST:  # Another worker may reach them, or be reached.
             raise Unable(f"its shards were lost: {verdict.detail}")
         return await self.offload.in_child("recheck", lambda: conclude(verdict), Evidence)
 
-    async def _unless_on_shards(self, here: Awaitable[Evidence], loan: Callable[[], Loan]) -> Evidence | None:
+    async def _unless_on_shards(
+        self, here: Awaitable[Evidence], reservation: Callable[[], Reservation]
+    ) -> Evidence | None:
         """None if its time is up, or an earlier try has moved it to shards, which would not wait for this."""
         checking = asyncio.ensure_future(here)
 
         async def await_shards() -> None:
-            await asyncio.sleep(timing.RENEW_LOAN)
-            while not await loan().has_shards():
-                await asyncio.sleep(timing.RENEW_LOAN)
+            await asyncio.sleep(timing.RENEW_RESERVATION)
+            while not await reservation().has_shards():
+                await asyncio.sleep(timing.RENEW_RESERVATION)
 
         seeking = asyncio.create_task(await_shards())
         either: list[asyncio.Future[Any]] = [checking, seeking]
@@ -281,18 +285,23 @@ class Prover:
             seeking.cancel()
 
     async def _on_shards(
-        self, protocol: Protocol, model: Faults, reduce: Reduction, max_states: int | None, loan: Loan
+        self,
+        protocol: Protocol,
+        model: Faults,
+        reduce: Reduction,
+        max_states: int | None,
+        reservation: Reservation,
     ) -> Verdict:
-        fills, pause = _Fills(loan), RETRY_SECONDS
-        await loan.borrow()
-        with loan.renewed():
+        fills, pause = _Fills(reservation), RETRY_SECONDS
+        await reservation.borrow()
+        with reservation.renewed():
             while True:
-                verdict, last = await self._direct(protocol, model, reduce, max_states, loan)
+                verdict, last = await self._direct(protocol, model, reduce, max_states, reservation)
                 if verdict.reason is Reason.CANCELLED:
                     # Being displaced by another director says nothing of the protocol. Whichever of the two
                     # no longer holds the job is told so meanwhile, or hears no coordinator and waits.
                     await asyncio.sleep(pause)
-                    await loan.borrow()
+                    await reservation.borrow()
                     pause = min(2 * pause, LONGEST_RETRY_SECONDS)
                 elif verdict.reason is not Reason.MEMORY_LIMIT:
                     return verdict
@@ -300,7 +309,12 @@ class Prover:
                     return result
 
     async def _direct(
-        self, protocol: Protocol, model: Faults, reduce: Reduction, max_states: int | None, loan: Loan
+        self,
+        protocol: Protocol,
+        model: Faults,
+        reduce: Reduction,
+        max_states: int | None,
+        reservation: Reservation,
     ) -> tuple[Verdict, Progress]:
         """One try on the hosts that are lent, and how it stood at its end."""
         its_pace, last = pace.current(), Progress()
@@ -311,18 +325,18 @@ class Prover:
             its_pace.progress, last = progress.to_json(), progress
 
         async def had_all(progress: Progress) -> bool:
-            return len(progress.stayed) >= await loan.most()
+            return len(progress.stayed) >= await reservation.most()
 
         verdict = await self._host.check(
-            lambda: loan.hosts,
+            lambda: reservation.hosts,
             protocol,
             model,
             reduce=reduce,
             max_states=max_states,
             progress=note,
-            owner=loan.ask.job,
+            owner=reservation.ask.job,
             apart=self.offload.in_child,
-            even=bool(loan.ask.shunned),  # Such a try may be its last, though it has not had all.
+            even=bool(reservation.ask.shunned),  # Such a try may be its last, though it has not had all.
             had_all=had_all,
         )
         return verdict, last

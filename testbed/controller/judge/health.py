@@ -25,7 +25,7 @@ def up_means_level(record):
         before = health.at - record.stuck_seconds - SLACK_SECONDS
         highest = {}
         for event in program.events:
-            if event.life == health.life and event.at <= before and event.kind != MISSED:
+            if event.incarnation == health.incarnation and event.at <= before and event.kind != MISSED:
                 batch = record.batches[event.line.batch]
                 if not record.is_closed(batch) and batch.origin not in record.liars:
                     highest[batch.lane] = max(

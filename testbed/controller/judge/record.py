@@ -59,7 +59,7 @@ class Line(NamedTuple):
 @dataclass
 class Sent:
     at: float
-    life: int
+    incarnation: int
     payload: bytes
     urgent: bool
     clock: int
@@ -73,7 +73,7 @@ class Sent:
 
 class Event(NamedTuple):
     at: float
-    life: int
+    incarnation: int
     kind: str
     position: int
     origin: str | None  # a name, which says nothing of the key
@@ -89,7 +89,7 @@ class Event(NamedTuple):
 
 
 @dataclass
-class Life:
+class Incarnation:
     """One start of a member."""
 
     at: float
@@ -107,21 +107,21 @@ class Life:
 @dataclass
 class Program:
     name: str
-    lives: list[Life] = field(default_factory=list)
+    incarnations: list[Incarnation] = field(default_factory=list)
     sent: list[Sent] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
     ran: list[tuple[float, int]] = field(default_factory=list)  # certificates, each with since when
 
     def losses(self):
-        return [life for life in self.lives if life.kept_until is not None]
+        return [incarnation for incarnation in self.incarnations if incarnation.kept_until is not None]
 
     def lost_between(self, first, last):
-        return any(first <= life.at <= last for life in self.losses())
+        return any(first <= incarnation.at <= last for incarnation in self.losses())
 
     def still_has(self, at):
         """Whether its folder still has what it wrote at that time."""
-        return not any(life.kept_until <= at <= life.at for life in self.losses())
+        return not any(incarnation.kept_until <= at <= incarnation.at for incarnation in self.losses())
 
 
 class Vote(NamedTuple):
@@ -139,7 +139,7 @@ class Health(NamedTuple):
     unconfirmed: int = 0
     faults_left: int = 0
     warnings: tuple[str, ...] = ()
-    life: int = 0
+    incarnation: int = 0
 
 
 @dataclass

@@ -62,9 +62,9 @@ def once(record):
             last[event.line] = event
             if earlier is None:
                 continue
-            since = program.lives[earlier.life + 1 : event.life + 1]
-            lost = [life for life in since if life.kept_until is not None]
-            if not lost and all(life.after is not None for life in since):
+            since = program.incarnations[earlier.incarnation + 1 : event.incarnation + 1]
+            lost = [incarnation for incarnation in since if incarnation.kept_until is not None]
+            if not lost and all(incarnation.after is not None for incarnation in since):
                 raise Violation("once", f"{member} got {record.tell(event.line)} twice")
             if event.kind == DELIVERY and not _may_look_new(
                 record, record.batches[event.line.batch], lost, since
@@ -77,7 +77,7 @@ def _may_look_new(record, batch, lost, since):
 
     So may an origin that lies or has lost its own folder, unless a peer in reach has shown the batch.
     """
-    if any(life.first_start for life in lost):
+    if any(incarnation.first_start for incarnation in lost):
         return True
     forgot = record.programs[batch.origin].lost_between(batch.at, record.now)
     shown = (
@@ -89,15 +89,15 @@ def _may_look_new(record, batch, lost, since):
 def in_order(record):
     """A line comes after those before it in its chain. Any that is passed over is first reported."""
     for member, program in record.honest():
-        seen, passed, reported, life, of_this_life = set(), {}, set(), None, set()
+        seen, passed, reported, incarnation, of_this_incarnation = set(), {}, set(), None, set()
         for event in program.events:
             if event.kind == MISSED:
                 reported.add(event.origin)
                 continue
-            if event.life != life:
-                life, of_this_life = event.life, set()
+            if event.incarnation != incarnation:
+                incarnation, of_this_incarnation = event.incarnation, set()
             overtaken = event.line in passed and event.line not in seen
-            if event.line in of_this_life or (
+            if event.line in of_this_incarnation or (
                 overtaken and not program.lost_between(passed[event.line], event.at)
             ):
                 raise Violation("order", f"{member} got {record.tell(event.line)} after a later line")
@@ -105,8 +105,8 @@ def in_order(record):
             line = record.before(event.line)
             if line and line not in seen and not reported & {event.origin, None}:
                 raise Violation("order", f"{member} passed over {record.tell(line)} with no `missed`")
-            while line and line not in of_this_life:
-                of_this_life.add(line)
+            while line and line not in of_this_incarnation:
+                of_this_incarnation.add(line)
                 passed.setdefault(line, event.at)
                 line = record.before(line)
 
@@ -203,14 +203,14 @@ def prefixes(record):
 def positions(record):
     """Positions rise, each names one event, and a folder refuses none that it gave out."""
     for member, program in record.honest():
-        for index, life in enumerate(program.lives):
-            giver = next((event for event in reversed(program.events) if event.life < index), None)
-            if life.refused and not (giver and program.lost_between(giver.at, life.at)):
+        for index, incarnation in enumerate(program.incarnations):
+            giver = next((event for event in reversed(program.events) if event.incarnation < index), None)
+            if incarnation.refused and not (giver and program.lost_between(giver.at, incarnation.at)):
                 raise Violation("positions", f"{member} refused a position that its own folder gave out")
-        named, life, last = {}, None, None
+        named, incarnation, last = {}, None, None
         for event in program.events:
-            if event.life != life:
-                life, last = event.life, program.lives[event.life].after
+            if event.incarnation != incarnation:
+                incarnation, last = event.incarnation, program.incarnations[event.incarnation].after
             if last is not None and event.position <= last:
                 raise Violation("positions", f"{member} gave position {event.position} after {last}")
             last = event.position
@@ -230,7 +230,9 @@ def replays(record):
         if event.kind == DELIVERY and removal and (event.logged_in or 0) >= removal.number:
             raise Violation("replayed", f"{batch} is a delivery at {member} after its key was removed")
         if event.kind == REPLAYED and not (predates or (removal and removal.at <= event.at)):
-            until = _doubtful_until(record.programs[member].lives[: event.life + 1], member, batch.lane)
+            until = _doubtful_until(
+                record.programs[member].incarnations[: event.incarnation + 1], member, batch.lane
+            )
             if until is not None and batch.origin in record.liars:
                 continue
             if until is None or all(
@@ -239,18 +241,21 @@ def replays(record):
                 raise Violation("replayed", f"{batch} is new to {member}, and yet was replayed")
 
 
-def _doubtful_until(lives, member, lane):
+def _doubtful_until(incarnations, member, lane):
     """What was signed after this time is new for certain. None if the program has always had a position."""
     doubts = [
         index
-        for index, life in enumerate(lives)
-        if life.kept_until is not None or (life.after is None and not life.first_start)
+        for index, incarnation in enumerate(incarnations)
+        if incarnation.kept_until is not None or (incarnation.after is None and not incarnation.first_start)
     ]
     if not doubts:
         return None
     if lane[0] == member:
-        return lives[doubts[-1]].at
-    return next((life.met[lane] for life in lives[doubts[-1] :] if lane in life.met), NEVER)
+        return incarnations[doubts[-1]].at
+    return next(
+        (incarnation.met[lane] for incarnation in incarnations[doubts[-1] :] if lane in incarnation.met),
+        NEVER,
+    )
 
 
 def closing_is_final(record):

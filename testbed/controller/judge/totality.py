@@ -126,7 +126,9 @@ def counts_are_true(record, correct, forks_too=False):
         uncounted = {record.programs[lane[0]].name for lane in lanes if _is_flooded(record, lane)}
     for member in correct:
         account, program = _Account(record, member), record.programs[member]
-        resumed = not program.losses() and all(life.after is not None for life in program.lives[1:])
+        resumed = not program.losses() and all(
+            incarnation.after is not None for incarnation in program.incarnations[1:]
+        )
         for name in {event.origin for event in account.missed} - uncounted - {None}:
             batches = [each for each in record.batches.values() if record.programs[each.origin].name == name]
             absent = {Line(each.hash, at) for each in batches for at in range(each.count)} - account.got
@@ -176,7 +178,11 @@ def all_are_answered(record, correct):
     for member in correct:
         program = record.programs[member]
         for each in program.sent:
-            if each.life == len(program.lives) - 1 and not each.refused and each.confirmed_at is None:
+            if (
+                each.incarnation == len(program.incarnations) - 1
+                and not each.refused
+                and each.confirmed_at is None
+            ):
                 if each.line and _was_lost_already(record, member, each):
                     continue
                 lacking = "confirmed" if each.line else "accepted"

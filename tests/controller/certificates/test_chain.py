@@ -23,13 +23,13 @@ def test_a_member_that_slept_through_changes_of_members_and_operators_checks_the
     operator.certify("abd", CRASH, operator=public_key(OTHER))
     operator.key = OTHER
     last = operator.certify("ade", CRASH)
-    sleeper = Chain([first])
-    woken = sleeper.extended(Certificate.from_bytes(one.to_bytes()) for one in operator.chain.after(1))
-    assert (woken.latest, sleeper.latest) == (last, first)
-    assert (woken.name_of(first.keys[2]), sleeper.name_of(last.keys[2])) == ("c", None)
+    lagging = Chain([first])
+    woken = lagging.extended(Certificate.from_bytes(one.to_bytes()) for one in operator.chain.after(1))
+    assert (woken.latest, lagging.latest) == (last, first)
+    assert (woken.name_of(first.keys[2]), lagging.name_of(last.keys[2])) == ("c", None)
     assert woken.extended(operator.chain) is woken
     with pytest.raises(InputError, match="does not follow"):
-        sleeper.extended([last])
+        lagging.extended([last])
 
 
 def test_a_replaced_operators_key_signs_nothing_more():

@@ -68,12 +68,12 @@ async def test_frames_arrive_in_order_and_cost_twenty_bytes_more():
 
 @pytest.mark.parametrize("newcomer_dials", [False, True])
 async def test_a_newcomer_is_let_in_on_the_certificate_that_it_brings(newcomer_dials):
-    sleeper = Side("b", certificates=[b"first"])
-    new = Side("a", sleeper)
+    lagging = Side("b", certificates=[b"first"])
+    new = Side("a", lagging)
     new.certificates = [b"first", b"second", new.keys.public]
-    channels = await (join(new, sleeper) if newcomer_dials else join(sleeper, new, "a"))
+    channels = await (join(new, lagging) if newcomer_dials else join(lagging, new, "a"))
     assert all(channel.is_open for channel in channels)
-    assert sleeper.certificates == new.certificates
+    assert lagging.certificates == new.certificates
 
 
 async def test_a_member_that_is_refused_still_gets_the_certificates_and_long_chains_go_in_parts():

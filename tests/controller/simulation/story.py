@@ -11,7 +11,7 @@ from testbed.controller.judge.record import (
     Batch,
     Event,
     Health,
-    Life,
+    Incarnation,
     Line,
     Program,
     Record,
@@ -46,12 +46,14 @@ class Story:
             **terms
         )
         for member in roster:
-            program = self.record.programs.setdefault(member, Program(member, [Life(now, first_start=True)]))
+            program = self.record.programs.setdefault(
+                member, Program(member, [Incarnation(now, first_start=True)])
+            )
             program.entered[number, 0] = now
             program.ran.append((now, number))
 
-    def restart(self, member, **life):
-        self.record.programs[member].lives.append(Life(self.tick(), **life))
+    def restart(self, member, **incarnation):
+        self.record.programs[member].incarnations.append(Incarnation(self.tick(), **incarnation))
 
     def sign(self, origin, parent=None, *, voters=None, number=None, expires=None):
         """One line, which is accepted, decided and confirmed."""
@@ -67,14 +69,14 @@ class Story:
         record.votes += [Vote(now, each, to, hash, 0) for each in voters for to in roster if to != each]
         record.vouches[hash] = dict.fromkeys(roster, now)
         program = record.programs[origin]
-        sent = Sent(now, len(program.lives) - 1, b"p" + hash, False, int(now), expires, number)
+        sent = Sent(now, len(program.incarnations) - 1, b"p" + hash, False, int(now), expires, number)
         sent.line, sent.accepted_at, sent.confirmed_at = Line(hash, 0), now, now
         program.sent.append(sent)
         return batch
 
     def _give(self, member, kind, origin, **fields):
         program = self.record.programs[member]
-        event = Event(self.tick(), len(program.lives) - 1, kind, len(program.events) + 1, origin, 100)
+        event = Event(self.tick(), len(program.incarnations) - 1, kind, len(program.events) + 1, origin, 100)
         program.events.append(event._replace(**fields))
 
     def give(self, members, *batches, kind=DELIVERY, **changes):

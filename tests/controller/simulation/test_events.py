@@ -133,7 +133,7 @@ def test_a_position_of_a_lost_folder_stays_refused_after_the_refill(copy):
         world.start("d")
         world.send("c", 5)
         world.run(5)
-        assert world.record.programs["d"].lives[-1].refused
+        assert world.record.programs["d"].incarnations[-1].refused
         world.stop("d")
 
 

@@ -18,7 +18,7 @@ from tests.controller.simulation.situations import (
     rounds,
     short,
 )
-from tests.controller.simulation.test_sleepers import accounted
+from tests.controller.simulation.test_lagging_members import accounted
 
 
 def f_skips_a_liars_lines():

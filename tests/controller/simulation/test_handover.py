@@ -105,7 +105,7 @@ def test_an_origin_that_slept_through_a_change_is_heard_in_order_and_at_once(sen
     assert all(world.got(label, kind="delivery") == lines for label in "abcd")
 
 
-def test_the_newer_history_does_not_push_out_what_a_sleeper_alone_has():
+def test_the_newer_history_does_not_push_out_what_a_lagging_member_alone_has():
     world = short("three-crashes-4")
     lines = only_b_hears_a(world, 3)
     world.crash("ab")

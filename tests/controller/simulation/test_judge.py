@@ -56,7 +56,7 @@ def one_version_for_two_lines(s):
 
 
 @ends_in("once")
-def twice_in_one_life(s):
+def twice_in_one_incarnation(s):
     s.give("abcc", s.sign("a"))
 
 
@@ -81,10 +81,10 @@ def replayed_after_a_lost_folder(s):
     s.give("c", batch, kind=REPLAYED)
 
 
-def a_liars_line_again(s, **life):
+def a_liars_line_again(s, **incarnation):
     s.record.liars, s.correct = {"a"}, "bc"
     s.give("bc", batch := s.sign("a"))
-    s.restart("c", kept_until=-1, **life)
+    s.restart("c", kept_until=-1, **incarnation)
     s.give("c", batch)
 
 
@@ -209,7 +209,7 @@ def a_needless_replay(s):
 @ends_in("replayed")
 def a_replay_of_what_followed_its_origins_word(s):
     s.restart("c")
-    s.c.lives[-1].met["a", False] = s.tick()
+    s.c.incarnations[-1].met["a", False] = s.tick()
     s.give("ab", batch := s.sign("a"))
     s.give("c", batch, kind=REPLAYED)
 

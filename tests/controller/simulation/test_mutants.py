@@ -15,7 +15,7 @@ from tests.controller.simulation import test_lost_folders as lost
 from tests.controller.simulation import test_removal as removal
 
 FORK = liars.test_a_fork_that_a_liar_hands_over_reaches_all_or_is_missed
-SLEEPERS_FORK = removal.test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_sleeper
+LAGGING_FORK = removal.test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_lagging_member
 TWICE = lost.test_an_origin_that_signs_a_slot_twice_is_heard_by_all
 GAP = handover.test_what_follows_a_gap_at_its_only_holder_reaches_all
 LIE = liars.test_no_lie_makes_a_correct_member_look_bad
@@ -28,10 +28,13 @@ CAUGHT = {
         "totality",
         liars.test_a_decided_batch_waits_for_a_parent_that_is_only_vouched_for,
     ),
-    "no-following": ("totality", handover.test_the_newer_history_does_not_push_out_what_a_sleeper_alone_has),
+    "no-following": (
+        "totality",
+        handover.test_the_newer_history_does_not_push_out_what_a_lagging_member_alone_has,
+    ),
     "vouch-without-holding": ("needless miss", FORK, "a", 1, 2),
-    "skipped-is-refused": ("totality", SLEEPERS_FORK, 1, False, True),
-    "old-must-be-held": ("totality", SLEEPERS_FORK, 1, False, True),
+    "skipped-is-refused": ("totality", LAGGING_FORK, 1, False, True),
+    "old-must-be-held": ("totality", LAGGING_FORK, 1, False, True),
     "deliver-on-honest-set": (
         "confirmed",
         removal.test_a_removed_member_stops_and_what_it_accepts_afterwards_is_no_command,

@@ -41,7 +41,7 @@ def decide(liars, peers, *signed):
 
 @pytest.mark.parametrize("design", ["crash-4", "liar-4"])
 @pytest.mark.parametrize("has_the_files", [False, True])
-def test_no_number_of_removed_members_can_forge_a_line_at_a_sleeper(design, has_the_files):
+def test_no_number_of_removed_members_can_forge_a_line_at_a_lagging_member(design, has_the_files):
     world = World.running(design)
     [line] = world.send("a")
     liars = overrun(world)
@@ -62,7 +62,9 @@ def test_no_number_of_removed_members_can_forge_a_line_at_a_sleeper(design, has_
 @pytest.mark.parametrize("length", [1, 3])
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("pruned", [False, True])
-def test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_sleeper(length, restarts, pruned):
+def test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_lagging_member(
+    length, restarts, pruned
+):
     world = short("liar-4") if pruned else World.running("liar-4")
     world.stop("c")
     first = world.send("b", 12 if pruned else 2)
@@ -82,7 +84,7 @@ def test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_sleeper(le
         assert set(payloads(world, *other)) <= set(world.got(label)) or (pruned and world.missed(label))
 
 
-def test_removed_members_cannot_make_a_sleeper_skip_lines_that_the_group_has():
+def test_removed_members_cannot_make_a_lagging_member_skip_lines_that_the_group_has():
     world = World.running("liar-4")
     world.cut("c")
     lines = world.send("a", 10)
@@ -97,7 +99,7 @@ def test_removed_members_cannot_make_a_sleeper_skip_lines_that_the_group_has():
     assert (world.got("c"), world.missed("c")) == (lines, [])
 
 
-def test_removed_members_do_not_set_a_sleepers_clock_or_use_up_its_versions():
+def test_removed_members_do_not_set_a_lagging_members_clock_or_use_up_its_versions():
     world = World.running("liar-4")
     liars = overrun(world)
     decide(liars, "c", liars[0].sign(None, (1, 0), time=1 << 61))

@@ -18,11 +18,12 @@ from rbfoundry.language.tariff import Charges
 class Join(Command[Stamp], frozen=True):
     """Take a lease, which ends any earlier one of the same worker.
 
-    If a life joins `again` and finds its name taken, two live workers share that name, and it gets another.
+    If an incarnation joins `again` and finds its name taken, two live workers share that name, and it gets
+    another.
     """
 
     worker: str
-    life: str
+    incarnation: str
     again: bool = False
 
 

@@ -8,10 +8,10 @@ from rbfoundry.catalog.records.encoding import Record
 
 
 class Stamp(Record, frozen=True):
-    """Who writes: a worker, the life of its process, and the epoch of the lease that it holds."""
+    """Who writes: a worker, the incarnation of its process, and the epoch of the lease that it holds."""
 
     worker: str
-    life: str
+    incarnation: str
     epoch: int
 
 

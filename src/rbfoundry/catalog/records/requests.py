@@ -81,7 +81,7 @@ class Aim(Record, frozen=True):
 class SearchRecord(Record, frozen=True):
     """What the active coordinator has done for one problem.
 
-    `aims` are by `aim_of`, and `carried` names the protocols of other sizes that have been tried here. Both
+    `aims` are by `aim_of`, and `resized` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
     `unproven` are the messages and steps of finds that await their proofs. `format` is the ledger's
     when it was saved.
@@ -92,7 +92,7 @@ class SearchRecord(Record, frozen=True):
     failures: tuple[str, ...] = ()
     generation: int = 0
     aims: dict[int, Aim] = field(default_factory=dict)
-    carried: tuple[str, ...] = ()
+    resized: tuple[str, ...] = ()
     unproven: tuple[tuple[int, int], ...] = ()
     format: int = 4
 

@@ -262,19 +262,19 @@ class _Striker:
     async def _shrink_and_grow(self, fault: str) -> None:
         """A member is removed, under another model and protocol. Then it joins again, and starts first.
 
-        It comes back with a new key. A sleeper, if the others can do without it, misses the epoch between.
+        It comes back with a new key. One member lags, if the others can spare it, and misses an epoch.
         """
         group, random = self._group, self._random
         leaver, *others = random.sample(group.members, len(group.members))
-        sleepers = others[:1] if fault.endswith("sleeper") and len(others) > 2 else []
-        others = others[len(sleepers) :]
-        self._history.add(Struck(fault, [leaver, *sleepers]))
-        await group.kill(sleepers)
+        lagging = others[:1] if fault.endswith("sleeper") and len(others) > 2 else []
+        others = others[len(lagging) :]
+        self._history.add(Struck(fault, [leaver, *lagging]))
+        await group.kill(lagging)
         await self._shrink(leaver, leaver, others)
         group.disks[leaver].empty()
         group.next_disks[leaver] = "empty"
         group.make_epoch()
-        group.start([leaver, *sleepers])
+        group.start([leaver, *lagging])
         await self._reload(others, random.uniform(0.0, 2.0))
 
     async def _inflict(self, fault: str, victims: list[str], seconds: float) -> None:

@@ -32,7 +32,7 @@ _Held = dict[frozenset[str], dict[_Cost, float]]
 
 def none_is_dearer(facts: Facts, finding: Finding) -> None:
     held, written_after = _held(facts), _last_open(facts)
-    compared = carried = 0
+    compared = resized = 0
     for name, request in facts.answered.items():
         question, protocols = request.question, request.answer.protocols if request.answer else ()
         known = [cost for cost, at in held[_family(question)].items() if at < written_after[name]]
@@ -44,7 +44,7 @@ def none_is_dearer(facts: Facts, finding: Finding) -> None:
                 _matches(protocols, own), f"request {name} lacks {own}, though the ledger held {cost}"
             )
         compared += bool(owed)
-        carried += any(cost != own for cost, own in owed)
+        resized += any(cost != own for cost, own in owed)
     for call in facts.history.of(AtlasCall):
         fronts = {(frozenset(cell.faults), cell.n): cell.front for cell in call.got.cells} if call.got else {}
         for family, costs in held.items() if call.got else ():
@@ -54,7 +54,7 @@ def none_is_dearer(facts: Facts, finding: Finding) -> None:
                     f"the atlas lacks {cost} under {'+'.join(sorted(family))}, which the ledger had held",
                 )
     finding.rests_on(compared, "answers held against earlier protocols")
-    finding.rests_on(carried, "against those of smaller groups")
+    finding.rests_on(resized, "against those of smaller groups")
 
 
 def _owed(request: api.Request, known: Sequence[_Cost]) -> Iterator[tuple[_Cost, _Cost]]:

@@ -115,8 +115,8 @@ class Facts:
 
     def restarts(self) -> int:
         healths = [call.got for call in self.history.of(HealthCall) if call.got]
-        lives = {(r.number, r.life) for health in healths for r in health.replicas if r.running}
-        return len(lives) - len({number for number, _ in lives})
+        incarnations = {(r.number, r.incarnation) for health in healths for r in health.replicas if r.running}
+        return len(incarnations) - len({number for number, _ in incarnations})
 
     def leader_changes(self) -> int:
         leaders = [call.got.leader for call in self.history.of(HealthCall) if call.got and call.got.leader]

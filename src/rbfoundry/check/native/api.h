@@ -37,20 +37,20 @@ typedef struct {
 } Tally;
 typedef struct {
     Tally generated, received, stored, duplicates, expanded, placements;
-} Books;
+} Counters;
 typedef struct {
     uint8_t *bytes;
     size_t used, room;
 } Buffer;
 
-/* A visited set for one range: the states in order of arrival, a hash index into them, and their books. */
+/* A visited set for one range: the states in order of arrival, a hash index into them, and their counters. */
 typedef struct {
     const Space *space;
     Buffer states;
     uint32_t *slots, slot_mask, range;
     uint64_t count, max_states;
     int64_t *room; /* the bytes left to all the stores that share it */
-    Books books;
+    Counters counters;
     Tally *generated_for, *received_from; /* by range; only in a sharded search */
 } Store;
 

@@ -7,7 +7,7 @@ uint32_t router_range(const Router *router, const uint8_t *state, size_t width) 
 
 static inline void count_generated(Store *store, const uint8_t *state, uint32_t range) {
     uint64_t hash = hash_of(state, NULL, store->space->width);
-    add_to(&store->books.generated, hash);
+    add_to(&store->counters.generated, hash);
     if (store->generated_for) add_to(&store->generated_for[range], hash);
 }
 
@@ -111,14 +111,14 @@ int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink) {
         }
         dispatch(store, packed, sink, first);
         if (goal != NOTHING) return VIOLATION;
-        add_to(&store->books.expanded, hash_of(state, NULL, space->width));
+        add_to(&store->counters.expanded, hash_of(state, NULL, space->width));
         if (!is_initial(space, state)) continue;
         uint64_t product = choices.counted != choices.correct ? space->weights->uniform : 1;
         EACH (node, choices.faulty.crashers)
             product *= space->weights->crashing[node];
         EACH (node, choices.faulty.liars)
             product *= space->weights->lying[node];
-        add_to(&store->books.placements, product);
+        add_to(&store->counters.placements, product);
     }
     return sink->status;
 }
@@ -133,7 +133,7 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, double deadline, u
     Sink sink = {.status = DONE, .capacity = (size_t)*store->room + store->states.used + LEAST_CAPACITY};
     int status = DONE;
     if (!store->count) store_seed(store, &sink);
-    for (uint64_t goal = store->books.expanded.states + quota; status == DONE;) {
+    for (uint64_t goal = store->counters.expanded.states + quota; status == DONE;) {
         uint32_t position = (uint32_t)store->count;
         status = store_insert(store, sink.made.bytes, sink.made.used / store->space->width);
         if (sink.status != DONE) status = sink.status;
@@ -146,7 +146,7 @@ int store_search(Store *store, Buffer *stack, uint64_t quota, double deadline, u
                 status = NO_MEMORY;
         }
         if (status != DONE || !stack->used) break;
-        if (store->books.expanded.states + sink.swept >= goal || (sink.swept && is_past(deadline)))
+        if (store->counters.expanded.states + sink.swept >= goal || (sink.swept && is_past(deadline)))
             status = MORE;
         /* A small search goes straight down to a counterexample. A large one waits on memory, so it takes
            batches. */

@@ -59,7 +59,7 @@ static inline uint64_t look_ahead(const Store *store, const uint8_t *state) {
 
 /* Where most states are duplicates, starts to fetch the one that this will be compared with. */
 static inline void look_further(const Store *store, uint64_t hash) {
-    if (store->books.duplicates.states <= store->count || !store->slots) return;
+    if (store->counters.duplicates.states <= store->count || !store->slots) return;
     for (uint32_t at = (uint32_t)hash;; at++) {
         uint32_t slot = store->slots[at & store->slot_mask];
         if (!slot) return;
@@ -97,13 +97,13 @@ static bool grow_index(Store *store) {
     return true;
 }
 
-/* Books a state that came from the range `source`, unless there is no room for it. */
+/* Counts a state that came from the range `source`, unless there is no room for it. */
 static inline int admit(Store *store, const uint8_t *state, uint64_t hash, uint32_t source) {
     size_t width = store->space->width;
     if (store->count >= (store->slot_mask + 1ull) * 3 / 4 && !grow_index(store)) return NO_MEMORY;
     uint32_t *slot = find_slot(store, state, hash);
     if (*slot) {
-        add_to(&store->books.duplicates, hash);
+        add_to(&store->counters.duplicates, hash);
     } else {
         if (store->count >= store->max_states) return STATE_LIMIT;
         uint8_t *place = *store->room < (int64_t)width ? NULL : extend(&store->states, width);
@@ -113,9 +113,9 @@ static inline int admit(Store *store, const uint8_t *state, uint64_t hash, uint3
         INVARIANT(store->count <= store->slot_mask);
         *slot = tag_of(store, hash) | (uint32_t)store->count;
         *store->room -= (int64_t)width;
-        add_to(&store->books.stored, hash);
+        add_to(&store->counters.stored, hash);
     }
-    add_to(store->received_from ? &store->received_from[source] : &store->books.received, hash);
+    add_to(store->received_from ? &store->received_from[source] : &store->counters.received, hash);
     return DONE;
 }
 

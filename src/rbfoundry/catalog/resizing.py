@@ -11,7 +11,7 @@ from rbfoundry.catalog.records import MOST_STEPS, Indexed, Models
 from rbfoundry.language.theorems import lower_bound
 
 
-class Carry(NamedTuple):
+class Resize(NamedTuple):
     """A protocol for `n` nodes, with the least that it could cost once resized."""
 
     messages: int
@@ -39,9 +39,9 @@ def is_beaten(messages: int, steps: int, front: Iterable[Indexed]) -> bool:
     return any(entry.messages <= messages and entry.steps <= steps for entry in front)
 
 
-def carries(
+def resizes(
     models: Models, own: Sequence[Indexed], held: Mapping[int, Sequence[Indexed]], *, regrow: bool = True
-) -> list[Carry]:
+) -> list[Resize]:
     """Those worth trying beside the problem's `own` front, of the texts that are `held` for each group size.
 
     A text that is beaten at its own size may still resize best. One of this size that nothing beats is off
@@ -71,15 +71,15 @@ def carries(
                 if entry.savings is None and n > size:  # A smaller ring may be quicker.
                     steps = max(steps - (n - size), 0)
                 if not is_beaten(messages, steps, own):
-                    hopeful.append(Carry(messages, steps, n, entry.digest))
+                    hopeful.append(Resize(messages, steps, n, entry.digest))
     return hopeful
 
 
-def earlier_carries(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Carry]:
+def earlier_resizes(models: Models, fronts: Mapping[int, Sequence[Indexed]]) -> list[Resize]:
     """Up to format 4, only the searched texts of the other sizes' fronts counted."""
     size = models[0].n
     return [
-        Carry(*least, n, entry.digest)
+        Resize(*least, n, entry.digest)
         for n, front in fronts.items()
         for entry in front
         if n != size and not entry.grown
@@ -108,5 +108,5 @@ def _each(models: Models) -> int:
     return max(model.f for model in models) + max(model.liars for model in models) + 1
 
 
-def untried(hopeful: Iterable[Carry], tried: Collection[str]) -> list[Carry]:
-    return [carry for carry in hopeful if carry.name not in tried]
+def untried(hopeful: Iterable[Resize], tried: Collection[str]) -> list[Resize]:
+    return [resize for resize in hopeful if resize.name not in tried]

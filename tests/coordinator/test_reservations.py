@@ -61,9 +61,9 @@ def test_each_engineer_gets_a_share_of_the_hosts():
     world = lending(8, "ada1", "ada2", "bob")
     assert len(world.borrow("ada1")) == 8
     world.borrow("ada2")
-    loans = [world.borrow(job) for job in ("bob", "ada1", "ada2")]
-    assert [len(hosts) for hosts in loans] == [4, 2, 2]
-    assert len(set.union(*loans)) == 8
+    reservations = [world.borrow(job) for job in ("bob", "ada1", "ada2")]
+    assert [len(hosts) for hosts in reservations] == [4, 2, 2]
+    assert len(set.union(*reservations)) == 8
 
 
 def test_a_long_search_takes_half_back_and_always_the_same_half():
@@ -88,7 +88,7 @@ def test_checks_that_have_filled_their_shards_get_all_hosts_one_after_the_other(
     world.scheduler.lend(BorrowHosts("w0", 100, "ada", "ada", 1), world.now)
     assert len(world.borrow("bob", least=1)) == 4
     world.shards.clear()
-    assert len(world.hold("ada", timing.LOAN + 1, least=1)) == 4
+    assert len(world.hold("ada", timing.RESERVATION + 1, least=1)) == 4
 
 
 @pytest.mark.parametrize("proof_is_firm", [False, True])
@@ -156,10 +156,10 @@ def test_a_check_that_needed_every_host_goes_on_when_one_leaves():
 def test_a_running_check_keeps_its_hosts_while_its_director_is_away(least):
     world = lending(4, "ada", "bob")
     assert ask_in_turn(world, {"ada": 4, "bob": 0}) == {"ada": 4, "bob": 0}
-    assert not world.hold("bob", 3 * timing.LOAN)
+    assert not world.hold("bob", 3 * timing.RESERVATION)
     assert ask_in_turn(world, {"ada": least, "bob": 0}) == {"ada": 4, "bob": 0}
     world.shards.clear()
-    assert len(world.hold("bob", timing.LOAN + 1.5)) == 4
+    assert len(world.hold("bob", timing.RESERVATION + 1.5)) == 4
 
 
 def test_a_host_that_has_not_stayed_is_lent_again_only_if_no_other_is_free():

@@ -1,6 +1,6 @@
-"""One life of a replica: performs the machine's effects on real sockets, files and timers.
+"""One incarnation of a replica: performs the machine's effects on real sockets, files and timers.
 
-Owns no rule of the protocol. A disk error ends the life, and `process.py` starts the next.
+Owns no rule of the protocol. A disk error ends the incarnation, and `process.py` starts the next.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from rbfoundry.ledger.application import FORMAT_VERSION, Application
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.machine import Lag, Machine
-from rbfoundry.ledger.messages import Message, Standing
+from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.peeking import Peeker
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
@@ -60,7 +60,7 @@ class NeedsOwnRoom(Exception):
     """The leader's state fits only in the place of this replica's, which the others have outdone."""
 
 
-class Life:
+class Incarnation:
     def __init__(
         self,
         index: int,
@@ -70,7 +70,7 @@ class Life:
         application: Application,
         stopped: Machine | None = None,
     ) -> None:
-        """`stopped` is the machine of the life before, if a disk error or making room ended that."""
+        """`stopped` is the machine of the incarnation before, if a disk error or making room ended that."""
         self._loop = asyncio.get_running_loop()
         self._volume = volume
         self._credentials = credentials
@@ -162,7 +162,7 @@ class Life:
         return self._redirect()
 
     def attest(self, attest: wire.Attest | wire.Invite) -> None:
-        if attest.life != self.machine.life or self._ended:
+        if attest.incarnation != self.machine.incarnation or self._ended:
             raise Refused("the replica restarted while it was being attested")
         with self._step():
             try:
@@ -183,7 +183,7 @@ class Life:
         while self._service.state.applied.op < borrow.through and time.monotonic() < until:
             await asyncio.sleep(TICK_SECONDS / 5)
         try:
-            # A flush that failed would end this life, which can still serve queries.
+            # A flush that failed would end this incarnation, which can still serve queries.
             if not self._ended and not self._volume.has_room_to_copy():
                 raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
             await self._flush()
@@ -205,7 +205,7 @@ class Life:
         return ReplicaStatus(
             machine.index + 1,
             self._state_name(),
-            life=machine.life,
+            incarnation=machine.incarnation,
             identity=meta.identity,
             blank=meta.blank,
             view=meta.view,
@@ -256,7 +256,7 @@ class Life:
         self._ask_for_turn()
 
     def fail(self, error: Exception) -> None:
-        """After an error nothing more leaves this life, since its memory and its disk may disagree."""
+        """After an error nothing more leaves this incarnation, since its memory and its disk may disagree."""
         self._ended = True
         if not self.failure.done():
             self.failure.set_result(error)
@@ -273,7 +273,7 @@ class Life:
         machine = self.machine
         try:
             messages = machine.flush()
-            if self._settle_due and machine.standing is Standing.RECOVERED:
+            if self._settle_due and machine.status is Status.RECOVERED:
                 self._settle_due = False
                 self._volume.settle()
             self._volume.note_synced()
@@ -391,7 +391,7 @@ class Life:
     def _checkpoint(self) -> None:
         self.lender.end_idle_loans()
         if self.machine.quorum_room is Room.NONE:
-            return  # A flush that failed would end this life, which can still serve queries.
+            return  # A flush that failed would end this incarnation, which can still serve queries.
         needed = applied = self._service.state.applied.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
@@ -430,7 +430,7 @@ class Life:
             self._fetching = False
 
     async def _wait_for_room(self, loan: wire.Loan) -> None:
-        """A copy that filled the disk would end this life, and the next would only begin it again."""
+        """A copy that filled the disk would end this incarnation, and the next would only begin it again."""
         needed, stale_at = sum(loan.files.values()) + COPY_BYTES, time.monotonic() + STALE_LOAN_SECONDS
         self._measure_space()
         if self._free_bytes >= needed:
@@ -475,6 +475,6 @@ class Life:
         return wire.Redirect(None if self._ended or self._leader is None else self.machine.leader)
 
     def _state_name(self) -> str:
-        if self.machine.standing is Standing.RECOVERED and not self.machine.diverged:
+        if self.machine.status is Status.RECOVERED and not self.machine.diverged:
             return "follower" if self.machine.leadership is None else "leader"
-        return "recovering" if self.machine.standing is Standing.DOUBTFUL else "catching up"
+        return "recovering" if self.machine.status is Status.DOUBTFUL else "catching up"

@@ -69,7 +69,7 @@ def test_a_confirmed_line_outlives_the_removal_of_a_holder_beside_a_liar():
     assert [world.got(label) for label in "ace"] == [lines] * 3
 
 
-def test_under_a_uniform_model_a_sleeper_that_only_voted_brings_a_line_to_a_larger_group():
+def test_under_a_uniform_model_a_lagging_member_that_only_voted_brings_a_line_to_a_larger_group():
     world = World.running("uniform-5")
     world.cut("abc", "defg")
     world.cut("b", "c")
@@ -99,14 +99,14 @@ def test_what_a_liar_made_one_member_deliver_reaches_all_though_it_is_replaced_a
     assert [world.got(label) for label in world.honest] == [payloads(world, batch)] * 3
 
 
-@pytest.mark.parametrize("company", ["nobody", "a second sleeper", "new members"])
+@pytest.mark.parametrize("company", ["nobody", "a second lagging member", "new members"])
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_sleeper_brings_its_side_of_a_fork_whomever_it_meets_first(company, restarts):
+def test_a_lagging_member_brings_its_side_of_a_fork_whomever_it_meets_first(company, restarts):
     world = World.running("three-crashes-4")
     lines = world.send("c", confirm=True)
     world.stop("d")
     lines += world.send("c", confirm=True)
-    world.stop("b" * (company == "a second sleeper"))
+    world.stop("b" * (company == "a second lagging member"))
     world.change("three-crashes-4", "abde", via="a")
     liar = liar_in(world, "c", quiet=False)
     world.cut("d", "abefg")
@@ -115,7 +115,7 @@ def test_a_sleeper_brings_its_side_of_a_fork_whomever_it_meets_first(company, re
     liar.broadcast("d", other := liar.sign(liar.own()[0], (1, 0)))
     world.run(3)
     assert world.got("d") == [lines[0], *payloads(world, other)]
-    if company == "a second sleeper":
+    if company == "a second lagging member":
         world.cut("b", "ae")
         world.mend("b", "d")
         world.start("b")
@@ -131,7 +131,7 @@ def test_a_sleeper_brings_its_side_of_a_fork_whomever_it_meets_first(company, re
 
 
 @pytest.mark.parametrize("forks_at", [0, 1, 58])
-def test_each_line_of_a_sleepers_fork_is_delivered_or_counted(forks_at):
+def test_each_line_of_a_lagging_members_fork_is_delivered_or_counted(forks_at):
     world = short("three-crashes-4")
     world.stop("d")
     world.send("c", 60, gap=0.1)

@@ -24,8 +24,8 @@ def new_tallies(ranges: int) -> Tallies:
     return np.zeros((ranges, 2), np.uint64)
 
 
-class Books(msgspec.Struct, frozen=True, array_like=True):
-    """`generated` covers every range. `held` covers the shard's own, as `Cell.held` gives it.
+class Counters(msgspec.Struct, frozen=True, array_like=True):
+    """`generated` covers every range. `held` covers the shard's own, as `Partition.held` gives it.
 
     The two totals are kept apart from the tallies. Without them, a recovery that zeroed a lost range's
     tallies on both sides would leave accounts that balance, for a search with a hole in it.
@@ -37,22 +37,23 @@ class Books(msgspec.Struct, frozen=True, array_like=True):
     in_store: int
 
 
-def add_up(plan: Plan, books: Mapping[int, Books], reduction: Reduction) -> Accounts:
-    """Raises ValueError if a shard's books do not fit the plan, or its own totals."""
+def add_up(plan: Plan, counters: Mapping[int, Counters], reduction: Reduction) -> Accounts:
+    """Raises ValueError if a shard's counters do not fit the plan, or its own totals."""
     ranges = len(plan.owners)
-    owners = np.array(plan.owner_lives())
+    owners = np.array(plan.owner_incarnations())
     generated = new_tallies(ranges)
     held = np.zeros((ranges, _HELD_COLUMNS, 2), np.uint64)
-    for life, book in books.items():
-        own = owners == life
-        its_generated = np.frombuffer(book.generated, WIRE).reshape(ranges, 2)
+    for incarnation, counted in counters.items():
+        own = owners == incarnation
+        its_generated = np.frombuffer(counted.generated, WIRE).reshape(ranges, 2)
         generated += its_generated
-        held[own] = np.frombuffer(book.held, WIRE).reshape(int(own.sum()), _HELD_COLUMNS, 2)
+        held[own] = np.frombuffer(counted.held, WIRE).reshape(int(own.sum()), _HELD_COLUMNS, 2)
         tallied = (int(its_generated[:, 0].sum()), int(held[own, _STORED, 0].sum()))
-        if tallied != (book.ever_generated, book.in_store):
+        if tallied != (counted.ever_generated, counted.in_store):
             raise ValueError(
-                f"the shard of {name_ranges(plan.ranges_of(life))} tallies {tallied[0]} states generated and "
-                f"{tallied[1]} stored, but has generated {book.ever_generated} and holds {book.in_store}"
+                f"the shard of {name_ranges(plan.ranges_of(incarnation))} tallies {tallied[0]} states "
+                f"generated and {tallied[1]} stored, but has generated {counted.ever_generated} "
+                f"and holds {counted.in_store}"
             )
     rows = np.concatenate([generated[:, None], held[:, :-1]], axis=1).tolist()
     accounts = []

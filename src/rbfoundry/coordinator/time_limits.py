@@ -1,7 +1,7 @@
 """How long a problem is searched under default options. Pure arithmetic on costs and effort.
 
 A request that has a protocol waits for a better one in proportion to what it could still gain, which is its
-stretch. One that has none waits while the search is young or gaining, and longer if it is nearly met.
+time limit. One that has none waits while the search is young or gaining, and longer if it is nearly met.
 
 On a network, a request's time runs from its arrival, but each origin is also owed CPU time. So a lone request
 ends by the clock, and one that has stood in line gets the same least effort however long it stood.
@@ -26,19 +26,19 @@ STALLED = 4
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
     """The seconds after which no request waits for a better protocol, not even a late first one."""
-    wanted = timing.STRETCH + timing.STRETCH_GROWTH * (cheapest - bound) / max(1, cheapest)
-    longest = timing.LONG_STRETCH if roomy else timing.CROWDED_STRETCH
-    return max(min(wanted, longest), (aim.found_at or 0.0) + timing.STRETCH)
+    wanted = timing.TIME_LIMIT + timing.TIME_LIMIT_GROWTH * (cheapest - bound) / max(1, cheapest)
+    longest = timing.LONG_TIME_LIMIT if roomy else timing.CROWDED_TIME_LIMIT
+    return max(min(wanted, longest), (aim.found_at or 0.0) + timing.TIME_LIMIT)
 
 
 def for_budget(cheapest: int, budget: int) -> float:
     """A budget near the cheapest protocol says what is good enough, while a loose one says nothing."""
-    return timing.TIGHT_STRETCH + timing.STRETCH_GROWTH * (budget - cheapest) / max(1, budget)
+    return timing.TIGHT_TIME_LIMIT + timing.TIME_LIMIT_GROWTH * (budget - cheapest) / max(1, budget)
 
 
-def left(aim: Aim, stretch: float) -> float:
+def left(aim: Aim, time_limit: float) -> float:
     """On a crowded cluster, the time may be up before the search has had a fair share of CPU."""
-    return max(stretch - aim.seconds, timing.PULSE if aim.cpu_seconds < timing.STRETCH_CPU else 0.0)
+    return max(time_limit - aim.seconds, timing.PULSE if aim.cpu_seconds < timing.TIME_LIMIT_CPU else 0.0)
 
 
 def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
@@ -65,14 +65,14 @@ def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float) -> b
     lower bound. It is owed more for each of these, since they say what a cheaper plan could save.
     """
     size = min(1, nodes / timing.PLAN_NODES) ** 2
-    stretch = max(timing.STRETCH, timing.PLAN_STRETCH * size)
+    time_limit = max(timing.TIME_LIMIT, timing.PLAN_TIME_LIMIT * size)
     most = timing.MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
-    owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.STRETCH_CPU), most)
+    owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.TIME_LIMIT_CPU), most)
     owed *= min(1, nodes / timing.PLAN_CPU_NODES) ** 2
-    if aim.found_at is None or aim.seconds < aim.found_at + timing.STRETCH or aim.cpu_seconds < owed:
+    if aim.found_at is None or aim.seconds < aim.found_at + timing.TIME_LIMIT or aim.cpu_seconds < owed:
         return False
     is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size)
-    return is_stalled or max(aim.seconds, waited) >= stretch
+    return is_stalled or max(aim.seconds, waited) >= time_limit
 
 
 def is_spent(aim: Aim, lacking: int, workers: int) -> bool:

@@ -24,7 +24,9 @@ def seconds_until_closed(world, request_id="r"):
     return world.now
 
 
-@pytest.mark.parametrize(("budget", "seconds"), [(30, 0.5), (33, 1.5), (37, 2.5), (100, timing.LONG_STRETCH)])
+@pytest.mark.parametrize(
+    ("budget", "seconds"), [(30, 0.5), (33, 1.5), (37, 2.5), (100, timing.LONG_TIME_LIMIT)]
+)
 def test_a_tight_budget_waits_less_than_a_loose_one(budget, seconds):
     world = asked(budget=budget)
     world.find(FAIR)
@@ -36,10 +38,10 @@ def test_a_budget_that_a_gain_makes_loose_waits_for_more():
     world.find(TWO_STEP)
     world.run(TICK)
     world.find(FAIR)
-    assert seconds_until_closed(world) == timing.LONG_STRETCH
+    assert seconds_until_closed(world) == timing.LONG_TIME_LIMIT
 
 
-def test_a_tight_request_leaves_the_full_stretch_to_a_later_loose_one():
+def test_a_tight_request_leaves_the_full_time_limit_to_a_later_loose_one():
     world = asked(budget=30)
     world.find(FAIR)
     seconds_until_closed(world)
@@ -49,10 +51,10 @@ def test_a_tight_request_leaves_the_full_stretch_to_a_later_loose_one():
 def test_a_slow_machine_is_given_the_least_cpu_time_however_tight_the_budget():
     world = asked(workers=1, budget=30)
     world.find(FAIR)
-    assert seconds_until_closed(world) == timing.STRETCH_CPU
+    assert seconds_until_closed(world) == timing.TIME_LIMIT_CPU
 
 
-def test_a_size_as_near_its_bound_as_a_searched_one_needs_no_stretch():
+def test_a_size_as_near_its_bound_as_a_searched_one_needs_no_time_limit():
     world = asked(workers=16, n=9)
     world.find(committee(9) + LONGER, Model(9, liars=1))
     began = seconds_until_closed(world)
@@ -71,14 +73,14 @@ def test_a_larger_size_does_not_stand_in_for_a_smaller_one_whose_search_is_easie
     assert (world.costs("smaller"), world.sizes().keys()) == (None, {9})
 
 
-def test_a_size_that_stays_further_from_its_bound_than_the_searched_one_has_its_own_stretch():
+def test_a_size_that_stays_further_from_its_bound_than_the_searched_one_has_its_own_time_limit():
     world = asked(workers=16, quick=(ProveJob, LiveJob), n=9)
     world.find(committee(9) + LONGER, Model(9, liars=1))
     seconds_until_closed(world)
     world.submit("larger", n=12)
     world.run(0)
     world.find(committee(12) + MUCH_LONGER, Model(12, liars=1))
-    world.run(timing.STRETCH)
+    world.run(timing.TIME_LIMIT)
     assert world.sizes().keys() == {12}
 
 
@@ -94,7 +96,7 @@ def crowded(sizes):
 
 def test_on_a_crowded_cluster_one_search_serves_the_large_sizes_and_nothing_is_proved_before_its_end():
     world = crowded([9, 12, 14])
-    spent = world.run(timing.STRETCH - TICK)
+    spent = world.run(timing.TIME_LIMIT - TICK)
     assert (spent.keys(), world.finished(ProveJob)) == ({9}, [])
     seconds_until_closed(world, "r9")
     gaps = [world.costs(f"r{n}")[0][0] - 3 * (n - 1) for n in (9, 12, 14)]
@@ -109,7 +111,7 @@ def test_a_size_that_follows_another_is_searched_itself_once_that_one_has_no_req
     assert world.sizes().keys() == {12}
 
 
-def test_a_find_is_carried_while_it_is_being_proved():
+def test_a_find_is_resized_while_it_is_being_proved():
     world = World(16, (ResizeJob,))
     world.submit("r", n=9, first=True)
     world.submit("larger", n=12, first=True)
@@ -119,7 +121,7 @@ def test_a_find_is_carried_while_it_is_being_proved():
     assert proving == {9, 12}
 
 
-def test_a_slow_carried_text_holds_up_no_later_one():
+def test_a_slow_resized_text_holds_up_no_later_one():
     world = asked(workers=16, quick=(ResizeJob,), n=12, seconds=99)
     world.offer(proved(committee(9) + LONGER, Model(9, liars=1)))
     world.run(0)
@@ -128,7 +130,7 @@ def test_a_slow_carried_text_holds_up_no_later_one():
     assert len(world.finished(ResizeJob)) == 2
 
 
-def test_idle_workers_run_a_new_winner_of_a_cell_that_was_asked_about():
+def test_idle_workers_run_a_new_winner_of_a_problem_that_was_asked_about():
     world = asked()
     world.find(TWO_STEP)
     seconds_until_closed(world)
@@ -175,14 +177,14 @@ def test_slight_gains_keep_only_a_budget_that_is_within_reach_waiting(is_first_l
     assert (world.request("r").closed, world.request("far").closed) == (False, not is_first_late)
 
 
-def test_a_searched_cell_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_time(monkeypatch):
+def test_a_searched_problem_that_gets_no_worker_on_a_crowded_cluster_still_ends_in_time(monkeypatch):
     world = asked()
     world.find(FAIR)
     seconds_until_closed(world)
     monkeypatch.setattr("rbfoundry.coordinator.scheduler.Scheduler._searchers", lambda _: 0)
     world.submit("open", budget=20)
     world.submit("timed", n=8, seconds=1)
-    world.run(timing.PATIENCE - timing.LONG_STRETCH + TICK)
+    world.run(timing.PATIENCE - timing.LONG_TIME_LIMIT + TICK)
     assert (world.costs("open"), world.costs("timed")) == ([], None)
 
 

@@ -1,12 +1,12 @@
 """Which workers host the shards of which check. Pure: it is told the time.
 
-A loan belongs to the check and not to its director, so the next director gets the same hosts. A check that
-must give some up keeps those that it has had longest.
+A reservation belongs to the check and not to its director, so the next director gets the same hosts. A check
+that must give some up keeps those that it has had longest.
 
-Loans stand in line, with each engineer's first before anyone's second. Each in turn gets the least that it
-can use, if that many are left. So the head of the line always runs, and nothing that comes later can keep a
-check from getting there. Checks that have filled their shards need all that they can get, so the other hosts
-go to them, one after the other. A proof that nobody waits for is `spare`, and stands last.
+Reservations stand in line, with each engineer's first before anyone's second. Each in turn gets the least
+that it can use, if that many are left. So the head of the line always runs, and nothing that comes later can
+keep a check from getting there. Checks that have filled their shards need all that they can get, so the other
+hosts go to them, one after the other. A proof that nobody waits for is `spare`, and stands last.
 """
 
 import math
@@ -24,20 +24,20 @@ from rbfoundry.net.messages import BorrowHosts
 MOST_ENDED = 1024
 
 
-class _Loan(NamedTuple):
+class _Reservation(NamedTuple):
     ask: BorrowHosts
     engineer: str
     asked_at: float
     spare: bool
     was_open: bool
-    """This coordinator has known its job. A new one may hear of a loan before it hears of the job."""
+    """This coordinator has known its job. A new one may hear of a reservation before it hears of the job."""
 
 
-class Loans:
+class Reservations:
     def __init__(self, workers: Workers, is_open: Callable[[str], bool]) -> None:
         self._workers, self._is_open = workers, is_open
-        self._loans: dict[str, _Loan] = {}
-        """By subject, oldest first. A loan counts as new when its check first fills its shards."""
+        self._reservations: dict[str, _Reservation] = {}
+        """By subject, oldest first. A reservation counts as new when its check first fills its shards."""
         self.unwanted: set[str] = set()
         """The subjects of shards whose job has ended. Their hosts would go on, awaiting another director."""
         self._ended: deque[str] = deque(maxlen=MOST_ENDED)
@@ -52,17 +52,17 @@ class Loans:
 
     def job_on(self, host: WorkerRecord) -> str | None:
         """The job whose shard it hosts for another worker, or "" if that one's director has gone."""
-        if loan := self._loans.get(host.shard or host.lent_to or ""):
-            return None if loan.ask.worker == host.name else loan.ask.job
+        if reservation := self._reservations.get(host.shard or host.lent_to or ""):
+            return None if reservation.ask.worker == host.name else reservation.ask.job
         return "" if host.shard else None
 
     def job_served_by(self, host: WorkerRecord) -> str:
         """The job to which it is lent, or "" if there is none."""
-        loan = self._loans.get(host.lent_to or "")
-        return loan.ask.job if loan else ""
+        reservation = self._reservations.get(host.lent_to or "")
+        return reservation.ask.job if reservation else ""
 
     def review(self, searching: bool, workers: int, now: float) -> None:
-        """End the loans that were not renewed, unless shards still wait for the director of an open job.
+        """End the reservations that were not renewed, unless shards still wait for an open job's director.
 
         A cluster with no worker at all has not shrunk.
         """
@@ -72,7 +72,11 @@ class Loans:
         }
         self._counted_at = more | {workers: now}
         self._searching_since = min(self._searching_since, now) if searching else math.inf
-        self._end(lambda loan: now - loan.asked_at > timing.LOAN and not self._is_under_way(loan.ask))
+        self._end(
+            lambda reservation: (
+                now - reservation.asked_at > timing.RESERVATION and not self._is_under_way(reservation.ask)
+            )
+        )
         self.unwanted &= {host.shard for host in self._workers.values()} if self.unwanted else set()
 
     def _is_under_way(self, ask: BorrowHosts) -> bool:
@@ -80,25 +84,37 @@ class Loans:
 
     def end(self, job: str) -> None:
         self._ended.append(job)
-        self.unwanted |= {subject for subject, loan in self._loans.items() if loan.ask.job == job}
-        self._end(lambda loan: loan.ask.job == job)
+        self.unwanted |= {
+            subject for subject, reservation in self._reservations.items() if reservation.ask.job == job
+        }
+        self._end(lambda reservation: reservation.ask.job == job)
 
     def closed_jobs(self) -> list[str]:
-        """Those that have a loan and have left the backlog, perhaps only for a moment."""
+        """Those that have a reservation and have left the backlog, perhaps only for a moment."""
         return [
-            one.ask.job for one in self._loans.values() if one.was_open and not self._is_open(one.ask.job)
+            one.ask.job
+            for one in self._reservations.values()
+            if one.was_open and not self._is_open(one.ask.job)
         ]
 
-    def _end(self, is_over: Callable[[_Loan], bool]) -> None:
-        """An engineer whose first loan ends has had a turn, and their others go to the back."""
-        if not any(map(is_over, self._loans.values())):
+    def _end(self, is_over: Callable[[_Reservation], bool]) -> None:
+        """An engineer whose first reservation ends has had a turn, and their others go to the back."""
+        if not any(map(is_over, self._reservations.values())):
             return
-        firsts = {loan.engineer: loan for loan in reversed(self._loans.values()) if not loan.spare}
-        served = {engineer for engineer, loan in firsts.items() if is_over(loan)}
-        left = ((name, loan) for name, loan in self._loans.items() if not is_over(loan))
-        self._loans = dict(sorted(left, key=lambda item: item[1].engineer in served))
+        firsts = {
+            reservation.engineer: reservation
+            for reservation in reversed(self._reservations.values())
+            if not reservation.spare
+        }
+        served = {engineer for engineer, reservation in firsts.items() if is_over(reservation)}
+        left = (
+            (name, reservation)
+            for name, reservation in self._reservations.items()
+            if not is_over(reservation)
+        )
+        self._reservations = dict(sorted(left, key=lambda item: item[1].engineer in served))
         for host in self._workers.values():
-            if host.lent_to is not None and host.lent_to not in self._loans:
+            if host.lent_to is not None and host.lent_to not in self._reservations:
                 host.lent_to = None
                 self._workers.changed(host)
             elif host.shard in self.unwanted:
@@ -112,24 +128,29 @@ class Loans:
             return [host.address for host in usable if host.shard == ask.subject]
         if not self._is_open(ask.job) and ask.job in self._ended:
             return []
-        if (earlier := self._loans.get(ask.subject)) and ask.least and not earlier.ask.least:
-            del self._loans[ask.subject]
+        if (earlier := self._reservations.get(ask.subject)) and ask.least and not earlier.ask.least:
+            del self._reservations[ask.subject]
         elif earlier and earlier.ask.least and not ask.least and self._is_under_way(ask):
             ask = replace(ask, least=earlier.ask.least)  # A new director does not know of earlier fills.
         if is_open := self._is_open(ask.job):
             self.unwanted.discard(ask.subject)
-        self._loans[ask.subject] = _Loan(
+        self._reservations[ask.subject] = _Reservation(
             ask, engineer, now, spare, is_open or bool(earlier and earlier.was_open)
         )
-        if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_LOAN / 2:
+        if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_RESERVATION / 2:
             self._deal_again(usable, now)
         return [host.address for host in usable if host.lent_to == ask.subject]
 
     def _deal_again(self, usable: Sequence[WorkerRecord], now: float) -> None:
         self._dealt_at = now
-        for host in usable:  # A new coordinator hears of loans in any order. Those under way had their turn.
-            if host.brought and host.brought in self._loans:
-                self._loans, host.brought = {host.brought: self._loans[host.brought]} | self._loans, ""
+        for (
+            host
+        ) in usable:  # A new coordinator hears of reservations in any order. Those under way had their turn.
+            if host.brought and host.brought in self._reservations:
+                self._reservations, host.brought = (
+                    {host.brought: self._reservations[host.brought]} | self._reservations,
+                    "",
+                )
         half, searched = len(usable) - len(usable) // 2, now - self._searching_since
         # A host that is taken back loses its states, so a short search only shares its processor.
         may_keep = self._shares(usable, half if searched >= timing.RECALL else len(usable))
@@ -143,24 +164,28 @@ class Loans:
     def _line(self, spare: bool) -> dict[str, BorrowHosts]:
         ahead: Counter[str] = Counter()
         ranks = {}
-        for name, loan in self._loans.items():
-            if loan.spare == spare:
-                ranks[name] = ahead[loan.engineer]
-                ahead[loan.engineer] += 1
-        return {name: self._loans[name].ask for name in sorted(ranks, key=ranks.__getitem__)}
+        for name, reservation in self._reservations.items():
+            if reservation.spare == spare:
+                ranks[name] = ahead[reservation.engineer]
+                ahead[reservation.engineer] += 1
+        return {name: self._reservations[name].ask for name in sorted(ranks, key=ranks.__getitem__)}
 
     def _shares(self, usable: Sequence[WorkerRecord], allowed: int) -> Counter[str]:
-        """After the line is served, the loans that have not filled their shards share the `allowed`."""
+        """After the line is served, reservations that have not filled their shards share the `allowed`."""
         shares: Counter[str] = Counter()
         begun = {host.shard for host in usable}
         for spare in False, True:
             shares += _serve(self._line(spare), len(usable) - shares.total(), begun)
         totals: Counter[str] = Counter()
         for name, hosts in shares.items():
-            totals[self._loans[name].engineer] += hosts
-        plain = {name: loan for name, loan in self._loans.items() if not loan.ask.least}
+            totals[self._reservations[name].engineer] += hosts
+        plain = {
+            name: reservation for name, reservation in self._reservations.items() if not reservation.ask.least
+        }
         for _ in range(allowed - shares.total()):
-            if not (hungry := [name for name, loan in plain.items() if shares[name] < loan.ask.most]):
+            if not (
+                hungry := [name for name, reservation in plain.items() if shares[name] < reservation.ask.most]
+            ):
                 break
             name = min(hungry, key=lambda name: (totals[plain[name].engineer], shares[name]))
             shares[name] += 1
@@ -183,15 +208,15 @@ class Loans:
             return True
 
         def is_shunned(host: WorkerRecord, subject: str | None) -> bool:
-            return subject in self._loans and host.address in self._loans[subject].ask.shunned
+            return subject in self._reservations and host.address in self._reservations[subject].ask.shunned
 
-        directed = {loan.ask.worker: name for name, loan in self._loans.items()}
+        directed = {reservation.ask.worker: name for name, reservation in self._reservations.items()}
         free = sorted(usable, key=lambda s: (s.lent_to != s.shard, s.lent_at, s.name not in directed))
         free = [host for host in free if not give(host, host.shard, may_keep)]
         free = [s for s in free if is_shunned(s, s.lent_to) or not give(s, s.lent_to, may_keep)]
         free = [s for s in free if s.shard or not give(s, directed.get(s.name), may_take)]
         free.sort(key=lambda host: (bool(host.shard), bool(host.jobs), host.name))
-        for name in self._loans:
+        for name in self._reservations:
             choice = sorted(free, key=partial(is_shunned, subject=name))
             free = [host for host in choice if not give(host, name, may_take)]
         return dealt + [(host, None) for host in free]
