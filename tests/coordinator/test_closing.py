@@ -58,6 +58,7 @@ def test_all_budgets_of_a_problem_share_one_search_that_aims_at_the_next_one_to_
     orders = [orders.search for orders in world.orders.values()]
     assert len({order.id for order in orders}) == 1
     assert len({order.stream for order in orders}) == 4
+    assert sorted(order.has_rival for order in orders) == [False, True, True, True]
     assert {(order.advice.targets, order.advice.bars) for order in orders} == {(((25, None),), ((48, 2),))}
 
 

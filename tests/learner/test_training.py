@@ -176,6 +176,17 @@ def test_a_family_that_loses_is_switched_off_alone_and_workers_are_told():
     assert [(one.on, one.switches) for one in twin.progress().families] == [(False, 1), (True, 0)]
 
 
+def test_a_family_that_is_off_in_the_first_policy_stays_off_until_trained_searches_win():
+    draw, training = Random(0), Training("file", Policy(switched_off=("a",)).to_bytes(), library=False)
+    twin = Learner(Learner(None, training).weights(), training)
+    assert Policy.from_bytes(twin.policy().tables).switched_off == ("a",)
+    assert [(one.name, one.on) for one in twin.progress().families] == [("a", False)]
+    passed = next(one for one in verdicts() if one.outcome == "verified")
+    for _ in range(1000):
+        twin.learn(replace(passed, note=winner(draw, False, 2).to_bytes()))
+    assert Policy.from_bytes(twin.policy().tables).switched_off == ()
+
+
 def test_one_lucky_search_counts_once_and_a_failed_find_never():
     twin = calm(replace(one, note=Finder(1, one.outcome, True, False).to_bytes()) for one in verdicts())
     assert [(one.name, one.on, one.advantage.wins) for one in twin.progress().families] == [

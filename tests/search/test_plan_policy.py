@@ -46,7 +46,7 @@ def test_an_untrained_search_goes_the_same_way_with_notes():
 
 def test_notes_teach_every_head_and_come_with_failed_verdicts():
     policy = Policy({head.name: Table(1, (0,) * head.contexts * head.features) for head in HEADS})
-    taken, trainer = harvests(policy, 0.1, steps=500), Trainer(policy)
+    taken, trainer = harvests(policy, 0.1), Trainer(policy)
     notes = [note for harvest in taken for note in harvest.notes]
     assert Folded.MALFORMED not in map(trainer.fold, notes)
     assert {lesson.head for note in notes for lesson in Note.from_bytes(note).lessons} == set(policy.tables)
@@ -95,14 +95,19 @@ def test_no_policy_holds_up_the_first_plan_for_long(size, length, most_later):
     assert steps_to_a_plan(eager) <= steps_to_a_plan(UNTRAINED) + most_later
 
 
-def test_the_shipped_policy_gets_from_a_first_plan_to_a_cheap_one_in_a_third_of_the_steps():
-    def steps(policy, seed):
-        taken = enumerate(harvests(policy, None, seed=seed))
-        prices = {step: found.charges.price for step, harvest in taken for found in harvest.found}
-        return next((step for step, price in prices.items() if price < 700), 300) - min(prices)
+def test_the_shipped_policy_reaches_a_cheap_plan_in_fewer_steps_from_the_start_and_from_a_first_plan():
+    def steps(policy):
+        to_first = to_cheap = 0
+        for seed in range(4):
+            taken = enumerate(harvests(policy, None, seed=seed))
+            prices = {step: found.charges.price for step, harvest in taken for found in harvest.found}
+            to_first += min(prices)
+            to_cheap += next((step for step, price in prices.items() if price < 700), 300)
+        return to_cheap, to_cheap - to_first
 
-    trained, untrained = (sum(steps(policy, seed) for seed in range(4)) for policy in (shipped(), UNTRAINED))
-    assert 3 * trained <= untrained
+    (trained, trained_later), (untrained, untrained_later) = steps(shipped()), steps(UNTRAINED)
+    assert 1.5 * trained <= untrained
+    assert 3 * trained_later <= untrained_later
 
 
 def test_a_search_whose_trained_runs_prove_nothing_goes_on_with_the_tuned_annealer():

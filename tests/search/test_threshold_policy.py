@@ -3,6 +3,7 @@
 import math
 import struct
 from random import Random
+from statistics import geometric_mean
 
 import pytest
 
@@ -40,9 +41,9 @@ def noting_dials(policy, seed):
     return guide, dials
 
 
-def trained_on(search, head):
+def trained_on(search, head, seed=0):
     """The dials, with no random turns, after one round of such searches."""
-    trainer, seed = Trainer(ZEROS), 0
+    trainer = Trainer(ZEROS)
     while not trainer.policy().rounds(head.name):
         guide, dials = noting_dials(ZEROS, seed := seed + 1)
         search(dials, Random(seed))
@@ -85,24 +86,26 @@ def test_dials_move_towards_more_gains_a_second_and_not_an_excursion():
             gained = random.random() < 0.05 * math.sqrt(length) * help_
             dials.note_excursion(turns, 0.02 * length, has_gained=gained)
 
-    tactics, turns = trained_on(search, EXCURSIONS).for_excursion(TACTICS)
-    assert tactics["stall"] < TACTICS["stall"] / 1.1
-    assert tactics["patience"] > TACTICS["patience"] * 2
-    assert not turns
+    rounds = [trained_on(search, EXCURSIONS, 1000 * at).for_excursion(TACTICS) for at in range(4)]
+    stalls = [TACTICS["stall"] / tactics["stall"] for tactics, _ in rounds]
+    assert min(stalls) > 1.1
+    assert geometric_mean(stalls) > 1.3
+    assert all(tactics["patience"] > TACTICS["patience"] * 2 and not turns for tactics, turns in rounds)
 
 
 def test_a_walk_gathers_the_motifs_that_the_policy_favours():
-    def visited(weights):
+    def visited(weights, seed):
         policy = Policy({NETS.name: Table(1, (*weights, *[0] * (NETS.contexts - 1) * NETS.features))})
-        walk = Walk(Group(GOAL.models, 8), Tactics(), None, 1)
+        walk = Walk(Group(GOAL.models, 8), Tactics(), None, seed)
         walk.price_motifs(Value(Guide("family", 1, policy), lambda: (1, 0, 0)).prices())
         assert walk.start(to_net(parse(source("bracha"), GOAL.models[0])))
         walk.run(150_000)
         return [motif for (motif,) in struct.iter_unpack("<H", walk.anchor_motifs()[1])]
 
     for favoured in (0, 1):
-        motifs = visited([ONE if motif % 2 == favoured else -ONE for motif in range(NETS.features)])
-        assert sum(motif % 2 == favoured for motif in motifs) > 0.55 * len(motifs)
+        weights = [ONE if motif % 2 == favoured else -ONE for motif in range(NETS.features)]
+        motifs = [motif for seed in range(8) for motif in visited(weights, seed)]
+        assert sum(motif % 2 == favoured for motif in motifs) > 0.65 * len(motifs)
 
 
 @pytest.mark.parametrize("toll", ["lineage_toll", "idle_toll"])

@@ -14,12 +14,13 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.learner.learner import Learner
 from rbfoundry.net import messages as m
 from rbfoundry.net.training import Training
-from rbfoundry.search.goal import Checked, Harvest
+from rbfoundry.search.crowds.tactics import TABLE
+from rbfoundry.search.goal import Checked, Goal, Harvest
 from rbfoundry.search.policy.guard import Finder
 from rbfoundry.search.policy.notes import NOTE_BYTES, Lesson, Note, Sample
 from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from rbfoundry.search.searcher import Searcher
-from rbfoundry.worker import session, training
+from rbfoundry.worker import searching, session, training
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
 from rbfoundry.worker.training import MOST_WASTED, NOTE_SECONDS, Trainee
@@ -27,14 +28,14 @@ from testbed.networks.known import problem_of
 from tests.catalog.bench import evidence
 from tests.worker.test_searching import Ledger, session_on
 
-ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), None, 0, m.Advice())
+ORDER = m.SearchOrder(1, Problem.named("byzantine:1/05"), None, 0, m.Advice(), has_rival=True)
 TABLES = {"test": Table(1, (1,))}
 
 
-def chosen(published, searches=800):
+def chosen(published, searches=800, order=ORDER):
     """Each search's policy, whether it takes notes, and the note on its finds."""
     for seed in range(searches):
-        told, trainee = [], Trainee(ORDER, seed, session_on(Ledger()))
+        told, trainee = [], Trainee(order, seed, session_on(Ledger()))
         trainee.prepare(
             SimpleNamespace(set_policy=told.append, take_notes=told.append), replace(published, is_young=True)
         )
@@ -50,6 +51,21 @@ def test_one_search_in_eight_does_the_opposite_of_the_rest_and_its_finds_say_so(
         assert (policy, takes_notes) == ((Policy(TABLES), True) if finder.is_trained else (UNTRAINED, False))
     assert abs(sum(finder.is_trained for *_, finder in searches) - trained) < 30
     assert abs(sum(finder.is_control for *_, finder in searches) - 100) < 30
+
+
+@pytest.mark.parametrize(("off", "policy"), [((), Policy(TABLES)), (("threshold, one liar",), UNTRAINED)])
+def test_the_first_search_of_a_problem_is_never_a_control_and_never_counts_as_a_winner(off, policy):
+    searches = chosen(m.Policy(tables=Policy(TABLES, off).to_bytes()), 100, replace(ORDER, has_rival=False))
+    assert [(policy, finder) for policy, _, finder in searches] == [(policy, None)] * 100
+
+
+def test_a_search_whose_family_is_switched_off_drops_its_tables_and_its_random_turns():
+    trainee = Trainee(replace(ORDER, has_rival=False), 1, session_on(Ledger()))
+    searcher = Searcher(Goal(ORDER.problem.n, ORDER.problem.thresholds), 1)
+    for off in (), ("threshold, one liar",):
+        trainee.prepare(searcher, m.Policy(tables=Policy(TABLES, off).to_bytes(), is_young=True))
+        searcher.run(0)
+        assert (searcher._dials.table == TABLE) == (searcher._guide.policy == UNTRAINED) == bool(off)
 
 
 def test_until_the_learner_is_heard_a_worker_goes_by_its_own_option():
@@ -108,13 +124,15 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
 
 
 @pytest.mark.parametrize("name", ["a network", "a threshold"])
-def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name):
+def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name, monkeypatch):
+    """With this seed the per-node walk seldom runs, so a threshold search's notes need the dials' lessons."""
+    monkeypatch.setattr(searching, "_seed", lambda _: 16)
     problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
     kind, advice = (
         (WorkerSearch, m.Advice()) if problem.is_threshold else (WorkerPlanSearch, m.PlanAdvice(problem.id))
     )
     search = kind(m.SearchOrder(1, problem, None, 0, advice), session_on(Ledger()), Offload(), lambda: None)
-    search._trainee._is_control, learner = False, Learner(None, Training("tuned"))
+    learner = Learner(None, Training("tuned"))
     search.resume(advice, learner.policy())
     for record in (record for _ in range(2000) for record in search._slice()[2]):
         assert (record.outcome, flaw_in(record), flaw_in_depth(record)) == ("failed", None, None)

@@ -28,7 +28,7 @@ class CurvePoint(Struct, frozen=True):
 
 
 class PolicyFamily(Struct, frozen=True):
-    """A kind of request. While the policy is not `on` for it, seven searches in eight run untrained."""
+    """A kind of request. While the policy is not `on` for it, its searches run untrained, but for a few."""
 
     name: str
     on: bool

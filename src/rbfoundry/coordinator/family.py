@@ -266,7 +266,7 @@ class Member(ThresholdSearch):
         self.depths[worker] = self.depths.get(worker, 0.0) + work.effort.cpu_seconds
         if self.family.loaded:
             self.spend(work.effort, work.last_failure)
-        return sum(self.candidates.add(find, self.entries) for find in self._finds_in(work)) > 0
+        return sum(self.candidates.add(find, self.entries) for find in work.finds) > 0
 
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if isinstance(job, ProveJob):

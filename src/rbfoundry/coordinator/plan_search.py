@@ -195,7 +195,7 @@ class PlanSearch(Search[PlanWaiter]):
 
     def heard(self, worker: str, work: Work, clock: float) -> bool:
         self.spend(work.effort)
-        return sum(self._add(find, clock) for find in self._finds_in(work)) > 0
+        return sum(self._add(find, clock) for find in work.finds) > 0
 
     def _add(self, find: Find, now: float) -> bool:
         spelling = find.source, find.order

@@ -19,7 +19,7 @@ from rbfoundry.catalog.records import AnyJob, ProblemJob, RequestRecord, SearchR
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
-from rbfoundry.net.messages import Advice, Find, JobReport, PlanAdvice, SearchOrder, Work
+from rbfoundry.net.messages import Advice, JobReport, PlanAdvice, SearchOrder, Work
 
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row, or failed on them, may be the cause."""
@@ -173,10 +173,6 @@ class Search(ABC, Generic[W]):
         if self.running and clock > self._settled_at:
             self.spend(Effort(clock - self._settled_at))
         self._settled_at = clock
-
-    def _finds_in(self, work: Work) -> Iterable[Find]:
-        """A find's note tells the learner who won, which says nothing if its search had no rival."""
-        return work.finds if self.streams > 1 else (replace(find, note=b"") for find in work.finds)
 
     def _used(self, waiter: W) -> float:
         """The CPU time that has gone into what a request waits for."""

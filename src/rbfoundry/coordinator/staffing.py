@@ -88,7 +88,7 @@ class Staffing:
         if worker.search not in self._orders:
             self._orders[worker.search] = self._searches.order(worker.search)
         common = self._orders[worker.search]
-        return common and replace(common, stream=worker.stream)
+        return common and replace(common, stream=worker.stream, has_rival=worker.stream > self._first_stream)
 
     def _lack(self, problem_id: ProblemId) -> int:
         return self._shares.given[problem_id] - len(self._staff.get(problem_id, ()))

@@ -8,8 +8,8 @@ from rbfoundry.api import Advantage, CurvePoint, Learning, PolicyFamily
 from rbfoundry.explain.words import counted
 
 ADVANTAGE = (
-    "One search in eight runs untrained, for comparison. A search wins when a find of its own is proved "
-    "while others search the same problem. The advantage is how many times as often a trained search wins."
+    "Of the searches that join another on a problem, one in eight runs untrained, for comparison. A search "
+    "wins when a find of its own is proved. The advantage is how many times as often a trained search wins."
 )
 _STARTS = {"shipped": "the shipped table", "tuned": "the tuned constants", "file": "a file"}
 _TICKS = (0.25, 0.5, 1, 2, 4, 8)

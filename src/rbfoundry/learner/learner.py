@@ -15,7 +15,7 @@ from rbfoundry.learner.trial import Trial
 from rbfoundry.net.messages import Policy
 from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.learning.library import Family, Faults, Library
-from rbfoundry.search.policy.guard import Finder
+from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.training import Folded, Trainer
 from rbfoundry.search.policy.weights import HEADS, Table
 
@@ -51,7 +51,8 @@ class Learner:
         self._training = training = training or Training()
         first = training.first_policy()
         basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
-        self._state, self._trainer = _State(basis), Trainer(first, HEADS)
+        trial = Trial({family: Guard(is_on=False) for family in first.switched_off})
+        self._state, self._trainer = _State(basis, trial=trial), Trainer(first, HEADS)
         self._first = first.tables
         self._first_rounds = sum(table.rounds for table in first.tables.values())
         if weights is None:

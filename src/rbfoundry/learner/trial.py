@@ -70,7 +70,7 @@ class Trial(Struct, array_like=True):
 
     def families(self) -> tuple[api.PolicyFamily, ...]:
         return tuple(
-            api.PolicyFamily(name, guard.is_on, guard.switches, self.scores[name].advantage())
+            api.PolicyFamily(name, guard.is_on, guard.switches, self.scores.get(name, _Score()).advantage())
             for name, guard in sorted(self.guards.items())
         )
 

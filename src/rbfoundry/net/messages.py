@@ -71,13 +71,17 @@ class PlanAdvice(Struct, array_like=True, frozen=True, tag=True):
 
 
 class SearchOrder(Struct, array_like=True, frozen=True):
-    """`stream` differs for each of a problem's workers, so that no two draw alike."""
+    """`stream` differs for each of a problem's workers, so that no two draw alike.
+
+    Each but the first `has_rival`, and so takes part in the trial of the policy (search/policy/guard.py).
+    """
 
     id: int
     problem: Problem
     seed: int | None
     stream: int
     advice: Advice | PlanAdvice
+    has_rival: bool = False
 
     @property
     def problem_id(self) -> ProblemId:

@@ -29,11 +29,12 @@ MOST_WASTED = 40
 
 
 class Trainee:
-    """`finder` is the note for the search's finds."""
+    """`finder` is the note for the search's finds. It is empty unless the search is in the guard's trial."""
 
     def __init__(self, order: messages.SearchOrder, seed: int, session: Session) -> None:
         random = Random(f"{order.problem_id} {seed}")
-        self._id, self._is_control = random.getrandbits(63), not random.randrange(ONE_CONTROL_IN)
+        self._id = random.getrandbits(63)
+        self._is_control = order.has_rival and not random.randrange(ONE_CONTROL_IN)
         self._order, self._problem, self._session = order, order.problem, session
         self._turn = Random(order.problem_id).random()
         self._published: messages.Policy | None = None
@@ -83,7 +84,8 @@ class Trainee:
         is_threshold = problem.is_threshold
         family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
         self._is_trained = self._is_control == (family in policy.switched_off)
-        self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
+        if self._order.has_rival:
+            self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
         return Policy(policy.tables) if self._is_trained else UNTRAINED
 
 

@@ -1,9 +1,10 @@
 """Finds out where the policy loses to the tuned constants, by a randomised trial that never ends.
 
-One search in eight is a *control*, and does the opposite of the rest: it runs untrained while the policy is
-on for its family, and trained while that is off. A search *wins* if a find of its own is proved while others
-search the same problem. If the policy makes no difference, then each winner is a control with a chance of one
-in eight, whatever the requests are. Page's CUSUM test switches the family over when controls win more often.
+A problem's first search takes no part, since it may stay alone and would then win however it ran. Of the
+others, one in eight is a *control*, and does the opposite of the rest: it runs untrained while the policy is
+on for its family, and trained while that is off. A search *wins* if a find of its own is proved. If the
+policy makes no difference, then each winner is a control with a chance of one in eight, whatever the requests
+are. Page's CUSUM test switches the family over when controls win more often.
 """
 
 from typing import Annotated
