@@ -210,9 +210,9 @@ class Request(Struct, frozen=True):
 
 
 class Point(Struct, frozen=True):
-    """A protocol on a cell's front. `lower_bound` is that for protocols of no more than its steps.
+    """A protocol on a problem's front. `lower_bound` is that for protocols of no more than its steps.
 
-    `keys` has its key under each of the cell's fault models, and `steps` is the most under any of them.
+    `keys` has its key under each of the problem's fault models, and `steps` is the most under any of them.
     """
 
     key: str
@@ -227,7 +227,7 @@ class Cell(Struct, frozen=True):
     """What the search has found for one group size and set of fault models. `front` comes cheapest first.
 
     `gap` is how many messages the cheapest takes beyond the lower bound. `effort` is all that has been spent
-    on the cell, and `requests` how often it was asked for. It is `optimal` when no search can improve its
+    on it, and `requests` how often it was asked for. It is `optimal` when no search can improve its
     front, `searching` while it has workers, and otherwise `open`.
     """
 

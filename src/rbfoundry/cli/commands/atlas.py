@@ -58,7 +58,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
     click.echo(
         "\nA front is messages@steps, cheapest first. In the last column, # is the bound and + the gap."
         "\nA protocol with a * was offered by an engineer."
-        "\nWith a gap of 0 a front's cheapest is optimal, and the cell is open only for fewer steps."
+        "\nWith a gap of 0 a front's cheapest is optimal, and the search stays open only for fewer steps."
     )
     if networks:
         click.echo("\nOn networks, a front is price@delay in ms.\n")
