@@ -373,6 +373,18 @@ def test_a_commands_own_cluster_gets_its_standby_and_learner_too(site):
     finally:
         command.send_signal(signal.SIGINT)
         command.communicate()
+
+
+def test_a_commands_own_cluster_has_a_template_for_live_runs_that_ends_with_it(site):
+    command = site.start("search", *HOPELESS, "--data", site.data, "--workers", 1)
+    try:
+        until(lambda: (file := site.data / "run" / "live-template.pid").exists() and file.read_text())
+        template = psutil.Process(site.pid("live-template"))
+        until(lambda: any("live-template" in one.laddr for one in template.net_connections("unix")))
+    finally:
+        command.send_signal(signal.SIGINT)
+        command.communicate()
+    assert not template.is_running()
     assert site.processes() == []
 
 

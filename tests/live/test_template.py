@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from rbfoundry.core.model import Model
+from rbfoundry.launch.roles import live_template
 from rbfoundry.live import LocalHost, forker, orders, rehearsal, run_live_async
 from rbfoundry.system.processes import fork
 from testbed.known import source
@@ -17,8 +18,8 @@ from testbed.known import source
 
 @pytest.fixture
 def template(monkeypatch):
-    monkeypatch.setattr(forker, "_template_name", None)
-    process = psutil.Process(fork(forker.template()))
+    monkeypatch.setattr("rbfoundry.system.template.socket_name", None)
+    process = psutil.Process(fork(live_template()))
     while (line := forker._call_template()) is None:
         assert process.status() != psutil.STATUS_ZOMBIE
         time.sleep(0.05)

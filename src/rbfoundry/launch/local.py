@@ -20,7 +20,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from rbfoundry.api import Engineer
 from rbfoundry.core.errors import ClusterStopped, InputError
@@ -170,9 +169,15 @@ def stop(data: Path | None, only: Running | None = None) -> Running | None:
 def _supervises(pid: int, data: Path) -> bool:
     """A lock is seen from other containers and machines, where its holder's pid names another process."""
     locks = {os.path.realpath(data / "run" / f"{name}.lock") for name in ("supervisor", "cluster")}
-    with contextlib.suppress(psutil.Error):
-        return locks <= {file.path for file in psutil.Process(pid).open_files()}
+    with contextlib.suppress(OSError):  # Loading psutil for this would add 10 ms to every command.
+        return locks <= set(map(_target, Path(f"/proc/{pid}/fd").iterdir()))
     return False
+
+
+def _target(descriptor: Path) -> str | None:
+    with contextlib.suppress(FileNotFoundError):  # It was closed after it was listed.
+        return os.readlink(descriptor)
+    return None
 
 
 def require_ledger(data: Path) -> None:

@@ -19,26 +19,40 @@ from rbfoundry.net.credentials import CURVE, Credentials, Role
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.telemetry import serve_metrics
 from rbfoundry.net.training import Training
+from rbfoundry.system import template
+from rbfoundry.system.processes import Child
 
 WORKER_NICENESS = 10
 """Workers fill every core, and the replicas and the coordinator must never queue behind them."""
 GIL_SECONDS = 0.001
 SHARD_MIB = 2048
+TEMPLATE_DELAY_SECONDS = 0.5
+"""In one command's own cluster. A quick answer then shares no core with the template's loading."""
 
 _MODULES = {
     Role.REPLICA: ["rbfoundry.replica.process", "rbfoundry.catalog.application"],
     Role.COORDINATOR: ["rbfoundry.web.server"],
     Role.WORKER: ["rbfoundry.worker.process"],
 }
+_WORKERS_LATER_MODULES = ["rbfoundry.live", "rbfoundry.search.plans.searcher"]
 
 
 def preload(role: Role, *, lasting: bool = True) -> None:
     """Load once what each forked child would. Only `lasting` ones get what a first answer does without."""
     if role is Role.COORDINATOR:  # Importing aiohttp would read the system's authorities for 40 ms.
         os.environ["SSL_CERT_FILE"] = os.devnull
-    later = ["rbfoundry.net.metrics", *["rbfoundry.live"] * (role is Role.WORKER)] if lasting else []
-    for module in _MODULES[role] + later:
+    later = ["rbfoundry.net.metrics", *_WORKERS_LATER_MODULES * (role is Role.WORKER)] if lasting else []
+    for module in ["_strptime", *_MODULES[role], *later]:  # `ssl` loads the first for a certificate's dates.
         importlib.import_module(module)
+
+
+def live_template(*, lasting: bool = True) -> Child:
+    """It forks the nodes of live runs. Keep it running beside the workers that this process will fork."""
+    program = (
+        "from rbfoundry.live import forker, rehearsal; "
+        "rehearsal.rehearse(); forker.serve_template(sys.argv[1])"
+    )
+    return template.child("live-template", program, 0.0 if lasting else TEMPLATE_DELAY_SECONDS)
 
 
 def run_replica(

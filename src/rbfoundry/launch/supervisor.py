@@ -158,11 +158,8 @@ def _let_go(plan: Plan) -> None:
 def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts) -> None:
     """The roles start once the pipe `gate` closes, and they all hold `lock`."""
     roles.preload(role, lasting=plan.lasting)
-    helpers, count = [], WorkerCount(plan.data, plan.workers)
-    if may_resize := plan.lasting and role is Role.WORKER:
-        from rbfoundry.live.forker import template  # `preload` has loaded it, and only for these.
-
-        helpers.append(template())
+    count, may_resize = WorkerCount(plan.data, plan.workers), plan.lasting and role is Role.WORKER
+    helpers = [roles.live_template(lasting=plan.lasting)] if role is Role.WORKER else []
 
     @lru_cache(maxsize=1)
     def children(workers: int) -> list[Child]:
@@ -174,7 +171,7 @@ def _parent(plan: Plan, role: Role, gate: int, lock: int, metrics: _MetricsPorts
             keep = [lock, *(sock.fileno() for sock in sockets if sock)]
             main = partial(_logged, plan, name, partial(run, *sockets))
             made.append(Child(name, main, keep, needed=name != "learner"))
-        return [*helpers, *made]
+        return [*helpers, *made] if plan.lasting else [*made, *helpers]
 
     os.read(gate, 1)
     family = Family(children(count.read()), plan.restart, plan.data / "run")

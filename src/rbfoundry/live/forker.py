@@ -8,11 +8,9 @@ workers of a machine get their forkers from one small process, the template. Wit
 
 import asyncio
 import os
-import secrets
 import signal
 import socket
 import struct
-import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -22,6 +20,7 @@ from pathlib import Path
 import msgspec
 
 from rbfoundry.live.actor import be_node, warm_up
+from rbfoundry.system import template
 from rbfoundry.system.processes import Child, fork, spawn
 
 _MESSAGE_BYTES = 8192
@@ -30,8 +29,6 @@ _START = 0  # in place of a signal's number
 
 _decode_request = msgspec.msgpack.Decoder(tuple[bytes, int]).decode  # a node's folder, and a signal for it
 _PEER = struct.Struct("iII")  # a process, its user and its group
-
-_template_name: str | None = None  # of its socket, in the process that starts it and in all its descendants
 
 
 class Forker:
@@ -82,18 +79,6 @@ class Forker:
             raise ConnectionError("the process that starts nodes has ended") from None
 
 
-def template() -> Child:
-    """To be kept running beside the workers that this process will fork."""
-    global _template_name
-    _template_name = f"rbfoundry-live-{secrets.token_hex(8)}"
-    program = (
-        f"import sys; sys.path[:] = {sys.path!r}; from rbfoundry.live import forker, rehearsal; "
-        "rehearsal.rehearse(); forker.serve_template(sys.argv[1])"
-    )
-    command = [sys.executable, "-P", "-c", program, _template_name]
-    return Child("live-template", partial(os.execv, sys.executable, command), needed=False)
-
-
 def serve_template(name: str) -> None:
     """Fork a forker for each caller, with the caller's priority. It lasts until the caller hangs up."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
@@ -108,11 +93,11 @@ def serve_template(name: str) -> None:
 
 
 def _call_template() -> socket.socket | None:
-    if _template_name is None:
+    if template.socket_name is None:
         return None
     line = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     try:
-        line.connect(f"\0{_template_name}")
+        line.connect(f"\0{template.socket_name}")
         _own_peer(line)
     except OSError:  # It is starting, or has died.
         line.close()

@@ -1,10 +1,12 @@
 """The one rule by which the checker and the re-checker agree. A command and the ledger both apply it."""
 
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from rbfoundry.core.verdict import Outcome, Verdict
 from rbfoundry.language.tariff import Charges
-from rbfoundry.recheck import Recheck
+
+if TYPE_CHECKING:  # Replicas and coordinators start without the solver, which takes 15 ms to load.
+    from rbfoundry.recheck import Recheck
 
 
 class Opinion(Protocol):
@@ -37,7 +39,7 @@ def conflict(verdict: Verdict, second: Opinion) -> str | None:
     )
 
 
-def charges_in(second: Recheck) -> Charges | None:
+def charges_in(second: "Recheck") -> Charges | None:
     """None unless it worked out a plan's costs."""
     if second.price is None or second.most_sends is None:
         return None

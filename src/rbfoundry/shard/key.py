@@ -123,7 +123,7 @@ def sample_of(space: Space) -> _Sample:
     return _Sample(typical, flips, depths / np.maximum(flips, 1), float(each.sum()))
 
 
-def _spread_out(weights: _Weights, count: int, rng: np.random.Generator) -> NDArray[np.intp]:
+def _spread_out(weights: _Weights, count: int, rng: "np.random.Generator") -> NDArray[np.intp]:
     """One position from each of `count` equal stretches. Relatives lie together, so few families are lost."""
     points = (np.arange(count) + rng.random(count)) * (weights.sum() / count)
     return np.asarray(np.searchsorted(np.cumsum(weights)[:-1], points))

@@ -8,7 +8,6 @@ import ssl
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from importlib.metadata import version
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -79,6 +78,8 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     except web.HTTPError as error:
         response = _error(f"{request.method} {request.path[:200]}: {error.reason}", error.status)
     except Exception:
+        from importlib.metadata import version  # At the top, it would add 10 ms to a cluster's start.
+
         _log.exception("an HTTP call failed", extra={"method": request.method, "path": request.path[:200]})
         response = _error(
             f"the coordinator of {version('rbfoundry')} hit a bug; its log has the details", 500

@@ -10,17 +10,19 @@ import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.records import VerdictRecord, text_digest
 from rbfoundry.net.messages import Advice, Find, PlanAdvice, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
-from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.session import Session
 from rbfoundry.worker.training import Trainee
+
+if TYPE_CHECKING:
+    from rbfoundry.search.plans.searcher import PlanSearcher
 
 SLICE_SECONDS = 0.025
 """Of CPU time."""
@@ -116,7 +118,7 @@ class Searching(ABC, Generic[A]):
         return Effort(0, time.thread_time() - began, proposed, len(records) + passes, passes), finds, records
 
     @abstractmethod
-    def _advised(self) -> Searcher | PlanSearcher:
+    def _advised(self) -> "Searcher | PlanSearcher":
         """The searcher, once it has heard all that this worker was told."""
 
     def _find(self, found: Found, *, checked: bool) -> Find:
@@ -174,9 +176,11 @@ class WorkerSearch(Searching[Advice]):
 
 
 class WorkerPlanSearch(Searching[PlanAdvice]):
-    _searcher: PlanSearcher | None
+    _searcher: "PlanSearcher | None"
 
-    def _advised(self) -> PlanSearcher:
+    def _advised(self) -> "PlanSearcher":
+        from rbfoundry.search.plans.searcher import PlanSearcher  # A threshold request is spared its 15 ms.
+
         told, (earlier, _) = self._told, self._heeded
         advice, self._heeded = told[0], told
         if self._searcher is None:

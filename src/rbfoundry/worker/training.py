@@ -4,6 +4,7 @@ import time
 from collections import Counter
 from functools import lru_cache
 from random import Random
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +12,6 @@ from msgspec.structs import replace
 from rbfoundry.catalog.records import Placed, VerdictRecord
 from rbfoundry.net import messages
 from rbfoundry.search.goal import Harvest
-from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.families import network_family, threshold_family
 from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note
@@ -19,6 +19,9 @@ from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
 from rbfoundry.worker.session import Session
+
+if TYPE_CHECKING:
+    from rbfoundry.search.plans.searcher import PlanSearcher
 
 NOTE_SECONDS = 0.25
 """The work that one note is drawn from."""
@@ -41,7 +44,7 @@ class Trainee:
         self._note: Note | None = None
         self._wasted, self.finder = 0, b""
 
-    def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy) -> None:
+    def prepare(self, searcher: "Searcher | PlanSearcher", published: messages.Policy) -> None:
         """Call it before each step. A note that was begun is finished, whatever the allowance."""
         if published is not self._published:
             self._published = published

@@ -12,7 +12,6 @@ from rbfoundry.cli.roles import layout_options, listen_at, made_folder, metrics_
 from rbfoundry.cli.training import policy_option, read_training
 from rbfoundry.launch import roles
 from rbfoundry.launch.family import keep_running
-from rbfoundry.live.forker import template
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.layout import Address, own_name
 from rbfoundry.net.telemetry import start_logging
@@ -73,7 +72,7 @@ def command(
         start_logging(worker)
         roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory, training)
 
-    children = [template()]
+    children = [roles.live_template()]
     for index in range(count):
         sockets = listen_at(listen, index), listen_at(metrics, index) if metrics else None
         keep = [sock.fileno() for sock in sockets if sock]
