@@ -33,6 +33,10 @@ PROTOCOLS = ROOT / "testbed" / "data" / "protocols"
 RBFOUNDRY = Path(sys.executable).with_name("rbfoundry")
 SMALL = api.Question(4, ("crash:1",), 6, first=True)
 LARGE = api.Question(32, ("crash:2", "byzantine:1"), 3000, first=True)
+NETWORKS = [
+    ["--network", ROOT / "testbed" / "data" / "networks" / f"{name}.toml", "--fault", "byzantine:1"]
+    for name in ("triangle-9", "ring-15")
+]
 COMMAND_RUNS, API_RUNS = 7, 200
 LOAD_CLIENTS, LOAD_CALLS = 16, 300
 SAVED_REQUESTS = 5000
@@ -145,6 +149,10 @@ def time_commands(folder: Path) -> None:
         at = ["--cluster", client.endpoint]
         requests, failures = fill(client)
         each("search, from ledger", questions, lambda q: ["search", *options(q), *at, "--json"])
+        on_networks = [["search", *network, "--first", "--json", *at] for network in NETWORKS]
+        for words in on_networks:
+            run(*words)
+        each("plans, from ledger", on_networks, list)
         each("submit", questions, lambda q: ["submit", *options(q), *at])
         for command in ("fetch", "follow", "cancel"):
             each(command, requests, lambda request, command=command: [command, request.id, *at])

@@ -3,8 +3,6 @@
 import os
 import signal
 import time
-from functools import partial
-from tempfile import TemporaryDirectory
 
 import psutil
 import pytest
@@ -17,9 +15,9 @@ from testbed.known import source
 
 
 @pytest.fixture
-def template(monkeypatch):
+def template(monkeypatch, tmp_path):
     monkeypatch.setattr("rbfoundry.system.template.socket_name", None)
-    process = psutil.Process(fork(live_template()))
+    process = psutil.Process(fork(live_template(tmp_path)))
     while (line := forker._call_template()) is None:
         assert process.status() != psutil.STATUS_ZOMBIE
         time.sleep(0.05)
@@ -68,13 +66,14 @@ def test_another_users_process_is_not_taken_for_the_template(template, monkeypat
     assert forker._call_template() is None
 
 
-def test_the_rehearsal_is_a_whole_run_and_leaves_nothing_behind(tmp_path, monkeypatch, capfd):
-    (parent := tmp_path / "temporary").mkdir()
-    monkeypatch.setattr(rehearsal, "TemporaryDirectory", partial(TemporaryDirectory, dir=parent))
-    assert rehearsal.rehearse() == "confirmed"
+def test_the_rehearsal_is_a_whole_run_and_leaves_nothing_behind(tmp_path, capfd):
+    (folder := tmp_path / "rehearsal").mkdir()
+    (folder / "left by one that was killed").touch()
+    assert rehearsal.rehearse(str(folder)) == "confirmed"
     assert capfd.readouterr() == ("", "")
-    parent.rmdir()  # only if it is empty
-    assert rehearsal.rehearse() == "unfinished"
+    assert list(tmp_path.iterdir()) == []
+    folder.touch()
+    assert rehearsal.rehearse(str(folder)) == "unfinished"
 
 
 def test_the_template_is_safe_to_fork(template):

@@ -6,11 +6,11 @@ inherited by every node that is forked later, which saves 3 to 7% of each run.
 
 import asyncio
 import gc
+import shutil
 import socket
 from contextlib import suppress
 from pathlib import Path
 from signal import Signals
-from tempfile import TemporaryDirectory
 
 import uvloop
 
@@ -61,12 +61,15 @@ async def _run(folder: Path) -> str:
     return result.outcome
 
 
-def rehearse() -> str:
-    """Returns the outcome. A failure costs only speed."""
+def rehearse(folder: str) -> str:
+    """Returns the outcome. A failure costs only speed.
+
+    It deletes `folder` afterwards, with whatever a template that was killed in its rehearsal has left there.
+    """
     try:
-        with TemporaryDirectory() as folder:
-            return uvloop.run(_run(Path(folder)))
+        return uvloop.run(_run(Path(folder)))
     except (OSError, InputError):
         return "unfinished"
     finally:
+        shutil.rmtree(folder, ignore_errors=True)
         gc.collect()

@@ -72,7 +72,7 @@ def command(
         start_logging(worker)
         roles.run_worker(worker, layout, folder, shard, advertise, scrapes, shard_memory, training)
 
-    children = [roles.live_template()]
+    children = [roles.live_template(folder)]
     for index in range(count):
         sockets = listen_at(listen, index), listen_at(metrics, index) if metrics else None
         keep = [sock.fileno() for sock in sockets if sock]
