@@ -1,23 +1,120 @@
-"""A process can exit whatever became of its pool."""
+"""A pool gives each caller its own result, and leaves nothing behind whatever becomes of its processes."""
 
+import asyncio
+import gc
+import os
+import random
+import signal
+import socket
 import subprocess
 import sys
+from functools import partial
+from pathlib import Path
 
-HALF_A_REPLY = """
-import multiprocessing, os
-from concurrent.futures import ProcessPoolExecutor
-from rbfoundry.system.pools import end_pool
+import psutil
+import pytest
+import uvloop
 
-pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
-child, replies = pool.submit(os.getpid).result(), pool._result_queue
-os.write(replies._writer.fileno(), (1000).to_bytes(4))
-while replies._reader.poll():
-    pass
-os.kill(child, 9)
-end_pool(pool)
+from rbfoundry.system import pools
+from rbfoundry.system.pools import Pool, PoolFailed
+
+BUSY_ROLE = """
+import asyncio, os
+from rbfoundry.coordinator.computing import Computing
+from rbfoundry.replica import intake
+from tests.ledger.test_vetting import Measuring
+
+async def main():
+    intake.BUSY_BYTES = -1
+    coordinator, replica = Computing(), intake.Intake(Measuring())
+    print(int({}), flush=True)
+    await asyncio.Event().wait()
+
+asyncio.run(main())
 """
+USES = {
+    "coordinator": "await coordinator.run('call', os.getpid)",
+    "replica": "(await replica.vet(bytes(999), bulk=True)).answer.split()[1]",
+}
+HALF_A_REPLY = """
+import asyncio
+from rbfoundry.system.pools import Pool, PoolFailed
+from tests.system.test_pools import die_inside_a_reply
+
+async def main():
+    try:
+        await Pool(1).run(die_inside_a_reply)
+    except PoolFailed:
+        return 0
+    return 1
+
+raise SystemExit(asyncio.run(main()))
+"""
+
+
+def die_inside_a_reply():
+    (caller,) = (one for one in gc.get_objects() if type(one) is socket.socket)
+    caller.sendall(pools._framed(bytes(1000))[:500])
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 def test_a_process_exits_though_one_of_its_pool_died_inside_a_reply():
     done = subprocess.run([sys.executable, "-c", HALF_A_REPLY], capture_output=True, timeout=120, check=False)
     assert (done.returncode, done.stderr) == (0, b"")
+
+
+@pytest.mark.parametrize("role", USES)
+def test_a_role_that_is_killed_with_its_whole_group_leaves_no_file(role):
+    """Other programs use /dev/shm too, so the role's files are told by the inodes that it has mapped."""
+    command = [sys.executable, "-c", BUSY_ROLE.format(USES[role])]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as process:
+        try:
+            assert int(process.stdout.readline()) != process.pid
+            mapped = Path(f"/proc/{process.pid}/maps").read_text().splitlines()
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+    inodes = {int(line.split()[4]) for line in mapped if "/dev/shm/" in line}
+    left = [entry.path for entry in os.scandir("/dev/shm") if entry.inode() in inodes]
+    for path in left:
+        os.unlink(path)
+    assert not left
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_no_call_gets_anothers_result_while_calls_are_cancelled_and_processes_die(run):
+    chance, pool = random.Random(1), Pool(3)
+
+    async def call(number: int) -> None:
+        text = chance.randbytes(chance.choice([0, 10, 100_000, 2_000_000]))
+        if number % 50 == 10:
+            with pytest.raises(PoolFailed):
+                await pool.run(partial(os._exit, 1))
+        elif number % 50 == 20:
+            with pytest.raises(ValueError, match=f"bad {number}"):
+                await pool.run(partial(int, f"bad {number}"))
+        elif number % 50 == 30:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(pool.run(signal.pause), 0.05)
+        assert await pool.run(partial(bytes, text)) == text
+
+    async def caller(numbers) -> None:
+        for number in numbers:
+            await call(number)
+
+    async def main():
+        numbers = iter(range(150))
+        await asyncio.gather(*(caller(numbers) for _ in range(4)))
+        pool.close()
+
+    run(main())
+
+
+async def test_closing_a_pool_fails_its_calls_and_ends_its_processes():
+    pid = await (pool := Pool(1)).run(os.getpid)
+    calls = asyncio.gather(pool.run(signal.pause), pool.run(os.getpid), return_exceptions=True)
+    await asyncio.sleep(0)
+    pool.close()
+    assert [type(outcome) for outcome in await calls] == [PoolFailed] * 2
+    async with asyncio.timeout(60):
+        while psutil.pid_exists(pid):
+            await asyncio.sleep(0.01)

@@ -4,19 +4,16 @@ That can take seconds of Python, and on a thread it would still hold up the loop
 """
 
 import asyncio
-import multiprocessing
-import os
 from collections import deque
 from collections.abc import Callable, Hashable
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from rbfoundry import api
-from rbfoundry.system.pools import end_pool
-from rbfoundry.system.processes import end_with_parent, usable_cores
+from rbfoundry.system.pools import Pool, PoolFailed
+from rbfoundry.system.processes import usable_cores
 
 MOST_PROCESSES = 7
 MOST_KEPT = 256
@@ -29,7 +26,7 @@ class Computing:
     """Its processes start when they are first needed, and end with the coordinator."""
 
     def __init__(self) -> None:
-        self._pool: ProcessPoolExecutor | None = None
+        self._pool: Pool | None = None
         self._calls: dict[Hashable, asyncio.Future[Any]] = {}
         self._kept: deque[Hashable] = deque()
         self._turns: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
@@ -68,13 +65,11 @@ class Computing:
             return await self._compute(compute)
 
     async def _compute(self, compute: Callable[[], R]) -> R:
-        count, pool = min(usable_cores(), MOST_PROCESSES), self._pool
+        pool = self._pool = self._pool or Pool(min(usable_cores(), MOST_PROCESSES))
         try:
-            afresh = multiprocessing.get_context("spawn")
-            pool = self._pool = pool or ProcessPoolExecutor(count, afresh, end_with_parent, (os.getpid(),))
-            return await asyncio.wrap_future(pool.submit(compute))
-        except (RuntimeError, OSError) as error:
-            if pool is not None and pool is self._pool:
-                end_pool(pool)
+            return await pool.run(compute)
+        except (PoolFailed, OSError) as error:
+            if pool is self._pool:
+                pool.close()
                 self._pool = None
             raise api.Unavailable(f"the coordinator could not work on the network: {error}") from error

@@ -7,10 +7,7 @@ and so does any command that the application calls costly.
 
 import asyncio
 import logging
-import multiprocessing
-import os
 import time
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from rbfoundry.ledger.application import Application, Vetting, Weighing
@@ -21,8 +18,8 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.replica.life import Life
 from rbfoundry.replica.threads import off_the_loop
-from rbfoundry.system.pools import end_pool
-from rbfoundry.system.processes import end_with_parent, usable_cores
+from rbfoundry.system.pools import Pool, PoolFailed
+from rbfoundry.system.processes import usable_cores
 
 BULK_AT_ONCE = 24
 """How many commands of bulk may be vetted or logged and not yet applied, and so ahead of an urgent one."""
@@ -42,7 +39,7 @@ _log = logging.getLogger(__name__)
 class Intake:
     def __init__(self, application: Application) -> None:
         self._vetting = application if isinstance(application, Vetting) else None
-        self._pool: ProcessPoolExecutor | None = None
+        self._pool: Pool | None = None
         self._bulk_turn = asyncio.Semaphore(BULK_AT_ONCE)
         self._waiting_bytes = {True: 0, False: 0}
 
@@ -71,7 +68,7 @@ class Intake:
 
     def close(self) -> None:
         if self._pool is not None:
-            end_pool(self._pool)
+            self._pool.close()
             self._pool = None
 
     async def _save(self, life: Life, request: wire.Submit, role: Role) -> wire.Answer:
@@ -92,18 +89,12 @@ class Intake:
                 partial(vetting.is_costly, command, is_busy)
             )
         if is_heavy:
-            pool = self._pool
-            count, afresh = min(usable_cores(), MAX_PROCESSES), multiprocessing.get_context("spawn")
+            pool = self._pool = self._pool or Pool(min(usable_cores(), MAX_PROCESSES))
             try:
-                pool = self._pool = pool or ProcessPoolExecutor(
-                    count, afresh, end_with_parent, (os.getpid(),)
-                )
-                async with asyncio.timeout(VET_SECONDS):  # A pool cannot fail cleanly with a cancelled job.
-                    return await asyncio.shield(asyncio.wrap_future(pool.submit(vet, self._vetting, command)))
-            except (RuntimeError, OSError) as error:
+                async with asyncio.timeout(VET_SECONDS):
+                    return await pool.run(partial(vet, vetting, command))
+            except (PoolFailed, OSError) as error:
                 if pool is self._pool:
                     _log.warning("a vetting process failed, and all will be replaced: %r", error)
-                    for process in multiprocessing.active_children():
-                        process.kill()
                     self.close()
         return await off_the_loop(partial(vet, self._vetting, command))

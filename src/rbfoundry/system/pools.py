@@ -1,12 +1,124 @@
-"""Ending a pool of processes, some of which may have been killed."""
+"""Processes that compute for an event loop, each over a socket of its own.
 
-from concurrent.futures import ProcessPoolExecutor
+The standard library's pool shares its queues under named semaphores. Their files outlive a killed process
+group, and a process that dies inside a reply blocks the others. The kernel frees all that this one uses.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import pickle
+import signal
+import socket
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar, cast
+
+from rbfoundry.system.processes import end_with_parent
+
+_SIZE_BYTES = 8
+
+R = TypeVar("R")
 
 
-def end_pool(pool: ProcessPoolExecutor) -> None:
-    """A process that dies inside a reply leaves the pool's thread reading, and an exit waits for that thread.
+class PoolFailed(Exception):
+    """A process died or could not be started, or the pool was closed. That says nothing of the work."""
 
-    The read ends only if this process's own copy of the pipe is closed, for which the pool has no call.
-    """
-    pool._result_queue._writer.close()  # type: ignore[attr-defined]
-    pool.shutdown(wait=False)
+
+class Pool:
+    """Up to `size` new interpreters, which start when they are needed and end with this process."""
+
+    def __init__(self, size: int) -> None:
+        self._turns = asyncio.Semaphore(size)
+        self._idle: list[_Process] = []
+        self._busy: set[_Process] = set()
+        self._is_closed = False
+
+    async def run(self, compute: Callable[[], R]) -> R:
+        """Returns or raises what `compute` does, or raises PoolFailed. Cancelling it kills its process."""
+        async with self._turns:
+            request = pickle.dumps(compute)
+            try:
+                reply = await self._call(request)
+            except OSError as error:
+                raise PoolFailed(str(error)) from error
+        result, failure = pickle.loads(reply)
+        if failure is not None:
+            raise failure
+        return cast(R, result)
+
+    def close(self) -> None:
+        """Calls that are under way or waiting raise PoolFailed."""
+        self._is_closed = True
+        for process in self._busy:
+            process.child.kill()
+        while self._idle:
+            self._idle.pop().end()
+
+    async def _call(self, request: bytes) -> bytearray:
+        if self._is_closed:
+            raise PoolFailed("its processes were ended")
+        self._busy.add(process := self._idle.pop() if self._idle else _Process())
+        reply = None
+        try:
+            return (reply := await process.call(request))
+        finally:
+            self._busy.remove(process)
+            if reply is None or self._is_closed:
+                process.end()
+            else:
+                self._idle.append(process)
+
+
+class _Process:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            afresh = multiprocessing.get_context("spawn")
+            self.child = afresh.Process(target=_serve, args=(theirs, os.getpid()), daemon=True)
+            self.child.start()
+            self._socket = socket.socket(fileno=ours.detach())
+        self._socket.setblocking(False)
+
+    async def call(self, request: bytes) -> bytearray:
+        await self._loop.sock_sendall(self._socket, _framed(request))
+        return await self._receive(int.from_bytes(await self._receive(_SIZE_BYTES)))
+
+    def end(self) -> None:
+        """The loop does not wait for it to die, which takes a while if it is large."""
+        self.child.kill()
+        self._socket.close()
+        if not self._loop.is_closed():
+            self._loop.add_reader(self.child.sentinel, self._reap)
+
+    def _reap(self) -> None:
+        self._loop.remove_reader(self.child.sentinel)
+        self.child.join()
+
+    async def _receive(self, size: int) -> bytearray:
+        received = bytearray()
+        while len(received) < size:
+            if not (piece := await self._loop.sock_recv(self._socket, size - len(received))):
+                raise PoolFailed("a process has died")
+            received += piece
+        return received
+
+
+def _framed(payload: bytes) -> bytes:
+    return len(payload).to_bytes(_SIZE_BYTES) + payload
+
+
+def _serve(caller: socket.socket, parent: int) -> None:
+    end_with_parent(parent)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent.
+    with suppress(ConnectionError), caller.makefile("rb") as requests:
+        while size := int.from_bytes(requests.read(_SIZE_BYTES)):
+            compute = pickle.loads(requests.read(size))  # If that fails, this process is of no use.
+            try:
+                reply = pickle.dumps((compute(), None))
+            except Exception as error:
+                error.add_note("".join(traceback.format_tb(error.__traceback__)))
+                reply = pickle.dumps((None, error))
+            caller.sendall(_framed(reply))
