@@ -7,10 +7,12 @@ import signal
 from contextlib import asynccontextmanager, closing
 from unittest.mock import patch
 
+from rbfoundry.coordinator.process import Coordinator
+from rbfoundry.coordinator.service import Service
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
-from rbfoundry.net.layout import Address
+from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
 from testbed.ledger.rig import ALL, read, write
@@ -103,6 +105,34 @@ async def test_a_client_that_gets_answers_hears_of_moves_however_quickly_they_fo
             with closing(LedgerClient(listed, client.credentials)) as operator:
                 assert await operator.settle(PATIENCE)
         assert await read(busy, saved) == saved
+
+
+async def replace_all(rig, client) -> None:
+    listed = list(rig.addresses)
+    for number in ALL:
+        listed[number - 1] = await replace_machine(rig, number, "--replicas", ",".join(map(str, listed)))
+        with closing(LedgerClient(listed, client.credentials)) as operator:
+            assert await operator.settle(PATIENCE)
+
+
+@trial
+async def test_so_does_a_client_that_is_idle_throughout(rig, client):
+    await start_settled(rig, client, *ALL)
+    with patch("rbfoundry.net.directory.MOVES_RETRY_SECONDS", 3600), closing(rig.client()) as idle:
+        saved = await fill(idle, "early", 5)
+        await replace_all(rig, client)
+        assert await read(idle, saved) == saved
+
+
+@trial
+async def test_so_does_a_coordinator_at_which_no_engineer_has_waited_yet(rig, client):
+    await start_settled(rig, client, *ALL)
+    layout = Layout(replicas=tuple(rig.addresses), coordinators=(), credentials=rig.credentials)
+    service = Service(coordinator := Coordinator(1, layout))
+    with closing(coordinator.catalog.ledger) as own, closing(service._waiting.ledger) as unused:
+        saved = await fill(own, "early", 5)
+        await replace_all(rig, client)
+        assert await read(unused, saved) == saved
 
 
 @trial

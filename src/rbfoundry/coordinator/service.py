@@ -50,7 +50,9 @@ class Service:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self._catalog = coordinator.catalog
-        self._waiting = CatalogClient(coordinator.layout, coordinator.credentials)
+        self._waiting = CatalogClient(
+            coordinator.layout, coordinator.credentials, self._catalog.ledger.directory
+        )
         """For calls that the ledger holds. However many there are, they leave room for the scheduler's."""
         self._intake = Intake(self._call)
         self._computing = Computing()

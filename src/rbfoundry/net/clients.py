@@ -12,6 +12,7 @@ from rbfoundry.catalog.records import decode, encode
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.net import timing
 from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.messages import AWAIT_LEAD_SECONDS, AwaitLead, Hello, Poll, ToCoordinator
@@ -30,8 +31,8 @@ R = TypeVar("R")
 class CatalogClient:
     """Typed commands and queries. Without a timeout, a call waits for the ledger for as long as it takes."""
 
-    def __init__(self, layout: Layout, credentials: Credentials) -> None:
-        self.ledger = LedgerClient(layout.replicas, credentials)
+    def __init__(self, layout: Layout, credentials: Credentials, directory: Directory | None = None) -> None:
+        self.ledger = LedgerClient(layout.replicas, credentials, directory)
         self._scans = Scans(self.ledger)
 
     async def submit(self, command: Command[R], timeout: float | None = None) -> R:

@@ -85,12 +85,22 @@ class Directory:
         return True
 
     async def follow(self, channels: Iterable[Channel]) -> None:
-        """Keep a call waiting for news at each channel in turn, for as long as that one answers."""
-        for channel in channels:
-            while await self.share(channel, SILENT_SECONDS, MOVES_WAIT_SECONDS):
-                pass
-            # Thousands of idle workers must not all connect while a leader is being replaced.
-            await asyncio.sleep(MOVES_RETRY_SECONDS * random.uniform(1, 3))
+        """Keep a call waiting for news at each of these channels.
+
+        A move reaches at least one other replica, and the call goes to the new address as soon as that one
+        tells of it. So no pause lies between two moves, however quickly they come.
+        """
+        await asyncio.gather(*map(self._follow, channels))
+
+    async def _follow(self, channel: Channel) -> None:
+        while True:
+            asked = channel.address
+            if not await self.share(channel, SILENT_SECONDS, MOVES_WAIT_SECONDS):
+                # Thousands of workers must not all connect at once to a replica that has just restarted.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(MOVES_RETRY_SECONDS * random.uniform(1, 3)):
+                        while channel.address == asked:
+                            await self._news.wait()
 
 
 def _later(moves: Iterable[Move], known: Iterable[Move]) -> list[Move]:

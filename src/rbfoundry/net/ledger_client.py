@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import os
 import shlex
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -54,13 +54,16 @@ async def within(timeout: float | None, wait: float = 0.0) -> AsyncIterator[None
 
 
 class LedgerClient:
-    def __init__(self, addresses: Sequence[Address], credentials: Credentials) -> None:
+    """It follows moves from its first call on. One that may stay unused shares another's `directory`."""
+
+    def __init__(
+        self, addresses: Sequence[Address], credentials: Credentials, directory: Directory | None = None
+    ) -> None:
         if len(addresses) != REPLICAS:
             raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} replicas' addresses")
-        self.directory, self.credentials = Directory(addresses), credentials
+        self.directory, self.credentials = directory or Directory(addresses), credentials
         self.channels = self.directory.channels(credentials)
         self._following_moves: asyncio.Task[None] | None = None
-        self._first_informant = 0
         self._restarts = [Restarts() for _ in addresses]
         """The replicas count each other's too, but forget them when they restart themselves."""
         self._name = os.urandom(16)
@@ -196,7 +199,7 @@ class LedgerClient:
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = asyncio.create_task(self._watch())
         if self._following_moves is None or self._following_moves.done():
-            self._follow_moves()
+            self._following_moves = asyncio.create_task(self.directory.follow(self.channels))
         try:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
@@ -206,8 +209,6 @@ class LedgerClient:
                 if isinstance(answer, Outcome):
                     self._answers += 1
                     self.leader = index if self._cut_off is None else self._cut_off
-                    if index == self._target != self._first_informant:
-                        self._follow_moves()
                     return answer
                 if answer is not None and (named := answer.leader) is not None and named in lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
@@ -248,19 +249,6 @@ class LedgerClient:
                 self.aim(leader)
         await _pause(attempt)
         return leader is not None
-
-    def _follow_moves(self) -> None:
-        """Begin with the replica that has the calls, at once, since it could move too during a pause."""
-        if self._following_moves is not None:
-            self._following_moves.cancel()
-        self._first_informant = self._target
-        self._following_moves = asyncio.create_task(self.directory.follow(self._informants()))
-
-    def _informants(self) -> Iterator[Channel]:
-        """Whom to ask for news of moves. The one that has the calls takes no further connection."""
-        for channel in itertools.cycle(self.channels):
-            yield self.channels[self._target]
-            yield channel
 
     def _next_after(self, index: int) -> int:
         following = (index + 1) % REPLICAS

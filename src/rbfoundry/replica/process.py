@@ -159,7 +159,7 @@ class _Replica:
 
     async def follow_moves(self) -> None:
         others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
-        await asyncio.gather(*(self._directory.follow(itertools.repeat(channel)) for channel in others))
+        await self._directory.follow(others)
 
     def _save_moves(self) -> None:
         save_moves(self._folder, self._directory.moves)
