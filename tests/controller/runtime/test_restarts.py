@@ -4,7 +4,10 @@ import asyncio
 import dataclasses
 import errno
 import os
+import pickle
 import random
+import subprocess
+import sys
 import threading
 import time
 
@@ -17,6 +20,12 @@ from rbfoundry.core.errors import InputError
 from tests.controller.runtime.rig import MODELS, QUICK, Rig, numbered, until
 
 BROADCASTS = Delivery, Replayed
+SECOND_START = """
+import asyncio, pickle, sys
+from rbfoundry.controller.controller import Controller
+
+asyncio.run(Controller(*pickle.load(sys.stdin.buffer)).__aenter__())
+"""
 
 
 @MODELS
@@ -347,3 +356,21 @@ async def test_a_member_whose_disk_hangs_keeps_running_and_says_so(tmp_path, mon
         await saved
         await until(lambda: node.health().members == {"a": "up"} and not node.health().warnings)
         hangs.clear()
+
+
+async def test_a_second_start_on_a_folder_that_its_program_has_copied_costs_no_broadcast(tmp_path):
+    """Closing any descriptor of the database drops SQLite's own lock, which only another process can tell."""
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        rig.cut("a")
+        await rig.send("a", early := numbered(5, "early"))
+        rig.copy_disk("a")
+        arguments = pickle.dumps((*rig.files("a"), tmp_path / "a"))
+        second = subprocess.run([sys.executable, "-c", SECOND_START], input=arguments, capture_output=True)
+        await rig.send("a", late := numbered(5, "late"))
+        await rig.stop("a", crash=True)
+        await rig.start("a")
+        await rig.send("a", [b"afterwards"])
+        await rig.settle()
+        for name in rig.names:
+            assert rig.payloads(name, "a", BROADCASTS) == [*early, *late, b"afterwards"]
+        assert b"another controller is running" in second.stderr
