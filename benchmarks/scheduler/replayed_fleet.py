@@ -124,7 +124,7 @@ def stand_ins(numbers: range, layout: Layout, file: Path) -> None:
             await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8))), catalog, Counter()
         )
         lead = Lead((await catalog.query(c.GetChanges(None, leading=False))).ledger)
-        host = SimpleNamespace(address=f"127.0.0.1:{number}", shard=("", 0), drop=str)
+        host = SimpleNamespace(address=f"127.0.0.1:{number}", shard=("", 0), owner="", drop=str)
         await process._Shift(session, lead, coordinator, host, Offload(), file.parent, Policy()).run()
 
     async def run() -> None:

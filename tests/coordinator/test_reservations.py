@@ -29,7 +29,7 @@ class Lending(World):
         poll = super().poll(name, cpu_seconds)
         jobs = {job: replace(report, progress={"states": self.states}) for job, report in poll.jobs.items()}
         shard = self.shards.get(name, ""), self.size
-        return replace(poll, shard_address=f"{name}:1", shard=shard, jobs=jobs)
+        return replace(poll, shard_address=f"{name}:1", shard=shard, shard_job=shard[0], jobs=jobs)
 
     def order(self, job):
         held = ((name, order) for name, orders in self.orders.items() for order in orders.jobs)

@@ -237,7 +237,7 @@ def test_cancelling_all_that_is_listed_idles_every_worker(seed):
 def with_shards(world, job):
     """Each worker holds a shard of the job."""
     poll = world.poll
-    world.poll = lambda *arguments: replace(poll(*arguments), shard=("space", 1))
+    world.poll = lambda *arguments: replace(poll(*arguments), shard=("space", 1), shard_job=job)
     world.scheduler.lend(BorrowHosts("w0", 9, job, "space"), world.now)
     world.run(TICK)
 

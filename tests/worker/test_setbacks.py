@@ -49,7 +49,7 @@ class Catalog(Bench):
 
 
 def shift(catalog, coordinator=None, epoch=1):
-    host = SimpleNamespace(address="here:1", shard=("", 0))
+    host = SimpleNamespace(address="here:1", shard=("", 0), owner="")
     return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), Path(), Policy())
 
 

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import closing
 
 import psutil
 import pytest
@@ -20,7 +21,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome, Reason
 from rbfoundry.language.parse import parse
-from rbfoundry.shard.job import open_space
+from rbfoundry.shard.job import draft_job, open_space
 from rbfoundry.shard.messages import Timing
 from rbfoundry.shard.start import Start
 from rbfoundry.worker.shards.host import ShardHost
@@ -131,6 +132,25 @@ def test_a_host_builds_its_space_off_its_loop(monkeypatch):
     with local_pool(1, 1 << 30, TIMING) as pool:
         assert uvloop.run(check_alone(pool)).outcome is Outcome.VERIFIED
     assert threads and threading.main_thread() not in threads
+
+
+def test_a_host_takes_no_shard_of_a_dropped_check_until_that_is_allowed_again():
+    impatient = Timing(silence=2.0, gather=0.5, resend=0.1, abandon=2.0)
+
+    async def direct(pool, address, timing):
+        with closing(ShardHost(pool.credentials, timing=timing)) as director:
+            await director.start()
+            return await director.check([address], bracha(SMALL), SMALL, owner="k")
+
+    async def main(pool):
+        with closing(ShardHost(pool.credentials, timing=TIMING)) as host:
+            host.drop(draft_job(bracha(SMALL), SMALL, Reduction.FULL, "k").subject)
+            assert (await direct(pool, await host.start(), impatient)).reason is Reason.LOST
+            host.drop("")
+            assert (await direct(pool, host.address, TIMING)).outcome is Outcome.VERIFIED
+
+    with local_pool(1, 1 << 30, TIMING) as pool:
+        uvloop.run(main(pool))
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])

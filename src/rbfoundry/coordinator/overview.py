@@ -33,13 +33,13 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
     present = [worker for worker in scheduler.workers.values() if worker.poll]
     barred, tasks = (
         len(present) - len(scheduler.workers.usable),
-        Tasks(searches, backlog, scheduler.reservations),
+        Tasks(searches, backlog, scheduler.reservations, scheduler.hosting),
     )
     listed, running, staffed = list[WorkerStatus](), dict[str, dict[str, Any]](), dict[str, Search[Any]]()
     for worker in present:
         if search := searches.active.get(worker.search) if worker.search else None:
             staffed[search.id] = search
-        listed.append(_status(worker, _doing(worker, search), now))
+        listed.append(_status(worker, _doing(worker, search, bool(tasks.hosted_by(worker))), now))
         running |= {job_id: worker.report(job_id).shown() for job_id in worker.jobs}
         tasks.add(worker)
         yield
@@ -151,13 +151,13 @@ def _subject(search: Search[Any]) -> str:
     return search.title if is_on_network(search.id) else search.id
 
 
-def _doing(worker: WorkerRecord, search: Search[Any] | None) -> str:
+def _doing(worker: WorkerRecord, search: Search[Any] | None, is_host: bool) -> str:
     tasks = [f"search {search.title}"] if search else []
     tasks += [
         type(order.job).__name__.removesuffix("Job").removeprefix("Plans").lower()
         for order in worker.jobs.values()
     ]
-    tasks += ["shard"] if worker.lent_to else []
+    tasks += ["shard"] if is_host else []
     if worker.is_draining:
-        return ", ".join([*tasks, "draining"]) if tasks or worker.shard else "drained"
+        return ", ".join([*tasks, "draining"]) if tasks else "drained"
     return ", ".join(tasks) or "idle"

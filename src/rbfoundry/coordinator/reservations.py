@@ -38,8 +38,6 @@ class Reservations:
         self._workers, self._is_open = workers, is_open
         self._reservations: dict[str, _Reservation] = {}
         """By subject, oldest first. A reservation counts as new when its check first fills its shards."""
-        self.unwanted: set[str] = set()
-        """The subjects of shards whose job has ended. Their hosts would go on, awaiting another director."""
         self._ended: deque[str] = deque(maxlen=MOST_ENDED)
         """The latest jobs to have ended. A director's last call for hosts may arrive after that."""
         self._counted_at: dict[int, float] = {}
@@ -77,16 +75,12 @@ class Reservations:
                 now - reservation.asked_at > timing.RESERVATION and not self._is_under_way(reservation.ask)
             )
         )
-        self.unwanted &= {host.shard for host in self._workers.values()} if self.unwanted else set()
 
     def _is_under_way(self, ask: BorrowHosts) -> bool:
         return self._is_open(ask.job) and any(host.shard == ask.subject for host in self._workers.values())
 
     def end(self, job: str) -> None:
         self._ended.append(job)
-        self.unwanted |= {
-            subject for subject, reservation in self._reservations.items() if reservation.ask.job == job
-        }
         self._end(lambda reservation: reservation.ask.job == job)
 
     def closed_jobs(self) -> list[str]:
@@ -117,8 +111,6 @@ class Reservations:
             if host.lent_to is not None and host.lent_to not in self._reservations:
                 host.lent_to = None
                 self._workers.changed(host)
-            elif host.shard in self.unwanted:
-                self._workers.changed(host)
 
     def lend(
         self, ask: BorrowHosts, engineer: str, usable: Sequence[WorkerRecord], now: float, spare: bool
@@ -132,25 +124,19 @@ class Reservations:
             del self._reservations[ask.subject]
         elif earlier and earlier.ask.least and not ask.least and self._is_under_way(ask):
             ask = replace(ask, least=earlier.ask.least)  # A new director does not know of earlier fills.
-        if is_open := self._is_open(ask.job):
-            self.unwanted.discard(ask.subject)
-        self._reservations[ask.subject] = _Reservation(
-            ask, engineer, now, spare, is_open or bool(earlier and earlier.was_open)
-        )
+        was_open = self._is_open(ask.job) or bool(earlier and earlier.was_open)
+        self._reservations[ask.subject] = _Reservation(ask, engineer, now, spare, was_open)
         if not earlier or earlier.ask != ask or now >= self._dealt_at + timing.RENEW_RESERVATION / 2:
             self._deal_again(usable, now)
         return [host.address for host in usable if host.lent_to == ask.subject]
 
     def _deal_again(self, usable: Sequence[WorkerRecord], now: float) -> None:
         self._dealt_at = now
-        for (
-            host
-        ) in usable:  # A new coordinator hears of reservations in any order. Those under way had their turn.
+        # A new coordinator hears of reservations in any order. Those under way had their turn.
+        for host in usable:
             if host.brought and host.brought in self._reservations:
-                self._reservations, host.brought = (
-                    {host.brought: self._reservations[host.brought]} | self._reservations,
-                    "",
-                )
+                self._reservations = {host.brought: self._reservations[host.brought]} | self._reservations
+                host.brought = ""
         half, searched = len(usable) - len(usable) // 2, now - self._searching_since
         # A host that is taken back loses its states, so a short search only shares its processor.
         may_keep = self._shares(usable, half if searched >= timing.RECALL else len(usable))

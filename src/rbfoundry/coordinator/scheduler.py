@@ -31,7 +31,7 @@ from typing import TypeVar
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import AuditJob, CheckJob, ProblemJob, ProveJob, Staff, Stamp, text_digest
 from rbfoundry.coordinator.backlog import Backlog, Kind
-from rbfoundry.coordinator.family import Member
+from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
 from rbfoundry.coordinator.searches import Searches
@@ -62,6 +62,7 @@ class Scheduler:
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
         )
         self.reservations = Reservations(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
+        self.hosting = Hosting(self.workers, self.backlog, self.searches)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
         self.is_behind = False
@@ -115,6 +116,7 @@ class Scheduler:
             self._fence(stamp)
         yield from self.searches.update(changes)
         self._began = self._began if was_informed else now
+        self.hosting.inherits_until = self._began + timing.LEASE
         self.informed = changes.cursor.listing is None
 
     def heard(self, poll: Poll, now: float) -> tuple[WorkerRecord | None, bool]:
@@ -133,6 +135,8 @@ class Scheduler:
             self._unheard.discard(worker.name)
         if worker.brought is None:
             worker.brought = poll.shard[0]
+        if poll.shard[0]:
+            worker.last_shard = poll.shard[0], poll.shard_job
         news = worker.is_ready(now) == bool(poll.stalled)
         worker.poll, worker.heard, worker.answered = poll, now, math.inf
         worker.stalled_since = min(worker.stalled_since, now) if poll.stalled else math.inf
@@ -216,18 +220,12 @@ class Scheduler:
         self.reservations.review(bool(self.searches.needed), len(usable), now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
         usable = [worker for worker in usable if worker.shard or not worker.is_draining]
+        self.hosting.allow(ask.subject)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
         is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
-        if is_refused and isinstance(job, ProveJob) and (search := self._proving(job.id)):
+        if is_refused and isinstance(job, ProveJob) and (search := self.hosting.proving(job.id)):
             search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
         return hosts
-
-    def _proving(self, job_id: str) -> Member | None:
-        """The search that still wants that proof, even if it is put off for now."""
-        search = self.searches.active.get(Member.problem_of_proof(job_id))
-        if isinstance(search, Member) and not search.is_cancelled:
-            return search if job_id in map(search.proof_id, search.candidates) else None
-        return None
 
     @property
     def hosts(self) -> int:
@@ -329,7 +327,7 @@ class Scheduler:
         """A worker that has just arrived gets no orders until a plan has seen what it arrived with."""
         if not worker.is_seen:
             return False
-        dropped = worker.shard * (worker.shard in self.reservations.unwanted)
+        dropped = self.hosting.to_drop(worker)
         orders = Orders(self._staffing.order(worker), tuple(worker.jobs.values()), dropped)
         if orders == worker.orders and worker.number:
             return False
@@ -398,8 +396,9 @@ class Scheduler:
         )
         self.reservations.review(bool(self.searches.needed), len(self.workers.usable), now)
         for job_id in self.reservations.closed_jobs():
-            if not self._proving(job_id):
+            if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)
+        self.hosting.review()
         while self._inherited and (not self._unheard or now >= self._began + timing.SILENT):
             self.backlog.rest(self._inherited.pop(), now)
         self._staffed_at = now if self.workers.usable else self._staffed_at

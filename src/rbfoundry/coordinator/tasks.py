@@ -1,7 +1,7 @@
 """Groups all that the workers do into tasks, each with an id that `cancel` takes. Pure.
 
-The list is made from the workers' orders, so no work can be missing from it. Work for the atlas is also
-listed while it waits, since cancelling one such task would otherwise only bring up the next.
+The list is made from the workers' orders and shards, so no work can be missing from it. Work for the atlas
+is also listed while it waits, since cancelling one such task would otherwise only bring up the next.
 """
 
 from collections import defaultdict
@@ -12,7 +12,9 @@ from rbfoundry import api
 from rbfoundry.catalog import records as r
 from rbfoundry.coordinator.backlog import Backlog
 from rbfoundry.coordinator.family import Member
+from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.reservations import Reservations
+from rbfoundry.coordinator.search import Search
 from rbfoundry.coordinator.searches import Searches
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
@@ -47,8 +49,11 @@ class _Entry:
 
 
 class Tasks:
-    def __init__(self, searches: Searches, backlog: Backlog, reservations: Reservations) -> None:
+    def __init__(
+        self, searches: Searches, backlog: Backlog, reservations: Reservations, hosting: Hosting
+    ) -> None:
         self._searches, self._backlog, self._reservations = searches, backlog, reservations
+        self._hosting = hosting
         self._entries: dict[tuple[api.TaskKind, str], _Entry] = {}
         self._by_problem: dict[ProblemId, _Entry] = {}
         self.proving: dict[ProblemId, str] = {}
@@ -70,8 +75,14 @@ class Tasks:
                 own := self._searches.active.get(job.problem.id), Member
             ):
                 self.proving[own.id] = r.task_id(own.subject)
-        if hosted := self._backlog.get(self._reservations.job_served_by(worker)):
-            self._of_job(hosted).workers["holding shards"].add(worker.name)
+        for owner in self.hosted_by(worker):
+            entry = self._of_problem(owner.id, owner) if isinstance(owner, Search) else self._of_job(owner)
+            entry.workers["holding shards"].add(worker.name)
+
+    def hosted_by(self, worker: WorkerRecord) -> list[r.AnyJob | Search[Any]]:
+        """The owners of the shard that it holds, and of the one for which it is reserved."""
+        jobs = filter(None, {worker.shard_job, self._reservations.job_served_by(worker)})
+        return [owner for owner in map(self._hosting.owner, jobs) if owner is not None]
 
     def add_background(self) -> Steps[None]:
         """The work for the atlas that is wanted, whether or not it has a worker."""
@@ -126,13 +137,13 @@ class Tasks:
                 return self._of_problem(job.problem.id)
         return self._entries.setdefault((entry.kind, entry.id), entry)
 
-    def _of_problem(self, problem_id: ProblemId) -> _Entry:
+    def _of_problem(self, problem_id: ProblemId, inactive: Search[Any] | None = None) -> _Entry:
         """All its requests share its work, which is listed under the eldest.
 
         Work whose search has just ended is stopped by the next plan, and is listed under no task.
         """
         if problem_id not in self._by_problem:
-            search = self._searches.active.get(problem_id)
+            search = self._searches.active.get(problem_id, inactive)
             eldest = next((waiter.record for waiter in search.waiters.values()), None) if search else None
             if isinstance(search, Member):
                 about = _in_words(models := search.problem.thresholds)

@@ -78,6 +78,8 @@ class WorkerRecord:
     lent_at: float = 0.0
     brought: str | None = None
     """The subject of the shard that it arrived with, until that check has asked for its hosts."""
+    last_shard: tuple[str, str] = "", ""
+    """The subject and the job of the shard that it holds, or has held last."""
     born: float = -math.inf
     """When its process was seen to have started again, if it was."""
 
@@ -111,6 +113,10 @@ class WorkerRecord:
     def shard(self) -> str:
         """The subject of the shard that it holds, if any."""
         return self.poll.shard[0] if self.poll else ""
+
+    @property
+    def shard_job(self) -> str:
+        return self.last_shard[1] if self.shard else ""
 
     @property
     def is_draining(self) -> bool:

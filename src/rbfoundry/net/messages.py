@@ -130,7 +130,7 @@ class JobReport(Struct, array_like=True, frozen=True):
 
 
 class Orders(Struct, array_like=True, frozen=True):
-    """All that a worker should be doing. `drop_shard` is the subject of one whose job has ended."""
+    """All that a worker should be doing. `drop_shard` is the subject of one that it must not hold."""
 
     search: SearchOrder | None = None
     jobs: tuple[JobOrder, ...] = ()
@@ -161,9 +161,9 @@ class Poll(Message, frozen=True, tag="Poll3"):
     `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
     the digest of its weights. `stalled` says what keeps it from working, if anything does. `lead` has the
     ledger that it writes to, and the newest epoch that it has heard of. `shard` has the subject of the shard
-    that it holds, and its bytes. A worker that is `deaf` has long had no answer, and asks only for one.
-    One that is `draining` finishes its jobs and its shard, and takes no more work. `errors` are those
-    that have ended its searches since the last poll.
+    that it holds, and its bytes, and `shard_job` its job. A worker that is `deaf` has long had no answer, and
+    asks only for one. One that is `draining` finishes its jobs and its shard, and takes no more work.
+    `errors` are those that have ended its searches since the last poll.
     """
 
     stamp: Stamp
@@ -180,6 +180,7 @@ class Poll(Message, frozen=True, tag="Poll3"):
     deaf: bool = False
     draining: bool = False
     errors: dict[ProblemId, str] = {}
+    shard_job: str = ""
 
 
 class Policy(Struct, array_like=True, frozen=True):

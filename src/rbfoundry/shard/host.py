@@ -51,6 +51,10 @@ class Host:
         """That of the job whose shard it holds, if any."""
         return self._subject if self.shard else ""
 
+    @property
+    def owner(self) -> str:
+        return self._job.owner if self.shard and self._job else ""
+
     def receive(self, message: ToHost, now: float) -> Outgoing:
         if not isinstance(message, Bundle):
             return self._relay.gather(self._receive(message, now))

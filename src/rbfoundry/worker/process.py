@@ -239,6 +239,7 @@ class _Shift:
             },
             jobs={job_id: job.report() for job_id, job in self._jobs.items()},
             shard=self._host.shard,
+            shard_job=self._host.owner,
             stalled=self._trouble(),
             lead=self._lead,
             errors=errors,

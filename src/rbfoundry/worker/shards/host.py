@@ -140,6 +140,7 @@ class ShardHost:
         self._sought: dict[str, asyncio.Future[Job]] = {}
         self._building: tuple[Job, asyncio.Future[Space]] | None = None
         self._invite: Invite | None = None
+        self._dropped = ""
         self._server = Server(credentials, Message | LiveCall, self._dispatch)
         self._channels: dict[str, Channel] = {}
         self._stirred = asyncio.Event()
@@ -155,6 +156,11 @@ class ShardHost:
         """The subject of the shard that it holds, if any, and the bytes of its states."""
         return self._machine.subject, self._machine.shard.holding.room.used if self._machine.shard else 0
 
+    @property
+    def owner(self) -> str:
+        """The id of the job that its shard belongs to, if it holds one."""
+        return self._machine.owner
+
     async def start(self, host: str = "127.0.0.1", port: int = 0, advertise: str | None = None) -> str:
         """Listen, and return the address at which other workers reach this one."""
         return await self.serve(listen(Address(host, port)), advertise or host)
@@ -166,7 +172,10 @@ class ShardHost:
         return self.address
 
     def drop(self, subject: str) -> None:
-        """Its job has ended, so no director will come for that shard."""
+        """Its job has ended. Until the next call, a director that has not heard so is not answered."""
+        self._dropped = subject
+        if self._invite and self._is_dropped(self._invite):
+            self._invite = None
         if subject == self._machine.subject:
             self._machine.shard = None
 
@@ -324,10 +333,13 @@ class ShardHost:
         elif isinstance(message, Found):
             if (found := self._sought.get(message.check)) and not found.done():
                 found.set_result(message.job)
-        else:
+        elif not (isinstance(message, Invite) and self._is_dropped(message)):
             self._invite = message if isinstance(message, Invite) else self._invite
             self._run(lambda now: self._machine.receive(message, now))
             self._stirred.set()
+
+    def _is_dropped(self, invite: Invite) -> bool:
+        return bool(self._dropped) and invite.job.subject == self._dropped
 
     async def _pump(self) -> None:
         """Work in slices. The loop reads its sockets between them, so input goes before expansion."""

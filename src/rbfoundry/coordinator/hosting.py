@@ -1,0 +1,84 @@
+"""Which shards the workers may keep. Pure: it is told the time.
+
+A shard is kept only while it has an owner, and `status` lists it under that owner. Each host names the job of
+its shard in every poll, so this needs no memory of who lent what, and a new coordinator comes to the same.
+
+The owner is the open job. The proof of a find is not in the ledger, and may leave the backlog for a moment,
+or reach a new coordinator later than its shards do. Meanwhile its search is the owner.
+"""
+
+import math
+from typing import Any
+
+from rbfoundry.catalog.records import AnyJob
+from rbfoundry.coordinator.backlog import Backlog
+from rbfoundry.coordinator.family import Member
+from rbfoundry.coordinator.search import Search
+from rbfoundry.coordinator.searches import Searches
+from rbfoundry.coordinator.workers import WorkerRecord, Workers
+from rbfoundry.core.problem import Problem
+
+
+class Hosting:
+    def __init__(self, workers: Workers, backlog: Backlog, searches: Searches) -> None:
+        self._workers, self._backlog, self._searches = workers, backlog, searches
+        self._kept: set[str] = set()
+        """The jobs whose shards a worker has been allowed to keep."""
+        self._inherited: dict[str, Search[Any] | None] = {}
+        """While this coordinator is new, the search that may bring each job back. None once that has."""
+        self.inherits_until = math.inf
+
+    def owner(self, job_id: str) -> AnyJob | Search[Any] | None:
+        if known := self._backlog.get(job_id) or self.proving(job_id):
+            return known
+        if (search := self._inherited.get(job_id)) is None:
+            return None
+        search = self._searches.active.get(search.id, search)
+        return search if (not search.is_cancelled if isinstance(search, Member) else search.waiters) else None
+
+    def proving(self, job_id: str) -> Member | None:
+        """The search that still wants that proof, even if it is put off for now."""
+        search = self._searches.active.get(Member.problem_of_proof(job_id))
+        if isinstance(search, Member) and not search.is_cancelled:
+            return search if job_id in map(search.proof_id, search.candidates) else None
+        return None
+
+    def to_drop(self, worker: WorkerRecord) -> str:
+        """The subject of its last shard, if that has no owner. A stray director could hand it out again."""
+        subject, job_id = worker.last_shard
+        if not subject:
+            return ""
+        if self._workers.now < self.inherits_until and job_id not in self._inherited:
+            self._inherited[job_id] = None if self.owner(job_id) else self._search_of(job_id)
+        if self.owner(job_id) is None:
+            return subject
+        self._kept.add(job_id)
+        return ""
+
+    def review(self) -> None:
+        """Have new orders made for the hosts of shards that have lost their owner."""
+        if self._workers.now >= self.inherits_until:
+            self._inherited.clear()
+        self._inherited |= dict.fromkeys(filter(self._backlog.get, self._inherited))
+        if ended := {job_id for job_id in self._kept if self.owner(job_id) is None}:
+            self._kept -= ended
+            for worker in self._workers.values():
+                if worker.last_shard[1] in ended:
+                    self._workers.changed(worker)
+
+    def allow(self, subject: str) -> None:
+        """A director asks for hosts, so its job may have been opened again."""
+        for worker in self._workers.values():
+            if worker.orders.drop_shard == subject:
+                self._workers.changed(worker)
+
+    def _search_of(self, job_id: str) -> Search[Any] | None:
+        match job_id.split("/"):
+            case ["prove", _, *_]:
+                problem_id = Member.problem_of_proof(job_id)
+                search = self._searches.atlas.search(Problem.named(problem_id))
+                self._searches.stir(search)
+                return search
+            case ["plan", ending, _]:
+                return next((one for one in self._searches.active.values() if one.id.endswith(ending)), None)
+        return None
