@@ -22,7 +22,7 @@ MIXES = Path(__file__).parent.parent / "mixes.py"
 DESIGNS = {
     "product": [],
     # Every find is proved as soon as it is reported.
-    "prove-all": [("coordinator/candidates.py", "owed=resized)", "owed=True)")],
+    "prove-all": [("coordinator/candidates.py", "owed=resized,", "owed=True,")],
     # Finds are still proved while a request waits for its live run, and may cost it its winner.
     "moving-front": [("coordinator/family.py", "any(other.needs.closing for", "any(False for")],
     # A winner is run only when its search has ended, or early however many problems there are.
