@@ -28,3 +28,16 @@ No scripted case in those two files had noticed the price of the second and thir
 | Keep two conflicting headers when a member happens to see both, and then believe it alone | It would cure the scripted case and not the kind. After one lost folder, a liar could invent counts for a correct origin |
 | Keep every header | Counts could be exact, with about 6 GB a year at one batch a second |
 | Have each header sign a Merkle root of its ancestors, so that a member can prove from their hashes what was at a place | This is the cheapest way that we see to do without the peers' word. The hashes could no longer be keyed, so they would need 32 bytes to resist a search for collisions. It changes the header and the folder, still grows without end, and proves nothing after closing |
+
+## A second reading, and the side that we chose
+
+A reader who had written none of this found the argument valid, but narrower than we had claimed. It forces a runtime to give up one of its two properties, and ours had neither.
+It also needs an epoch with too many liars and under one bit of disk for each broadcast, while the omitted fork has one liar of four and no closing. So it does not excuse that case.
+
+The false count was also worse than we knew. Three liars among seven gave three members a count of 10^9 against a correct origin. It still reached a new member after four closings, when every member that had believed it was gone.
+
+The second variant above had failed the seed for two reasons that we had not told apart. A count that was still waiting for its time was applied under the next certificate, which was a bug. And the judge blamed a member for believing an honest set
+while its own epoch had too many liars, where nothing is promised. Now a member states only what it has counted itself, and drops a waiting count when the certificate changes. The judge excuses a further `missed` only at a member that lacks broadcasts and was then running such an epoch.
+
+The price is the one in the table: new members do not count a liar's fork once too few of its witnesses remain. That test passed, and is now expected to fail. We took it because a liar's count is arbitrary anyway
+(one liar signed 14 broadcasts and a total of 10^12), while the false count concerned a correct origin in a healthy epoch.

@@ -140,6 +140,9 @@ def counts_are_true(record, correct, forks_too=False):
                 )
             if name in unsure:
                 continue
+            if absent:  # it has skipped, so too many liars can add to its count
+                first, *further = (event for event in account.missed if event.origin == name)
+                counts = [first.count, *(e.count for e in further if not _is_overrun(record, program, e))]
             untouched = not any(each.losses() for each in record.programs.values())
             misled = all(_is_misled(record, program, each) for each in account.missed if each.origin == name)
             exact = resumed and ((untouched and not misled) or not any(map(record.is_closed, batches)))
@@ -148,6 +151,12 @@ def counts_are_true(record, correct, forks_too=False):
             if resumed and (excess > len(absent) or (exact and not absent)):
                 text = f"{member} lacks at most {len(absent)} lines of {name}, and is told of {counts}"
                 raise Violation("missed count", text)
+
+
+def _is_overrun(record, program, event):
+    """Whether its member was then running a certificate with too many liars."""
+    entered = [epoch[0] for epoch, at in program.entered.items() if at <= event.at]
+    return bool(entered) and record.is_overrun(record.certificates[max(entered)])
 
 
 def _is_misled(record, program, event):

@@ -87,14 +87,45 @@ def test_nobody_delivers_a_fork_if_all_have_skipped_its_place():
     assert accounted(world, "f", "g") == 100
 
 
-def test_a_forks_count_outlives_the_members_that_made_it():
+def replace_four_of_a_forks_five_witnesses():
     world, fork = a_fork_after_refills("")
     for roster in "ahcdefg", "ahidefg", "ahijefg", "ahijkfg":
         world.change("two-liars-7", roster)
         world.rest()
         world.run(40)
     assert [label for label in world.honest if fork in world.got(label)] == ["a"]
+    return world
+
+
+def test_new_members_count_a_fork_while_an_honest_set_of_its_witnesses_remains():
+    world = replace_four_of_a_forks_five_witnesses()
+    assert [accounted(world, label, "g") for label in "hi"] == [101] * 2
+    assert all(accounted(world, label, "g") in (100, 101) and world.missed(label) for label in "jk")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
+def test_a_forks_count_outlives_the_members_that_made_it():
+    world = replace_four_of_a_forks_five_witnesses()
     assert [accounted(world, label, "g") for label in "hijk"] == [101] * 4
+
+
+def test_a_false_count_does_not_outlive_the_members_that_believed_it():
+    world = short("two-liars-7")
+    world.stop("f")
+    world.send("g", 100)
+    world.rest()
+    for label in "de":
+        world.lose_folder(label)
+        world.rest()
+    [lane] = {header.lane for header in world.tap.headers.values()}
+    for label in "abc":
+        liar_in(world, label, quiet=False).say("def", wire.Loss(lane, False, 10**9, False))
+    world.run(30)
+    assert all(accounted(world, label, "g") > 10**9 for label in "def")
+    for roster in "defg", "hefg", "hifg", "hijg":
+        world.change("liar-4", roster)
+        world.run(60)
+    assert [accounted(world, label, "g") for label in "hij"] == [100] * 3
 
 
 @pytest.mark.parametrize("liars", ["ab", "abc"])

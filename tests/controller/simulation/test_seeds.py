@@ -7,7 +7,6 @@ import pytest
 
 from rbfoundry.controller.machine import wire
 from testbed.controller.fate import simulate
-from testbed.controller.judge.record import Violation
 
 SEEDS_IN_A_TEST = 250
 USEFUL = {
@@ -81,7 +80,6 @@ def test_asking_again_does_not_renew_the_time_that_a_liar_gets_for_one_body():
     assert simulate(61005923)["delivery"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a member passes on a count that it has believed")
 def test_a_false_count_from_an_epoch_with_too_many_liars_reaches_no_new_member():
     simulate(80098408)
 

@@ -53,6 +53,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     forked: bool = False  # its key has signed a fork
     strays: int = 0  # the broadcasts that have been delivered or skipped, beyond `lines`
     unsure: bool = False  # the folder's first handovers named a closed batch here
+    believed: int = 0  # the part of `strays` that rests on the peers' word
 
 
 class Lane:

@@ -6,6 +6,7 @@ one whose holders are slow, so it waits for a peer that can (rule 10).
 """
 
 from collections.abc import Generator
+from typing import NamedTuple
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.context import Context
@@ -15,18 +16,27 @@ from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.wire import NOWHERE, Loss, Ref
 
 
+class Owed(NamedTuple):
+    """Strays that an honest set has counted. That set is honest only under its own certificate."""
+
+    strays: int
+    due: float
+    certificate: int
+
+
 class Losses:
     def __init__(self, context: Context, log: Log) -> None:
         self._context, self._log = context, log
         self._said: dict[Lane, Loss] = {}
         self._heard: dict[Lane, dict[Link, Loss]] = {}
-        self._owed: dict[Lane, tuple[int, float]] = {}  # strays that an honest set has counted, and when
+        self._owed: dict[Lane, Owed] = {}
         self._informed = rows.read_note(context.store, "informed", bool, False)  # by a quorum's handovers
 
     def tell(self, lane: Lane) -> None:
         state = lane.state
         if state.strays or state.doubted or state.skipped != NOWHERE:
-            loss = Loss(lane.id, lane.given_up, state.strays, bool(state.doubted), state.skipped)
+            strays = state.strays - state.believed  # or a lie would outlive the liars
+            loss = Loss(lane.id, lane.given_up, strays, bool(state.doubted or state.believed), state.skipped)
             if loss != self._said.get(lane):
                 self._said[lane] = loss
                 for link in self._context.common_links():
@@ -75,21 +85,23 @@ class Losses:
         if not (heard := self._heard.get(lane)) or state.skipped == NOWHERE or lane.given_up:
             return
         if lane in self._owed:
-            strays, due = self._owed[lane]
+            strays, due, certificate = self._owed[lane]
             if context.now < due:
                 lane.wake(due)
                 return
             del self._owed[lane]
-            if strays > state.strays:
+            if strays > state.strays and certificate == context.running.id[0]:
                 self._log.add_missed(lane, strays - state.strays)
+                state.believed += strays - state.strays
                 state.strays = strays
                 lane.changed()
         members = 0
         for link, loss in sorted(heard.items(), key=lambda each: -each[1].strays):
             members |= link.peer.bit
             if loss.strays > state.strays and context.running.quorums.is_honest(members):
-                self._owed[lane] = loss.strays, context.now + context.timing.overdue
-                lane.wake(context.now + context.timing.overdue)
+                due = context.now + context.timing.overdue
+                self._owed[lane] = Owed(loss.strays, due, context.running.id[0])
+                lane.wake(due)
                 return
 
     # Rule 10.
