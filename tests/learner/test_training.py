@@ -1,7 +1,6 @@
 """The policy is a function of the verdicts that stand, and the guard switches it only on real evidence."""
 
 import asyncio
-import math
 import threading
 from random import Random
 from types import SimpleNamespace
@@ -10,15 +9,17 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import Placed
+from rbfoundry.core.problem import Problem
 from rbfoundry.learner import learner, process
 from rbfoundry.learner.learner import Learner
 from rbfoundry.learner.process import LearnerProcess, Student, load_student, save_checkpoint
-from rbfoundry.learner.trial import MOST_POINTS, Trial
+from rbfoundry.learner.trial import MOST_POINTS, PROBLEMS_REMEMBERED, Trial
 from rbfoundry.net.training import Training
 from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import UNIT, Lesson, Note, Sample
-from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
+from rbfoundry.search.policy.weights import UNTRAINED, Policy
 from tests.catalog.bench import Bench, altered
 from tests.learner.test_learner_feed import caught_up, page, verdicts
 
@@ -93,14 +94,6 @@ def test_a_note_from_old_weights_teaches_nothing(rounds_old, teaches):
         twin.learn(replace(record, note=note(500 + at, before.rounds - rounds_old)))
     assert (twin.progress().version != before.version) == teaches
     assert teaches or (twin.progress().stale, twin.progress().heads) == (8, before.heads)
-
-
-def test_no_flood_of_notes_takes_a_trained_table_far_from_where_it_began():
-    first = (-4000, 4000) * 4
-    twin = calm(noted() * 5, Training("file", Policy({"test": Table(3, first)}).to_bytes()))
-    table = Policy.from_bytes(twin.policy().tables).tables["test"]
-    assert table.rounds > 25
-    assert math.dist(table.weights, first) / math.hypot(*first) == pytest.approx(0.25, abs=0.001)
 
 
 def test_junk_in_notes_teaches_nothing_and_survives_a_checkpoint():
@@ -185,6 +178,28 @@ def test_a_family_that_is_off_in_the_first_policy_stays_off_until_trained_search
     for _ in range(1000):
         twin.learn(replace(passed, note=winner(draw, False, 2).to_bytes()))
     assert Policy.from_bytes(twin.policy().tables).switched_off == ()
+
+
+def test_a_first_plan_wins_only_if_no_other_follows_it():
+    draw, training = Random(0), Training("tuned", library=False)
+    twin, passed = Learner(None, training), next(one for one in verdicts() if one.outcome == "verified")
+
+    def prove(network, *winning):
+        plan = Placed(Problem(4, ("crash:1",), network, tuple("abcd")), None)
+        twin.learn(
+            replace(passed, plan=plan, note=winner(draw, True, *winning).to_bytes() if winning else b"")
+        )
+
+    for number in range(500):
+        for family in ("beaten", "beaten outside the trial", "unbeaten"):
+            prove(f"{family} {number}", 0.2, family)
+        twin = Learner(twin.weights(), training)
+        prove(f"beaten {number}", 1.5, "beaten")
+        prove(f"beaten outside the trial {number}")
+    for number in range(PROBLEMS_REMEMBERED):
+        prove(str(number))
+    families = [(one.name, one.on, one.advantage.wins) for one in twin.progress().families]
+    assert families == [("beaten", True, 500), ("unbeaten", False, 500)]
 
 
 def test_one_lucky_search_counts_once_and_a_failed_find_never():

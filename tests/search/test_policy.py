@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.problem import Problem
+from rbfoundry.search.policy.families import threshold_family
 from rbfoundry.search.policy.guide import Guide
 from rbfoundry.search.policy.head import Fit, Head
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note, Sample
@@ -144,3 +146,12 @@ def test_a_family_that_is_switched_off_is_searched_untrained():
 def test_each_shipped_table_fits_a_head():
     sizes = {name: len(table.weights) for name, table in shipped().tables.items()}
     assert sizes.items() <= {head.name: head.contexts * head.features for head in HEADS}.items()
+
+
+def test_each_shipped_table_is_mature_so_that_a_cluster_keeps_it_near():
+    assert [head.name for head in HEADS if not 0 < head.mature <= shipped().rounds(head.name)] == []
+
+
+def test_the_shipped_policy_is_off_for_one_liar_with_crashes():
+    for faults, policy in ("byzantine:1,crash:2", UNTRAINED), ("byzantine:3", shipped()):
+        assert Guide(threshold_family(Problem(10, (faults,)).thresholds), 0).policy == policy

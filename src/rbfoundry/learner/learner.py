@@ -1,7 +1,6 @@
 """Turns saved verdicts into the search's policy and library. Equal feeds give equal bytes."""
 
 import hashlib
-import math
 
 import msgspec
 from msgspec import Struct, field
@@ -17,12 +16,10 @@ from rbfoundry.net.training import Training, short_digest
 from rbfoundry.search.learning.library import Family, Faults, Library
 from rbfoundry.search.policy.guard import Finder, Guard
 from rbfoundry.search.policy.training import Folded, Trainer
-from rbfoundry.search.policy.weights import HEADS, Table
+from rbfoundry.search.policy.weights import HEADS
 
 FORMAT = 6
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
-MOST_DRIFT = 0.25
-"""A table that came trained moves by at most this share of its length, however narrow the requests are."""
 YOUNG_NOTES = 50_000
 """A policy that began untrained is young until it has had so many. All its searches take notes."""
 
@@ -53,7 +50,6 @@ class Learner:
         basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
         trial = Trial({family: Guard(is_on=False) for family in first.switched_off})
         self._state, self._trainer = _State(basis, trial=trial), Trainer(first, HEADS)
-        self._first = first.tables
         self._first_rounds = sum(table.rounds for table in first.tables.values())
         if weights is None:
             return
@@ -77,9 +73,7 @@ class Learner:
 
     def policy(self) -> Policy:
         """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
-        fitted = self._trainer.policy()
-        near = {name: _near(self._first.get(name), table) for name, table in fitted.tables.items()}
-        tables = replace(fitted, tables=near, switched_off=self._state.trial.switched_off).to_bytes()
+        tables = replace(self._trainer.policy(), switched_off=self._state.trial.switched_off).to_bytes()
         trains = self._training.is_on
         is_young = (
             self._training.start == "tuned" and self._notes(Folded.LEARNED, Folded.CLOSED) < YOUNG_NOTES
@@ -112,6 +106,10 @@ class Learner:
             folded = self._trainer.fold(note)
             state.notes[folded] = state.notes.get(folded, 0) + 1
         elif record.outcome == "verified":
+            if record.plan:
+                problem = record.plan.problem
+                name = short_digest(repr((problem.network_text, problem.faults, problem.ranks[:1])).encode())
+                finder = state.trial.winner_after(name, finder)
             if finder:
                 state.trial.count(finder, self._rounds())
             if self._training.keeps_library:
@@ -139,14 +137,3 @@ class Learner:
         family = tuple(sorted({*before.family, Faults.of(record.model)}))
         state.latest = _Pass(n, record.source, family, max(before.steps, steps))
         state.library.add(family, n, record.source, messages, state.latest.steps)
-
-
-def _near(first: Table | None, table: Table) -> Table:
-    """The nearest table within `MOST_DRIFT` of the first."""
-    if first is None:
-        return table
-    pairs = list(zip(first.weights, table.weights, strict=True))
-    allowed = int(MOST_DRIFT * math.isqrt(sum(old * old for old in first.weights)))
-    if (moved := math.isqrt(sum((new - old) ** 2 for old, new in pairs))) <= allowed:
-        return table
-    return replace(table, weights=tuple(old + round((new - old) * allowed / moved) for old, new in pairs))

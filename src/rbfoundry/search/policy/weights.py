@@ -14,7 +14,7 @@ HEADS = plan_heads.HEADS + threshold_heads.HEADS
 ONE = 1 << 14
 """A weight of 1."""
 TABLES = Path(__file__).with_name("tables")
-"""The shipped tables, with one file for each head."""
+"""The shipped tables, with one file for each head, and a list of the families that they do not help."""
 _FORMAT = b"\x01"
 _MOST_WEIGHT = 1 << 31
 
@@ -60,8 +60,9 @@ class Policy(Struct, frozen=True):
 
     @staticmethod
     def load(folder: Path) -> "Policy":
-        files = sorted(folder.glob("*.json"))
-        return Policy({file.stem: msgspec.json.decode(file.read_bytes(), type=Table) for file in files})
+        files, off = sorted(folder.glob("*.json")), folder / "switched-off.txt"
+        tables = {file.stem: msgspec.json.decode(file.read_bytes(), type=Table) for file in files}
+        return Policy(tables, tuple(off.read_text().splitlines()) if off.exists() else ())
 
 
 UNTRAINED = Policy()
