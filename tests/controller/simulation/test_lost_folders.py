@@ -243,6 +243,21 @@ def test_its_versions_rise_though_its_clock_went_back_with_its_folder(clock_erro
     assert versions == sorted(versions)
 
 
+@pytest.mark.parametrize("urgent", [True, False])
+@pytest.mark.parametrize("slow", ["", "b", "bcd"])
+def test_its_versions_rise_above_those_of_its_other_lane(urgent, slow):
+    world = World.running("liar-4")
+    world.send("a", 8, 200_000, urgent=not urgent, confirm=True)
+    world.rest()
+    world.lose_folder("a")
+    world["a"].clock_error = -3600
+    world.hold(slow, "a", trap=is_a(wire.Batch))
+    world.start("a")
+    [newest] = world.send("a", urgent=urgent, gap=3)
+    world.rest()
+    assert max(world.record.programs["c"].events, key=lambda event: event.version).payload == newest
+
+
 def test_a_clock_that_ran_ahead_outranks_nothing_after_the_next_certificate():
     world = World.running("liar-4")
     world["a"].clock_error = 3e8

@@ -195,16 +195,9 @@ class Origin:
                 sum(each.weight for each in batches),
             )
 
-    def resume(self, lane: Lane) -> None:
+    def resume(self, lane: Lane, floor: int) -> None:
         """Go on with the unconfirmed batches of this epoch, whether this folder or a lost one signed them."""
         context, chains, queue = self._context, self._chains, self._queues[lane.urgent]
-        heads = [(each, each.state.highest) for each in (context.own_lane(False), context.own_lane(True))]
-        records = [
-            chains.record(each, ref)
-            for each, ref in heads
-            if ref and ref.certificate == context.running.id[0]
-        ]
-        floor = max((record.time for record in records if record), default=0)
         if floor > self._signed_time:  # an earlier run signed it, whose clock may have been ahead
             self._signed_time = floor
             self._restamp(floor)

@@ -379,7 +379,7 @@ class Rules:
             if lane.own:
                 for link in self.context.links:
                     self.starting.announce(link, lane)
-                self.origin.resume(lane)
+                self.origin.resume(lane, self.starting.signed_time())
             self.voting.resume(lane)
         if lane.own:
             self.origin.advance(lane)

@@ -18,7 +18,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.handover import Handovers
-from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.reader import Readers
@@ -81,6 +81,7 @@ class Starting:
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
+        self._read: set[Lane] = set()  # own lanes whose highest batches are on disk, or cannot be had
         self._deliveries: dict[Lane, int] = {}  # how many had been begun when it caught up
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
@@ -213,13 +214,37 @@ class Starting:
             ]
             self._goals[lane] = epoch, slots, attested
         _, slots, refs = self._goals[lane]
-        if lane.own and any(want.job for want in self._wants.get(lane, {}).values()):
+        wants = self._wants.get(lane, {}).values()
+        if lane.own and all(self._on_disk(lane, want.ref) for want in wants):
+            self._note_read(lane)
+        if lane.own and any(want.job for want in wants):
             return False  # its answers may be waiting behind those of other lanes
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
-        if (lags or self._wants.get(lane)) and context.now < self._patience(lane):
+        if (lags or wants) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False
+        if lane.own:
+            self._note_read(lane)
+            other = context.own_lane(not lane.urgent)
+            if not other.caught_up and other not in self._read:
+                return False  # versions rise across both lanes
         del self._goals[lane]
         self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True
+
+    def _on_disk(self, lane: Lane, ref: Ref) -> Record | None:
+        return self._chains.record(lane, ref) or self._chains.staged(lane, ref)
+
+    def _note_read(self, lane: Lane) -> None:
+        if lane not in self._read:
+            self._read.add(lane)
+            self._context.own_lane(not lane.urgent).stir()
+
+    def signed_time(self) -> int:
+        """The highest time that this member's key is known to have signed under the current certificate."""
+        context = self._context
+        heads = [(lane, lane.state.highest) for lane in (context.own_lane(False), context.own_lane(True))]
+        heads += [(lane, ref) for (lane, _), ref in self._shown.items() if lane.own]
+        current = [(lane, ref) for lane, ref in heads if ref and ref.certificate == context.running.id[0]]
+        return max((record.time for head in current if (record := self._on_disk(*head))), default=0)
