@@ -86,23 +86,24 @@ def test_dials_move_towards_more_gains_a_second_and_not_an_excursion():
             dials.note_excursion(turns, 0.02 * length, has_gained=gained)
 
     tactics, turns = trained_on(search, EXCURSIONS).for_excursion(TACTICS)
-    assert tactics["stall"] < TACTICS["stall"] / 1.1
+    assert tactics["stall"] < TACTICS["stall"] / 1.2
     assert tactics["patience"] > TACTICS["patience"] * 2
     assert not turns
 
 
 def test_a_walk_gathers_the_motifs_that_the_policy_favours():
-    def visited(weights):
+    def visited(weights, seed):
         policy = Policy({NETS.name: Table(1, (*weights, *[0] * (NETS.contexts - 1) * NETS.features))})
-        walk = Walk(Group(GOAL.models, 8), Tactics(), None, 1)
+        walk = Walk(Group(GOAL.models, 8), Tactics(), None, seed)
         walk.price_motifs(Value(Guide("family", 1, policy), lambda: (1, 0, 0)).prices())
         assert walk.start(to_net(parse(source("bracha"), GOAL.models[0])))
         walk.run(150_000)
         return [motif for (motif,) in struct.iter_unpack("<H", walk.anchor_motifs()[1])]
 
     for favoured in (0, 1):
-        motifs = visited([ONE if motif % 2 == favoured else -ONE for motif in range(NETS.features)])
-        assert sum(motif % 2 == favoured for motif in motifs) > 0.55 * len(motifs)
+        weights = [ONE if motif % 2 == favoured else -ONE for motif in range(NETS.features)]
+        motifs = [motif for seed in range(8) for motif in visited(weights, seed)]
+        assert sum(motif % 2 == favoured for motif in motifs) > 0.65 * len(motifs)
 
 
 @pytest.mark.parametrize("toll", ["lineage_toll", "idle_toll"])
