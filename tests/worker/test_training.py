@@ -70,7 +70,7 @@ def test_a_search_whose_family_is_switched_off_drops_its_tables_and_its_random_t
 
 def test_until_the_learner_is_heard_a_worker_goes_by_its_own_option():
     assert list(chosen(Training("none").until_published(), 20)) == [(UNTRAINED, False, None)] * 20
-    for option, first in ((Training(), shipped()), (Training("tuned"), UNTRAINED)):
+    for option, first in ((Training(), Policy(shipped().tables)), (Training("tuned"), UNTRAINED)):
         searches = chosen(option.until_published(), 20)
         assert {policy.version for policy, takes_notes, _ in searches if takes_notes} == {first.version}
 
