@@ -137,8 +137,7 @@ def compare(arms: tuple[str, ...], tables: Path, runs: int, seconds: float, core
         usual = math.exp(statistics.fmean(math.log(pair[0]) for pair in times.values()))
         click.echo(f"{arm}, against {usual:.1f} s an answer untrained")
         click.echo(by_family((kinds[one], *pair) for one, pair in times.items()))
-        if arm == "all":
-            click.echo(by_family((threshold_family(one.goal.models), *pair) for one, pair in times.items()))
+        click.echo(by_family((threshold_family(one.goal.models), *pair) for one, pair in times.items()))
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rbfoundry.core.model import Model
+from rbfoundry.search.goal import Goal
 
 _NEVER = 1 << 30
 
@@ -187,6 +188,9 @@ class Tactics(Struct, frozen=True):
     late_odds: float = 0.5  # for each step over the limit, which the walk has to repair
     scout_spare: float = 1.1  # the odds that the scout climbs in a group, for each of its nodes
 
+    # Short searches teach the policy to favour the crowds, but the rarest finds are per node.
+    learned_split_seconds: float = 0.6  # of work, for which the policy divides the time between the two
+
 
 _THREE_FAULTS = Tactics(
     Values(
@@ -252,6 +256,22 @@ _THREE_FAULTS = Tactics(
     outsize_scout_odds=0.3,
 )
 """Or more, with a liar among them. An edit is slow and a descent long, so the walk is colder."""
+
+_FEW_RELAYS = replace(
+    _THREE_FAULTS,
+    values=replace(_THREE_FAULTS.values, relays=2, pure_echoes=0.5, doubling_terms=-0.1),
+    follow_share=0,
+    symmetric_share=0.9,
+    imagined_share=0,
+    outsize_odds=0.001,
+    outsize_scout_odds=0.001,
+    fresh_share=0.35,
+    tolerance=2,
+    aloof_share=1,
+    learned_split_seconds=0,
+)
+"""For groups with few spare nodes. A relay is the easiest answer to most attacks, so a walk that has cheap
+relays seldom reaches the nets that need none. See journal/search/search-few-relays.md."""
 
 _NO_LIARS = Tactics(
     Values(
@@ -345,11 +365,13 @@ def tactics_for(models: Sequence[Model]) -> Tactics:
     return _THREE_FAULTS if any(model.f >= 3 for model in models) else Tactics()
 
 
-def draw_tactics(models: Sequence[Model], random: Random) -> Tactics:
-    """Some workers take a second set, where that finds nets which the usual one seldom does."""
-    usual = tactics_for(models)
+def draw_tactics(goal: Goal, random: Random) -> Tactics:
+    """Some workers take another set, where that finds nets which the usual one seldom does."""
+    usual, liars = tactics_for(goal.models), max(model.liars for model in goal.models)
     if usual is _THREE_FAULTS:
-        return Tactics() if max(model.liars for model in models) == 1 and random.random() < 0.5 else usual
+        if liars <= 2 and random.random() < 0.5 ** (1 + goal.n - goal.smallest_group()):
+            return _FEW_RELAYS
+        return Tactics() if liars == 1 and random.random() < 0.5 else usual
     return _PATIENT if usual is not _NO_LIARS and random.random() < 0.4 else usual
 
 
