@@ -63,6 +63,14 @@ def test_a_record_is_the_same_protocol_after_being_a_net(record):
         assert verdict.steps <= record.steps
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of a net has at most seven signals")
+def test_a_protocol_whose_node_needs_more_than_seven_signals_is_the_same_after_being_a_net():
+    [record] = (one for one in RECORDS if one.name == UNFITTING)
+    assert (net := to_net(parse(record.source, record.models[0])))
+    [verdict] = verdicts(net, record.models)
+    assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
+
+
 @pytest.mark.parametrize("name", ["byzantine1-crash1-n9-44-at-3", "byzantine2-n9-50-at-3"])
 def test_a_walk_keeps_a_relay_whose_tests_only_different_liars_could_meet(name):
     record = next(one for one in RECORDS if one.name == name)

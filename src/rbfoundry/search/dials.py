@@ -49,6 +49,9 @@ class Dials:
         self._random = Random(f"dials {seed}")
         self.table, self.tactics = table, tactics
         self._excursion_weights = [0.0] * EXCURSIONS.features
+        # With liars and crashes together, the excursions that gain soonest lead to dearer ends.
+        liars, faults = max(one.liars for one in goal.models), max(one.f for one in goal.models)
+        self._turns_excursions = liars in (0, faults)
         self.aim(goal.max_steps)
 
     def aim(self, limit: int | None) -> None:
@@ -93,6 +96,8 @@ class Dials:
 
     def for_excursion(self, tactics: Tactics) -> tuple[Tactics, list[int]]:
         """The turned tactics, and the random part of the turns, for `note_excursion`."""
+        if not self._turns_excursions:
+            return tactics, []
         turns = self._random.choices((-1, 1), k=EXCURSIONS.features) if self._tries(EXCURSIONS) else []
         dials = zip(EXCURSION_DIALS.items(), _added(self._excursion_weights, turns), strict=True)
         changes = {

@@ -188,8 +188,8 @@ class Tactics(Struct, frozen=True):
     late_odds: float = 0.5  # for each step over the limit, which the walk has to repair
     scout_spare: float = 1.1  # the odds that the scout climbs in a group, for each of its nodes
 
-    # Short searches teach the policy to favour the crowds, but the rarest finds are per node.
-    learned_split_seconds: float = 0.6  # of work, for which the policy divides the time between the two
+    # The crowds start from the team's best find, so they always seem to be ahead of an aloof search.
+    lead_seconds: float = 0  # of work, in which they get no more time than if the two were level
 
 
 _THREE_FAULTS = Tactics(
@@ -268,7 +268,7 @@ _FEW_RELAYS = replace(
     fresh_share=0.35,
     tolerance=2,
     aloof_share=1,
-    learned_split_seconds=0,
+    lead_seconds=5,
 )
 """For groups with few spare nodes. A relay is the easiest answer to most attacks, so a walk that has cheap
 relays seldom reaches the nets that need none. See journal/search/search-few-relays.md."""
