@@ -66,7 +66,7 @@ def test_a_record_is_the_same_protocol_after_being_a_net(record):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of a net has at most seven signals")
 def test_a_protocol_whose_node_needs_more_than_seven_signals_is_the_same_after_being_a_net():
     [record] = (one for one in RECORDS if one.name == UNFITTING)
-    assert (net := to_net(parse(record.source, record.models[0])))
+    net = to_net(parse(record.source, record.models[0]))
     [verdict] = verdicts(net, record.models)
     assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
 
