@@ -1,6 +1,6 @@
 # A sharded check that loses all its workers starts again
 
-Status: a limit, by choice
+Status: open
 
 Rank 2. Found by a reading of the project's own records.
 
@@ -37,3 +37,6 @@ The check gives no wrong answer, and ends once it has the peace for one pass. Th
 
 A checkpoint can be built, as the trial shows. But the states can be recomputed, and keeping them would let a pass rest on files that no account can test. So starting again is the design. The expected failure
 gave way to `test_a_check_whose_workers_all_restart_begins_again_and_ends_as_a_calm_one`, which has the same fault and demands the calm run's verdict.
+
+The expected failure was then put back beside that test, because what can be built is no limit. Keeping only the finished ranges is no smaller change: a range is final only when all are, since any other may still send it states, and its border must be
+expanded again for each range that was lost. So its states would have to be kept too, and the pass would rest on files in the same way.
