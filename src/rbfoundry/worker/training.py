@@ -4,6 +4,7 @@ import time
 from collections import Counter
 from functools import lru_cache
 from random import Random
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +12,6 @@ from msgspec.structs import replace
 from rbfoundry.catalog.records import Placed, VerdictRecord
 from rbfoundry.net import messages
 from rbfoundry.search.goal import Harvest
-from rbfoundry.search.plans.searcher import PlanSearcher
 from rbfoundry.search.policy.families import network_family, threshold_family
 from rbfoundry.search.policy.guard import ONE_CONTROL_IN, Finder
 from rbfoundry.search.policy.notes import NOTE_BYTES, Note
@@ -19,6 +19,9 @@ from rbfoundry.search.policy.weights import UNTRAINED, Policy, shipped
 from rbfoundry.search.searcher import Searcher
 from rbfoundry.worker.proving import record_of
 from rbfoundry.worker.session import Session
+
+if TYPE_CHECKING:
+    from rbfoundry.search.plans.searcher import PlanSearcher
 
 NOTE_SECONDS = 0.25
 """The work that one note is drawn from."""
@@ -29,11 +32,12 @@ MOST_WASTED = 40
 
 
 class Trainee:
-    """`finder` is the note for the search's finds."""
+    """`finder` is the note for the search's finds. It is empty unless the search is in the guard's trial."""
 
     def __init__(self, order: messages.SearchOrder, seed: int, session: Session) -> None:
         random = Random(f"{order.problem_id} {seed}")
-        self._id, self._is_control = random.getrandbits(63), not random.randrange(ONE_CONTROL_IN)
+        self._id = random.getrandbits(63)
+        self._is_control = order.has_rival and not random.randrange(ONE_CONTROL_IN)
         self._order, self._problem, self._session = order, order.problem, session
         self._turn = Random(order.problem_id).random()
         self._published: messages.Policy | None = None
@@ -41,7 +45,7 @@ class Trainee:
         self._note: Note | None = None
         self._wasted, self.finder = 0, b""
 
-    def prepare(self, searcher: Searcher | PlanSearcher, published: messages.Policy) -> None:
+    def prepare(self, searcher: "Searcher | PlanSearcher", published: messages.Policy) -> None:
         """Call it before each step. A note that was begun is finished, whatever the allowance."""
         if published is not self._published:
             self._published = published
@@ -83,7 +87,8 @@ class Trainee:
         is_threshold = problem.is_threshold
         family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
         self._is_trained = self._is_control == (family in policy.switched_off)
-        self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
+        if self._order.has_rival:
+            self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
         return Policy(policy.tables) if self._is_trained else UNTRAINED
 
 
