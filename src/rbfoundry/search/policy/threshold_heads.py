@@ -92,7 +92,7 @@ NETS = Head(
     damping=1500,
     step=2.5,
     keep=0.88,
-    mature=15,
+    mature=5,
     limit=2,
     about="which motifs of a per-node protocol lead to a cheaper one",
 )
