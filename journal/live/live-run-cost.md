@@ -122,6 +122,27 @@ The columns were measured at different times, and cannot be compared with each o
 
 Blind runs catch the same 496 of 500 near misses as before.
 
+## With hash chains, and on networks
+
+The new controller costs about what the old one did. On a busy machine, a run at n=16 took 1.4 to 1.9 CPU s, against 1.3 to 1.9 in 0.5.0. By `perf`, over 20 runs:
+
+| Part | Share |
+|---|---|
+| The interpreter: 1.5 million calls for 3,500 frames and 1,850 turns | 56% |
+| The kernel: page faults 11%, writes 6%, forks 3%, syncs 0.4% | 29% |
+| Cryptography, mostly for handshakes | 7% |
+
+With the same processes, frames and handshakes, the floor is therefore a little over a third of the cost, or about 0.45 CPU s on a quiet machine. The rest is flat: in a profile of
+the nodes, no function has 3% to itself. We had expected idle waits too, but in 15 runs only two waits for frames came near their limit of 50 ms, and both had their frames.
+
+| Option | Gain | Outcome |
+|---|---|---|
+| **The template also in a command's own cluster**, such as a fleet's | 1.71 CPU s became 1.50, over 18 runs each at the same time on four cores: two protocols at n=16, and plans on a ring of 15 | Chosen. It loads half a second after the workers, so a quick answer does not pay for it. Its small run moved into the cluster's folder, since such a cluster may well be stopped in the middle of it |
+| Not looking for alarms while the nodes connect | At most 4%, by the profile | Not built. The nodes would run less of the controller |
+| Counting a plan's messages once, and not again for its price | About 2%, by the profile | Not built |
+
+A run on a cluster that lasts costs what it did. Blind runs caught 197 of 200 fresh near misses, both before and after.
+
 ## What went wrong
 
 - Two planted bugs were not caught at first. The liars attacked in the same breath as the change of epoch, which replaces

@@ -41,3 +41,31 @@ That broke a fork inside a fork now and then: libuv closes a pipe by its number 
 
 With every dependency at its declared minimum, the storage tests failed with rocksdict 0.3.24 and 0.3.25, and xlsxwriter below 3.3.5 wrote a name such as `<r>&</r>` as markup.
 Both minimums were raised. With those, the tests of storage, HTTP, the transport, the fleet, the re-checker, export, controllers and the command line's contract passed, apart from four that failed on the newest versions too.
+
+## Imports that crept in
+
+With networks and the learner, `search --first` from an empty folder was up to 65 ms slower than in 0.5.0. The imports of every process of one command, timed on a busy machine, showed
+these. The three parents end their chains together, so all had to be shortened, and the gains do not add up.
+
+| Import | Cost | Now |
+|---|---|---|
+| psutil in the command, before the fork, to list one process's files | 14 ms | The command reads `/proc`. Only workers load psutil |
+| The re-checker and its SAT solver in replicas and coordinators, for one annotation | 17 to 19 ms | Not loaded |
+| `importlib.metadata` in coordinators, for one error message | 19 ms, some of which aiohttp needs too | Loaded for that message |
+| The search for plans in workers | 10 to 15 ms | Loaded at its first use, unless the cluster lasts |
+| `numpy.random` in workers, for one annotation | 7 ms | Loaded at its first use |
+| `_strptime` in each of 40 roles, for a certificate's dates | 5 ms of CPU time each | Loaded once in each parent |
+
+A test now keeps the largest out. These are medians in milliseconds, from three runs on 32 idle cores in which the three versions took turns, five times for each request and three for the last.
+
+| Request | 0.5.0 | Before | After |
+|---|---|---|---|
+| `--first`, n=7, `byzantine:2` | 556, 558, 532 | 556, 535, 537 | 536, 503, 489 |
+| `--first`, n=16, `crash:3` | 548, 479, 515 | 544, 513, 549 | 519, 490, 504 |
+| `--first`, n=12, `byzantine:1` | 471, 479, 505 | 535, 515, 547 | 504, 473, 484 |
+| With the live run, n=7, `crash:3` | 907, 821, 894 | 924, 923, 911 | 909, 818, 858 |
+
+So the target of half a second with `--first` was met in four medians of nine, and the slowest command took 615 ms. What remains is Python, click and asyncio, and then aiohttp or numpy.
+
+A network request that the ledger could answer cost the command 0.47 CPU s on a ring of 15. Most of that went on the theorems, which it applied to avoid starting a cluster for an
+impossible request. With `--cluster` there is none to start, so it now leaves them to the cluster, and takes 0.18 CPU s.

@@ -166,6 +166,14 @@ def test_a_search_starts_and_stops_a_cluster_of_its_own(site):  # noqa: F811
     assert site.search(*on("pair-8"), "--time", 0)["mean_price"] <= answer["mean_price"]
 
 
+def test_a_named_cluster_refuses_and_saves_what_the_command_would_refuse(cluster):  # noqa: F811
+    search = "search", *on("pair-8"), "--budget", 39
+    alone, saved = json.loads(cluster.run(*search, "--json", code=10)), cluster.json(*search, code=10)
+    assert saved["request"] and not alone["request"]
+    for field in ("outcome", "reason", "origin", "lower_bounds"):
+        assert saved[field] == alone[field]
+
+
 def test_an_impossible_or_bad_search_starts_no_cluster(cluster, tmp_path):  # noqa: F811
     search = "search", "--data", tmp_path / "unused"
     answer = json.loads(cluster.run(*search, *on("pair-8"), "--budget", 39, "--json", code=10))

@@ -10,7 +10,6 @@ import logging
 import os
 import signal
 import socket
-import sys
 import threading
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
@@ -76,8 +75,6 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
     with open(os.devnull) as nothing, open(plan.data / "logs" / "stderr.log", "a") as log:
         for descriptor, file in enumerate((nothing, log, log)):
             os.dup2(file.fileno(), descriptor)
-    # Roles are stopped by a kill, so it is no leak when Python's tracker removes their pools' semaphores.
-    sys.warnoptions.append("ignore:resource_tracker:UserWarning")
     metrics = _MetricsPorts(plan)
     _logged(plan, "supervisor", partial(metrics.open, workers=0))
     gate, gate_keeper = os.pipe()

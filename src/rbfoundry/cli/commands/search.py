@@ -39,7 +39,7 @@ def command(
     if out and out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
     if question.is_on_network:
-        if refused := _refused(question):
+        if cluster is None and (refused := _refused(question)):  # A cluster applies the theorems itself.
             finish(refused, as_json)
     elif reason := impossible_together(question.models(), question.most_messages, question.max_steps):
         least = lower_bound(question.models(), question.max_steps)
