@@ -169,7 +169,7 @@ def test_a_search_starts_and_stops_a_cluster_of_its_own(site):  # noqa: F811
 def test_a_named_cluster_refuses_and_saves_what_the_command_would_refuse(cluster):  # noqa: F811
     search = "search", *on("pair-8"), "--budget", 39
     alone, saved = json.loads(cluster.run(*search, "--json", code=10)), cluster.json(*search, code=10)
-    assert saved["request"] and not alone["request"]
+    assert saved["id"] and not alone["id"]
     for field in ("outcome", "reason", "origin", "lower_bounds"):
         assert saved[field] == alone[field]
 
