@@ -125,7 +125,6 @@ def test_problems_take_turns_to_be_studied_by_all_their_workers_but_not_under_a_
 
 @pytest.mark.parametrize("name", ["a network", "a threshold"])
 def test_a_real_search_saves_notes_on_failures_that_an_audit_accepts(name, monkeypatch):
-    """With this seed the per-node walk seldom runs, so a threshold search's notes need the dials' lessons."""
     monkeypatch.setattr(searching, "_seed", lambda _: 16)
     problem = problem_of("triangle-9") if name == "a network" else Problem.named("byzantine:2/10")
     kind, advice = (
