@@ -114,6 +114,8 @@ class PlanSearch(Search[PlanWaiter]):
         self._prices: dict[int, int] = {}
         """By aim, the price or delay at its last gain."""
         self._proved_at = Effort()
+        self._staffed = Effort()
+        """The seconds that workers were given to it, and the CPU time that they got in those."""
         self._is_known = self._has_begun = self._was_begun = False
 
     @property
@@ -185,6 +187,7 @@ class PlanSearch(Search[PlanWaiter]):
     def spend(self, effort: Effort) -> None:
         if self.front is None:
             return
+        self._staffed += Effort(effort.seconds * self.workers, effort.cpu_seconds)
         aims = dict(self.record.aims)
         for name in {aim_of(waiter.record.question) for waiter in self.searching()}:
             aim = aims.pop(name, Aim())
@@ -375,7 +378,9 @@ class PlanSearch(Search[PlanWaiter]):
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
             gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)
-            aim = replace(aim, ripe=aim.ripe or time_limits.is_ripe(aim, question.n, groups, gap, waited))
+            cores = self._staffed.cpu_seconds / self._staffed.seconds if self._staffed.seconds else 1.0
+            is_ripe = time_limits.is_ripe(aim, question.n, groups, gap, waited, cores)
+            aim = replace(aim, ripe=aim.ripe or is_ripe)
         elif question.seconds is None and aim.seconds >= timing.PATIENCE:
             lacking = sum(
                 isinstance(one, PlanSearch) and one._price(waiter.limits) is None for one in request.searches

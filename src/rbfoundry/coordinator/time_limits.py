@@ -22,6 +22,9 @@ MOST_GROUPS = 20
 """A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
 STALLED = 4
 """An origin's search may end early once it has had this many times the CPU time of its last gain."""
+WHOLE_CORE, MOST_OVERTIME = 0.8, 2
+"""A worker with a core to itself reports at least this much of it. With less, a plan's time limit grows, by
+at most this factor."""
 
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:
@@ -58,20 +61,22 @@ def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Ai
     )
 
 
-def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float) -> bool:
+def is_ripe(aim: Aim, nodes: int, groups: float, gap: float, waited: float, cores: float = 1.0) -> bool:
     """Whether a search that has a plan has had enough, for a request that has `waited`.
 
     Its origins make up so many `groups`, or such a part of one, and a `gap` of the plan's price is above the
-    lower bound. It is owed more for each of these, since they say what a cheaper plan could save.
+    lower bound. It is owed more for each of these, since they say what a cheaper plan could save. Each of its
+    workers has had so many `cores`, and on a contended host the time limit grows to make up for that.
     """
     size = min(1, nodes / timing.PLAN_NODES) ** 2
     time_limit = max(timing.TIME_LIMIT, timing.PLAN_TIME_LIMIT * size)
+    time_limit /= min(max(cores / WHOLE_CORE, 1 / MOST_OVERTIME), 1)
     most = timing.MOST_PLAN_CPU * min(max(1, groups), MOST_GROUPS)
     owed = min(max(timing.PLAN_CPU * math.sqrt(groups) * gap, timing.TIME_LIMIT_CPU), most)
     owed *= min(1, nodes / timing.PLAN_CPU_NODES) ** 2
     if aim.found_at is None or aim.seconds < aim.found_at + timing.TIME_LIMIT or aim.cpu_seconds < owed:
         return False
-    is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size)
+    is_stalled = aim.cpu_seconds >= max(STALLED * aim.gained_at, timing.STALLED_CPU * size * min(groups, 1))
     return is_stalled or max(aim.seconds, waited) >= time_limit
 
 
