@@ -30,6 +30,7 @@ from rbfoundry.search.plans.wirings import KINDS, Wiring
 
 _SLICE = 20_000  # of work, which takes about six milliseconds
 _NO_PRICE = 1 << 30
+_RECENT_SLICES = 4
 
 
 class Annealed(NamedTuple):
@@ -87,7 +88,8 @@ class Annealer:
     ) -> Generator[None, None, Annealed]:
         """Yields after each slice. With less `warmth` than 1, it leaves out the hottest part of the cooling.
 
-        A wiring that cools to a price above the `bar`, or with many flaws, is returned as it is.
+        A wiring with many flaws, or whose mends take it above the `bar`, is returned as it cooled. A run
+        whose start is soon overtaken returns that start, and counts no `slices`.
         """
         cooling, progress = self._cooling, self._progress
         unit = self._unit * self._random.lognormvariate(0, cooling.spread)
@@ -96,7 +98,11 @@ class Annealer:
         yield
         if not self._load(start):
             return start
+        overtaken = 0 if start.is_new else min(bar(), start.energy) * (1 - cooling.overtaking)
         for left in range(slices, 0, -1):
+            if left > slices / 2 and bar() < overtaken:
+                self.slices = 0
+                return start
             heat = cooling.last_heat * (cooling.first_heat / cooling.last_heat) ** (warmth * left / slices)
             yield from self._slice(unit, heat, 1)
             lib.annealer_count_motifs(self._native, ffi.from_buffer("float[]", self.motifs))
@@ -108,17 +114,18 @@ class Annealer:
             Annealed(start.vote, self._copy(progress.now), energy),
             round(cooling.least_ending + cooling.ending * slices),
         )
-        is_hopeful = progress.flaws <= cooling.most_flaws and progress.price < bar() * cooling.doubt
+        is_hopeful, recent_price = progress.flaws <= cooling.most_flaws, progress.price
         for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
-            if done >= ending and progress.best_price <= progress.price + unit:
+            recent_price += (progress.price - recent_price) / _RECENT_SLICES
+            is_mended = done >= ending and progress.best_price <= progress.price + unit
+            if is_mended or recent_price >= bar() * cooling.doubt:
                 break
             yield from self._slice(unit, cooling.last_heat, cooling.pressure ** min((done + 1) / ending, 2))
         if progress.best_price == _NO_PRICE:
             return cooled
         if progress.best_price < bar() * cooling.doubt:
             self._load(self._best(start.vote))
-            for _ in range(3 + round(cooling.quench * slices)):
-                yield from self._slice(unit, cooling.quench_heat, cooling.pressure)
+            yield from self._quench(unit, 3 + round(cooling.quench * slices))
         return self._best(start.vote)
 
     def net(self, annealed: Annealed) -> Generator[None, None, Net | None]:
@@ -142,6 +149,13 @@ class Annealer:
         if self._layout.sure_of_itself:
             gates[delivery(0)] = (Term((Quorum(1, BROADCAST),)),)
         return Net(self._layout.n, gates).pruned()
+
+    def _quench(self, unit: float, slices: int) -> Iterator[None]:
+        cooling, progress = self._cooling, self._progress
+        while slices:
+            price = progress.best_price
+            yield from self._slice(unit, cooling.quench_heat, cooling.pressure)
+            slices = max(slices - 1, cooling.quench_patience * (progress.best_price < price))
 
     def _terms(self, slot: int, *, relay: bool, thin: bool) -> Generator[None, None, Gate]:
         reads, table = self._condition(slot)
@@ -199,8 +213,8 @@ class Annealer:
         native.weight, native.late_weight = unit * cooling.weight, unit * cooling.late_weight
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
         native.growth = cooling.growth * pressure
-        native.step_toll = cooling.step_toll * native.heat
         native.tidying = heat == cooling.quench_heat
+        native.step_toll = cooling.step_toll * native.heat * (cooling.quench_toll if native.tidying else 1)
 
 
 def _taken(samples: Any) -> Tries:
@@ -213,7 +227,7 @@ def _tactics(advice: Advice) -> Any:
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
-    names = "again starving decay promotion focus restraint hope proof_states"
+    names = "again starving decay promotion focus restraint haste haste_again near_miss hope proof_states"
     fields = {
         "edits": edits,
         "stakes": astuple(cooling.stakes),

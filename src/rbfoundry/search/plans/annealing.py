@@ -4,7 +4,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from random import Random
 from typing import cast
 
@@ -29,6 +29,10 @@ class _Lineage:
     best: Annealed
     idle: int = 0  # runs since it last gained
     is_seed: bool = False
+
+    @property
+    def is_right(self) -> bool:
+        return self.is_seed or self.best.charges is not None
 
 
 class Annealing:
@@ -59,11 +63,17 @@ class Annealing:
         elif not self._leader or price < self._leader[0]:
             self._leader = price, net
 
-    def run(self, bar: Callable[[], float], offer: Callable[[Net, Charges | None], bool]) -> Iterator[None]:
+    def run(
+        self,
+        bar: Callable[[], float],
+        offer: Callable[[Net, Charges | None], bool],
+        is_awaited: Callable[[Charges], bool],
+    ) -> Iterator[None]:
         """Yields after each slice, and ends at once if no vote is possible.
 
         It offers each circuit that is cheaper than the `bar`, with charges if it is right. The wiring of one
-        that is refused, as too hard to check, is ranked as if it had not been proved.
+        that is refused, as too hard to check, is ranked as if it had not been proved. Unless a circuit
+        `is_awaited`, brief runs first improve on it for as long as they gain.
         """
         if not self._voting.can_vote((1 << self._layout.n) - 1):
             return
@@ -73,10 +83,15 @@ class Annealing:
             yield from self._take_up_leader(annealer)
             annealer.take(advice := self._steering.advice())
             lineage, warmth = yield from self._choose(advice.cooling)
-            ended = yield from annealer.run(
-                lineage.best, length := round(min(slices, tactics.most_slices)) or 1, warmth, bar
-            )
+            brief = tactics.brief_slices << lineage.idle if lineage.is_right else slices
+            length = round(min(slices, brief, tactics.most_slices)) or 1
+            ended = yield from annealer.run(lineage.best, length, warmth, bar)
             self._steering.ran(annealer, lineage.best, ended, length, bar())
+            before, length = lineage.best.energy, min(length, tactics.brief_slices)
+            while ended.charges and not is_awaited(ended.charges) and self._has_slack(ended, before, bar()):
+                before = ended.energy
+                again = yield from annealer.run(ended, length, tactics.brief_warmth, partial(float, before))
+                ended = again if again.charges and again.energy <= before else ended
             failure = _SMALL_FAILURE + (len(ended.vote.forgeries) / _LARGE_VOTE) ** 4
             self._failures += -math.inf if ended.charges else failure
             slices = min(slices * tactics.lengthening, tactics.most_slices)
@@ -109,14 +124,21 @@ class Annealing:
         """A second annealer, since the first is in the middle of a run."""
         return Annealer(self._layout, self._most_sends, self._tactics.cooling, Random(0))
 
+    def _has_slack(self, ended: Annealed, before: float, bar: float) -> bool:
+        """Whether it has just gained, and a little more could make it the best."""
+        tactics = self._tactics
+        return ended.energy < min(before * (1 - tactics.brief_gain), bar * tactics.cooling.doubt**2)
+
     def _keep(self, lineage: _Lineage) -> None:
         others = [one for one in self._lineages if one is not lineage]
         self._lineages = sorted([lineage, *others], key=lambda one: one.best.energy)[:_KEPT]
 
     def _choose(self, cooling: Cooling) -> Generator[None, None, tuple[_Lineage, float]]:
-        """Where the next run starts, and how warm."""
+        """Where the next run starts, and how warm. The best wiring goes on for as long as it gains."""
         tactics, random, voting = self._tactics, self._random, self._voting
         warmth = min(cooling.warmth * random.lognormvariate(0, cooling.warmth_spread), 1)
+        if self._lineages and (best := self._lineages[0]).is_right and not best.idle:
+            return best, warmth
         if len(self._lineages) < tactics.votes or random.random() < tactics.fresh_share:
             if self._guesses and self._lineages and random.random() < tactics.guessed_share:
                 wiring = read(self._guesses.pop(), self._layout)

@@ -68,6 +68,10 @@ class PlanReferee:
     def is_met(self, limits: Limits) -> bool:
         return any(map(limits.admit, self.points.values()))
 
+    def is_awaited(self, charged: Charges) -> bool:
+        """Whether it would be the first plan to meet some target."""
+        return any(limits.admit(charged) and not self.is_met(limits) for limits in self.targets)
+
     def reject(self, source: str) -> None:
         self._rejected.add(source)
         self.points.pop(source, None)

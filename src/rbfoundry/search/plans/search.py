@@ -45,7 +45,9 @@ class PlanSearch:
         self._guesses: deque[Net] = deque(maxlen=_LINES)  # the other seeds, which need repair
         self._slices: Counter[str] = Counter()
         self._annealing = Annealing(layout, limits.max_sends or 0, voting, steering, random)
-        self._annealer_steps = self._annealing.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
+        self._annealer_steps = self._annealing.run(
+            lambda: referee.cheapest(limits)[0], self._take_annealed, referee.is_awaited
+        )
         self._committees = Committees(layout, limits.max_sends or 0, voting, self._tactics.committee, random)
         self._committee_steps = self._committees.run(lambda: referee.cheapest(limits)[0], self._take_annealed)
         self._committee_due = 0.0

@@ -16,6 +16,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Charges, missing_links
+from rbfoundry.search.base import BaseSearcher
 from rbfoundry.search.goal import Harvest, Limits
 from rbfoundry.search.nodes.fitting import to_net
 from rbfoundry.search.nodes.layout import Layout
@@ -35,8 +36,8 @@ _SEEDS_REMEMBERED, _SEEDS_WAITING, _NETS_KEPT = 1024, 32, 8
 _UNMET_ODDS = 10  # of a target that no plan meets yet, against one that is being improved on
 
 
-class PlanSearcher:
-    """Not thread-safe. It holds no file or socket, so to stop a search, drop it."""
+class PlanSearcher(BaseSearcher):
+    _referee: PlanReferee
 
     def __init__(
         self,
@@ -71,13 +72,6 @@ class PlanSearcher:
         self._searches = {limits: search for limits, search in self._searches.items() if limits in wanted}
         self._guide.set_request(f"{self._problem.digest} {sorted(map(str, wanted))}")
 
-    def set_policy(self, policy: Policy) -> None:
-        self._guide.set_policy(policy)
-
-    def take_notes(self, period: float | None) -> None:
-        """Harvests are to have a note for each `period` seconds of work. A trained search then explores."""
-        self._guide.period = period
-
     def add_seed(self, source: str, ranks: Sequence[str]) -> None:
         """A plan for these nodes, from any origin, right or wrong. If it improves, it is an answer."""
         if (seed := (source, tuple(ranks))) not in self._seen:
@@ -92,10 +86,6 @@ class PlanSearcher:
         """Withdraw what was given to `raise_bar`, since its plan was not confirmed."""
         self._referee.points.pop(charges, None)
 
-    def reject(self, source: str) -> None:
-        """Withdraw a text that was handed over but not confirmed, so that it bars no other."""
-        self._referee.reject(source)
-
     def run(self, seconds: float) -> Harvest:
         """Search for about `seconds`, and at least one step. Returns at once on a new answer."""
         harvest = self._referee.harvest = Harvest()
@@ -109,12 +99,6 @@ class PlanSearcher:
                 self._step(harvest)
             if harvest.found or harvest.oversized or time.perf_counter() >= deadline:
                 break
-        return harvest
-
-    def flush(self) -> Harvest:
-        """Hand over the improvements that are being held back. For the end of a search, or a pause."""
-        harvest = self._referee.harvest = Harvest()
-        self._referee.hand_over(everything=True)
         return harvest
 
     def _step(self, harvest: Harvest) -> None:

@@ -89,9 +89,10 @@ class Cooling(Struct, frozen=True):
     last_heat: float = 0.035
     toll: float = 3  # times the heat, for each message, or cheap ones would crowd in
     flip_toll: float = 1.8
-    step_toll: float = 0.3
+    step_toll: float = 0.7
     warmth: float = 0.5  # the share of the cooling that a run from an old wiring goes through
     warmth_spread: float = 0.4
+    overtaking: float = 0.04  # such a run is dropped in its first half if the best price falls by this share
 
     # A trained policy seldom tries an edit with lower odds of being accepted, or an audit of finding a flaw.
     near_edit_odds: float = 0.04
@@ -103,12 +104,15 @@ class Cooling(Struct, frozen=True):
     rise: float = 0.045
     late_weight: float = 0.03
     late_rise: float = 0.01
+    near_miss: float = 120
     growth: float = 0.015
     decay: float = 0.0007
     starving: float = 0.3
     promotion: float = 0.3
     focus: float = 0.15
     restraint: float = 0.4
+    haste: float = 0.2
+    haste_again: float = 0.7
     hope: float = 0.3
     reweigh_period: float = 8000
     audit_states: float = 200
@@ -120,7 +124,9 @@ class Cooling(Struct, frozen=True):
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
     quench: float = 0.15
+    quench_patience: int = 8  # slices, for which it goes on after a gain
     quench_heat: float = 0.01
+    quench_toll: float = 4  # times the usual toll on the steps of rules
     most_flaws: float = 30  # of a wiring that is worth an ending
     flaw_price: float = 0.5  # where wirings are ranked
     doubt: float = 1.06  # a wiring that was not proved counts as this many times its price
@@ -165,7 +171,9 @@ class PlanTactics(Struct, frozen=True):
     least_committee_share: float = 0.02
 
     # The annealer and the walks share the time. The annealer has less once it has gained nothing for a while.
-    anneals_first: bool = False  # a short first run comes before any start is built
+    # With `anneals_first`, a run comes before any start is built, which saves easy requests the build. It is
+    # off since only a short run is quicker. The policy turns it on: journal/search/policy-on-networks.md.
+    anneals_first: bool = False
     annealed_share: float = 0.88
     idle_share: float = 0.5
     patience: float = 300  # slices
@@ -182,6 +190,11 @@ class PlanTactics(Struct, frozen=True):
     guessed_share: float = 0.5  # of the new starts, from a seed that needs repair
     revote_share: float = 0.2  # of the others, with one voter replaced
     lineage_tolerance: float = 0.04  # as `tolerance` below
+
+    # A wiring that has just gained has slack, which a brief run takes out in less time than a check needs.
+    brief_slices: int = 15  # doubled for each run from it that has gained nothing
+    brief_warmth: float = 0.4
+    brief_gain: float = 0.03  # the share by which a run must have gained, for another to go before the check
 
     # Each excursion draws its own unit and heat.
     unit: float = 0.35  # of the price of some link between sites

@@ -7,6 +7,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "network.h"
+
 #include "annealer.h"
 #include "rng.h"
 #include "slots.h"
@@ -104,10 +106,10 @@ static int time_fully(Annealer *a) {
     const Network *network = a->network;
     int delay = 0, slowest = 0;
     for (int first = 0; first < network->silent_set_count; first += CLOCKS) {
-        Times silent[NODES], delivered[NODES];
+        Times silent[NODES], fired[SLOTS], delivered[NODES];
         EACH_TIME (lane)
             set_clock(network, silent, lane, first + lane);
-        time_circuit(silent, &a->circuit, &a->editor.wiring, delivered);
+        time_circuit(silent, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
         a->progress->work += 2 * replay_work(a);
         for (int node = 0; node < network->n; node++)
             EACH_TIME (lane)
@@ -116,7 +118,7 @@ static int time_fully(Annealer *a) {
     }
     if (network->limit && delay > network->limit) {
         set_clock(network, a->silent, a->next_clock = (a->next_clock + 1) % CLOCKS, slowest);
-        a->late = count_excess(a), add_up_penalty(a);
+        a->late = count_excess(a), a->timetable.is_current = false, add_up_penalty(a);
     }
     return delay;
 }
@@ -181,6 +183,40 @@ static bool draw_flaw(Annealer *a, Flaw *flaw) {
     return flaw->starved;
 }
 
+static void update_timetable(Annealer *a) {
+    Timetable *table = &a->timetable;
+    Times delivered[NODES];
+    time_circuit(a->silent, &a->circuit, &a->editor.wiring, a->circuit.version.derived, table->fired,
+                 delivered);
+    a->progress->work += replay_work(a), table->is_current = true, table->late_nodes = 0;
+    for (int node = 0; node < a->network->n; node++) {
+        uint32_t clocks = 0;
+        EACH_TIME (lane)
+            clocks |= (uint32_t)(delivered[node].at[lane] > a->network->limit) << lane;
+        table->late_clocks[node] = clocks, table->late_nodes |= (clocks != 0) << node;
+    }
+}
+
+/* A node on a chain of messages that makes some delivery late, and the signals that could reach it in time.
+ */
+static bool draw_lateness(Annealer *a, Flaw *flaw) {
+    const Timetable *table = &a->timetable;
+    if (!table->is_current) update_timetable(a);
+    if (!table->late_nodes) return false;
+    int node = rng_member(&a->rng, table->late_nodes), clock = rng_member(&a->rng, table->late_clocks[node]);
+    for (int due = a->network->limit;;) {
+        const int16_t *delay = a->network->delay[node];
+        Slots timely = 0, tardy = 0;
+        EACH (slot, a->circuit.version.derived | BROADCAST)
+            timely |= (Slots)(table->fired[slot].at[clock] + delay[slot / KINDS] <= due) << slot;
+        EACH (slot, a->editor.wiring.heard[node] & ~timely & ~BROADCAST)
+            tardy |= (Slots)!a->silent[slot / KINDS].at[clock] << slot;
+        if (!tardy || rng_coin(&a->rng))
+            return *flaw = (Flaw){.starved = 1 << node, .sent = timely, .is_lateness = true}, true;
+        node = rng_member(&a->rng, tardy) / KINDS, due -= delay[node];
+    }
+}
+
 /* One of the runs that stopped the edit on trial, and that did not beat the wiring before it. */
 static bool draw_new_flaw(Annealer *a, Flaw *flaw) {
     const Pool *pool = &a->pools[a->stopper / LANES];
@@ -195,15 +231,16 @@ static bool draw_new_flaw(Annealer *a, Flaw *flaw) {
     return true;
 }
 
-/* Derives the edited wiring's rules, and keeps them if its penalty is within the limit. */
-static bool survives(Annealer *a, float limit) {
+/* Derives the edited wiring's rules, and keeps them if its penalty is within the limit. The policy does not
+ * filter an edit that `hastens`. */
+static bool survives(Annealer *a, float limit, bool hastens) {
     const Tactics *tactics = a->tactics;
     Progress *progress = a->progress;
     float slack = (limit - a->penalty) / tactics->weight;
     Sample sample;
     bool is_far = is_watched(tactics) && show_edit(&a->adviser, &a->editor, progress, slack, &sample);
     bool is_stuck = slack < 0 && a->penalty > STUBBORN * progress->flaws * tactics->weight;
-    if (tactics->edit_weights && !is_stuck) {
+    if (tactics->edit_weights && !is_stuck && !hastens) {
         progress->work += ADVICE_WORK;
         if (!is_promising(a, score(&sample, tactics->edit_weights) - tactics->edit_bar[is_far])) return false;
     }
@@ -240,8 +277,11 @@ static bool try_edit(Annealer *a) {
     Progress *progress = a->progress;
     Wiring *old = &progress->now, *new = &a->editor.wiring;
     Flaw *flaw = &a->adviser.flaw;
-    bool is_focused = a->progress->flaws && rng_chance(&a->rng, tactics->focus) && draw_flaw(a, flaw);
-    if (!edit(&a->editor, tactics, is_focused ? flaw : NULL)) return false;
+    bool hastens =
+        a->late && a->network->limit && rng_chance(&a->rng, tactics->haste) && draw_lateness(a, flaw);
+    bool is_focused =
+        !hastens && a->progress->flaws && rng_chance(&a->rng, tactics->focus) && draw_flaw(a, flaw);
+    if (!edit(&a->editor, tactics, is_focused || hastens ? flaw : NULL)) return false;
     unsigned edited = a->editor.edited;
     int dearer = price_at(a->network, new, edited) - price_at(a->network, old, edited);
     float limit = a->penalty - dearer - tolls_at(tactics, new, edited) + tolls_at(tactics, old, edited) -
@@ -249,7 +289,7 @@ static bool try_edit(Annealer *a) {
     float least = is_focused ? 0 : (1 - tactics->hope) * (a->penalty - a->late * a->late_weight);
     if (tactics->motif_weights && limit + MOST_WORTH * tactics->heat >= least)
         limit += tactics->heat * fminf(gain_in_worth(a), MOST_WORTH);
-    if (limit < least || !survives(a, limit)) return false;
+    if (limit < least || !survives(a, limit, hastens)) return false;
     copy_nodes(old, new, edited);
     progress->price += dearer, progress->accepted++;
     adopt(a), examine(a);
@@ -259,9 +299,9 @@ static bool try_edit(Annealer *a) {
 WIDE static void reweigh(Annealer *a) {
     const Tactics *tactics = a->tactics;
     float usual = tactics->weight, decay = tactics->decay;
-    a->late_weight +=
-        decay * (tactics->late_weight - a->late_weight) +
-        (a->late ? tactics->late_rise + tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual) : 0);
+    float late_rise = tactics->late_rise * (1 + tactics->near_miss / fmaxf(a->late, 1)) +
+                      tactics->growth * fminf(a->late_weight, MOST_WEIGHTS * usual);
+    a->late_weight += decay * (tactics->late_weight - a->late_weight) + (a->late ? late_rise : 0);
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++) {
         for (int lane = 0; lane < LANES; lane++)
             pool->weight[lane] += decay * (usual - pool->weight[lane]);

@@ -4,8 +4,7 @@
    slot 0 is the origin's broadcast. When a signal is sent follows from its kind and from what its node hears.
  */
 
-enum { NODES = 16, KINDS = 4, SLOTS = 64, MOST_INPUTS = 15, TABLE_WORDS = 512, FORGERY_WORDS = 128 };
-enum { NEVER = 16000 }; /* ticks, as for the walk */
+enum { MOST_INPUTS = 15, TABLE_WORDS = 512, FORGERY_WORDS = 128 };
 enum { EDIT_KINDS = 13, ODDS_TABLE = 256 };
 
 /* What the sender knows of the value. The first two take a lock, and are also relayed once it is UNIQUE. */
@@ -21,28 +20,10 @@ typedef struct {
     uint64_t flipped[SLOTS]; /* the exceptions to what a signal of its kind reads */
 } Wiring;
 
-typedef struct {
-    uint16_t liars, crashers;
-    bool uniform;
-} Placement;
-
 /* A way to push a value that must not be delivered: the liars send it, and the barred voters do not. */
 typedef struct {
     uint16_t liars, barred;
 } Forgery;
-
-typedef struct {
-    int n, limit, most_sends; /* a limit of 0 is none */
-    bool sure_of_itself;      /* the origin delivers at once */
-    int price[NODES][NODES];
-    int16_t delay[NODES][NODES];
-    uint16_t linked[NODES], near[NODES];
-    const uint8_t *enough;   /* a bit for each node and set of writers: whether Theorem N3 allows them */
-    const uint8_t *can_fail; /* likewise: whether they can all be faulty while the node is correct */
-    int hostile, placement_count, silent_set_count;
-    const Placement *placements; /* the `hostile` ones, with a faulty origin, come first */
-    const uint16_t *silent_sets;
-} Network;
 
 /* What the trace of a scenario showed when it was found. */
 enum { ONE_LEFT_OUT, MANY_LEFT_OUT, ONE_DELIVERS, ORIGIN_CORRECT, SCENARIO_SORTS };
@@ -99,10 +80,12 @@ typedef struct {
     float weight, rise;               /* of a scenario: at first, and more for each period in which it wins */
     float stakes[SCENARIO_SORTS];     /* that weight counts this many times */
     float late_weight, late_rise;     /* the same for each part by which a limit is missed */
-    float growth, decay;    /* a share of a weight that it gains besides, and its return to the first */
-    float starving;         /* a share more, for each vote or delivery that a correct origin's run lacks */
-    float promotion;        /* the odds that a scenario which stops an edit moves to the first block */
-    float focus, restraint; /* the odds that an edit is aimed at a flaw, and then at a node that delivers */
+    float near_miss;                  /* parts: with fewer missing, that weight rises ever faster */
+    float growth, decay;      /* a share of a weight that it gains besides, and its return to the first */
+    float starving;           /* a share more, for each vote or delivery that a correct origin's run lacks */
+    float promotion;          /* the odds that a scenario which stops an edit moves to the first block */
+    float focus, restraint;   /* the odds that an edit is aimed at a flaw, and then at a node that delivers */
+    float haste, haste_again; /* the odds that an edit is aimed at lateness, and that one more is too */
     float hope;   /* the share of the scenarios' weight that any other edit is expected to save, at most */
     bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */

@@ -10,7 +10,7 @@ WALK = HERE.parents[1] / "nodes" / "native"  # for its random generator
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()
-ffibuilder.cdef((HERE / "annealer.h").read_text())
+ffibuilder.cdef((HERE / "network.h").read_text() + (HERE / "annealer.h").read_text())
 ffibuilder.set_source(
     "rbfoundry.search.plans._native",
     '#include "annealer.c"',

@@ -14,6 +14,7 @@ typedef struct {
 typedef struct {
     unsigned starved, witnesses; /* the nodes that do not deliver, and with a faulty origin those that do */
     Slots sent, unsent;          /* by correct nodes, if anyone listened */
+    bool is_lateness;            /* one node hears too late, and `sent` is what could reach it in time */
 } Flaw;
 
 static inline bool add(Editor *e, int node, int slot) {
@@ -167,7 +168,9 @@ static bool edit(Editor *e, const Tactics *tactics, const Flaw *flaw) {
     e->edited = e->edits = 0, e->node = rng_below(e->rng, network->n);
     for (;; e->node = draw(e, rng_coin(e->rng) ? e->edited : network->near[e->node])) {
         if ((e->slot = draw(e, e->wiring.heard[e->node])) < 0) return false;
-        if (!(flaw && !e->edited ? repair(e, tactics, flaw) : edit_at_random(e, tactics))) return false;
+        bool repairs =
+            flaw && (!e->edited || (flaw->is_lateness && rng_chance(e->rng, tactics->haste_again)));
+        if (!(repairs ? repair(e, tactics, flaw) : edit_at_random(e, tactics))) return false;
         e->edits++;
         if (!rng_chance(e->rng, tactics->again)) break;
     }

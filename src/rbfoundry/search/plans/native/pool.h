@@ -30,9 +30,18 @@ typedef struct {
     Entry entry[LANES];
 } Pool;
 
+/* When the wiring's signals are sent under each clock. It is worked out only to aim edits at lateness. */
+typedef struct {
+    Times fired[SLOTS];
+    uint32_t late_clocks[NODES];
+    unsigned late_nodes;
+    bool is_current;
+} Timetable;
+
 struct Annealer {
     Pool pools[BLOCKS];
     Times silent[NODES];
+    Timetable timetable;
     Circuit circuit;
     Editor editor;
     Refuter refuter;
@@ -106,8 +115,8 @@ WIDE static int count_excess(Annealer *a) {
     for (int node = 0; network->most_sends && node < network->n; node++)
         excess += LATE_SHARES * later(sends_of(&a->editor.wiring, node) - network->most_sends, 0);
     if (!network->limit) return excess;
-    Times delivered[NODES], late = {0};
-    time_circuit(a->silent, &a->circuit, &a->editor.wiring, delivered);
+    Times fired[SLOTS], delivered[NODES], late = {0};
+    time_circuit(a->silent, &a->circuit, &a->editor.wiring, a->circuit.version.sent, fired, delivered);
     a->progress->work += replay_work(a);
     int shift = 31 - __builtin_clz(network->limit / LATE_SHARES | 1);
     int16_t grace = network->limit - (1 << shift) + 1;
@@ -150,8 +159,10 @@ static float assess(Annealer *a, float limit) {
             pool->lack[!a->current][lane] = count_lack(a, pool, fired, lane);
             if ((sum += weight_of(a, pool, !a->current, lane)) > limit) return INFINITY;
         }
+        if (pool == a->pools) sum += (a->trial_late = count_excess(a)) * a->late_weight;
+        if (sum > limit) return INFINITY;
     }
-    return sum + (a->trial_late = count_excess(a)) * a->late_weight;
+    return sum;
 }
 
 static void add_up_penalty(Annealer *a) {
@@ -162,7 +173,7 @@ static void add_up_penalty(Annealer *a) {
 }
 
 static void adopt(Annealer *a) {
-    a->late = a->trial_late, a->current ^= 1;
+    a->late = a->trial_late, a->current ^= 1, a->timetable.is_current = false;
     for (Pool *pool = a->pools; pool < a->pools + pools_in_use(a); pool++)
         pool->broken = pool->trial, pool->unplayed = (Lanes){0};
     add_up_penalty(a);

@@ -122,12 +122,13 @@ static inline void time_rule(const Rule *rule, const Times *arrivals, Times *res
     *result = value[rule->root];
 }
 
-/* When each node delivers, or 0 where it is silent. `silent` is NEVER there, and otherwise 0. */
-WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring,
-                              Times *delivered) {
+/* When the `timed` signals are sent, which must include all that are heard. Also when each node delivers, or
+ * 0 where it is silent. `silent` is NEVER there, and otherwise 0. */
+WIDE static void time_circuit(const Times *silent, const Circuit *circuit, const Wiring *wiring, Slots timed,
+                              Times *restrict fired, Times *restrict delivered) {
     const Network *network = circuit->network;
-    Slots sent = circuit->version.sent & ~BROADCAST;
-    Times fired[SLOTS], arrivals[SLOTS], unique, now;
+    Slots sent = timed & ~BROADCAST;
+    Times arrivals[SLOTS], unique, now;
     EACH (slot, sent | BROADCAST)
         EACH_TIME (lane)
             fired[slot].at[lane] = slot ? NEVER : 0;

@@ -6,11 +6,12 @@ from pathlib import Path
 from cffi import FFI
 
 HERE = Path(__file__).resolve().parent
-SHARED = [HERE.parents[1] / "native" / "slots.h", HERE.parents[2] / "nodes" / "native" / "rng.h"]
+NETWORK = HERE.parents[1] / "native" / "network.h"
+SHARED = [NETWORK, NETWORK.with_name("slots.h"), HERE.parents[2] / "nodes" / "native" / "rng.h"]
 POPCOUNT = ["-mpopcnt"] if platform.machine() == "x86_64" else []
 
 ffibuilder = FFI()
-ffibuilder.cdef((HERE / "committee.h").read_text())
+ffibuilder.cdef(NETWORK.read_text() + (HERE / "committee.h").read_text())
 ffibuilder.set_source(
     "rbfoundry.search.plans.committees._native",
     '#include "committee.c"',

@@ -8,6 +8,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "network.h"
+
 #include "committee.h"
 #include "rng.h"
 #include "slots.h"

@@ -3,8 +3,7 @@
    Node i owns slots 4i to 4i+3, and slot 0 is the origin's broadcast. A member of the committee has a signal
    of each kind. Any other node has only FINAL, and its other slots forward. */
 
-enum { NODES = 16, KINDS = 4, SLOTS = 64, TERMS = 8, UNITS = 12 };
-enum { NEVER = 16000 }; /* ticks, as for the walk */
+enum { TERMS = 8 };
 
 enum {
     VOTE,   /* the value is the origin's, unless the origin lies */
@@ -36,18 +35,6 @@ typedef struct {
     Wiring wiring;
     Gate gate[NODES][FORWARD];
 } Plan;
-
-typedef struct {
-    int n, limit, most_sends; /* a limit of 0 is none */
-    bool sure_of_itself;      /* the origin delivers at once */
-    int price[NODES][NODES];
-    int16_t delay[NODES][NODES];
-    uint16_t linked[NODES], near[NODES];
-    const uint8_t *enough; /* a bit for each node and set of writers: whether Theorem N3 allows them */
-    int units, silent_set_count;
-    uint16_t unit[UNITS]; /* the sets of nodes that a term may leave out; the first is empty */
-    const uint16_t *silent_sets;
-} Network;
 
 typedef struct {
     unsigned members, voters;
