@@ -48,6 +48,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Annealing who hears whom](search/annealing-wirings.md)
 - [Plans under dense fault models](search/committees.md)
 - [The search's figures before the crowds and the annealer](search/figures-before-the-crowds.md)
+- [Runs that end late, and checks that come too soon](search/late-runs.md)
 - [A learned policy for the search on networks](search/policy-on-networks.md)
 - [Polishing by annealing over the lines](search/polishing.md)
 - [The search against its prototype and the last release](search/search-against-peers.md)

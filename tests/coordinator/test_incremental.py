@@ -145,6 +145,25 @@ def test_a_search_is_owed_more_for_more_groups_and_for_a_wider_gap():
     )
 
 
+@pytest.mark.parametrize(("cores", "times"), [(1, 1), (0.5, 1.6), (0.2, 2)])
+def test_a_search_on_a_contended_host_gets_up_to_twice_the_time(cores, times):
+    world, usual = Networked(), timing.PLAN_TIME_LIMIT * (8 / timing.PLAN_NODES) ** 2
+    poll, began = world.poll, world.now
+    world.poll = lambda name, cpu_seconds=0: poll(name, cores * cpu_seconds)
+    world.search("r")
+    world.find_plan(DEAR, SPREAD)
+    while not world.request("r").answer and world.now < began + 3 * usual:
+        world.run(TICK)
+    assert times * usual <= world.now - began <= times * usual + 1.5
+
+
+def test_a_stalled_search_ends_after_its_origins_share_of_the_least_effort():
+    stalled = Aim(2, timing.STALLED_CPU / 4, found_at=0, gained_at=1)
+    assert is_ripe(stalled, 16, 1 / 4, 0.3, 2)
+    assert not is_ripe(stalled, 16, 1, 0.3, 2)
+    assert not is_ripe(replace(stalled, gained_at=5), 16, 1 / 4, 0.3, 2)
+
+
 def test_a_search_whose_finds_were_all_lost_with_a_coordinator_gets_its_time_again():
     world = Networked(1)
     fleet(world, 20)

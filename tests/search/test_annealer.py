@@ -1,6 +1,6 @@
 """The annealer over wirings, against both checkers on drawn networks."""
 
-from itertools import combinations_with_replacement
+from itertools import combinations_with_replacement, islice
 from random import Random
 
 import pytest
@@ -86,6 +86,33 @@ def test_one_run_halves_the_price_of_a_built_start():
     problem = problem_of("mesh-12-outage")
     runs = [anneal(problem, Limits(max_delay=47), Random(seed), 80) for seed in range(3)]
     assert assert_proven(problem, *min(runs, key=lambda run: run[1].energy)).price < 620
+
+
+def test_aiming_at_lateness_doubles_the_runs_that_keep_a_tight_limit():
+    """From a spoke, 50 ms is just two radio links. The voters are in the hubs."""
+    problem, limits = problem_of("dual-hub-16").from_origin("a1"), Limits(max_delay=50)
+    layout = Layout(problem, limits.max_delay)
+    hubs = [problem.ranks.index(name) for name in sorted(problem.ranks) if name[0] in "gh"]
+
+    def timely_runs(cooling):
+        for rng in map(Random, range(10)):
+            annealer, vote = Annealer(layout, 0, cooling, rng), finished(Voting(layout, rng).draw(hubs))
+            ended = finished(annealer.run(Annealed(vote, fitted(blank(16), vote.voters, layout, rng)), 15))
+            if ended.charges:
+                yield annealer, ended
+
+    aimed, unaimed = list(timely_runs(Cooling())), list(timely_runs(Cooling(haste=0, near_miss=0)))
+    assert len(aimed) > 2 * len(unaimed)
+    assert limits.admit(assert_proven(problem, *aimed[0]))
+
+
+def test_a_run_is_dropped_when_another_workers_plan_overtakes_its_start():
+    annealer, start = anneal(problem_of("triangle-9"), Limits(), Random(1), 10)
+    prices = [start.energy]
+    steps = annealer.run(start, 100, 0.5, lambda: prices[-1])
+    assert len(list(islice(steps, 5))) == 5
+    prices.append(0.9 * start.energy)
+    assert not list(steps)
 
 
 def test_a_circuit_that_it_wrote_is_read_back_as_the_same_messages():
