@@ -188,6 +188,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Liars that falsify what follows pruning and changes](testing/cunning-liars.md)
 - [Faults that missed their mark](testing/faults-that-missed.md)
 - [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
+- [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md)
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
