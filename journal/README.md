@@ -69,6 +69,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A learned policy for the threshold searches](search/threshold-policy.md)
 - [Making per-node protocols readable](search/tidying-protocols.md)
 - [Training the policy in a cluster](search/training-in-a-cluster.md)
+- [What 30 minutes of training give a real cluster](search/trained-cluster.md)
 
 ## Proof
 
