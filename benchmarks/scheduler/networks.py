@@ -13,6 +13,7 @@ import math
 import random
 import statistics
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -29,6 +30,7 @@ from testbed.networks.known import FOLDER, NETWORKS, problem_of
 from testbed.networks.realistic import drawn_network
 
 COMMON_DESIGNS, OTHER_ENGINEERS, VISIT_SECONDS = 5, 10, 4.0
+OLDEST_SHOWN = 6
 
 Answered = tuple[float, api.Request]
 """With the seconds that it took."""
@@ -66,6 +68,22 @@ def _largest_worker(cluster: Cluster) -> int:
             own = (child.memory_full_info().uss for child in worker.children(recursive=True))
             sizes.append(worker.memory_info().rss + sum(own))
     return max(sizes) >> 20
+
+
+def _still_open(client: Client, closed: Sequence[api.Request]) -> Iterator[str]:
+    """Requests are served oldest first, so one that has stalled has been passed by many."""
+    status, requests = client.status(), list[api.Request]()
+    while page := client.requests(open_only=True, before=requests[-1].id if requests else None):
+        requests += page
+    yield f"{len(requests)} requests are open, with {status.searches} searches and {status.jobs} jobs"
+    yield f"workers: {dict(Counter(worker.doing.split()[0] for worker in status.workers))}"
+    yield from status.warnings
+    for request in (client.request(one.id) for one in requests[::-1][:OLDEST_SHOWN]):
+        yield (
+            f"passed by {sum(one.submitted > request.submitted for one in closed)}: {request.state}, "
+            f"n={request.question.n}, {request.workers} workers, {request.effort.cpu_seconds:.0f} CPU s, "
+            f"{len(request.unserved)} origins without a plan. {request.delay or ''}"
+        )
 
 
 def _visits(bench: Bench, first: int) -> Iterator[api.Question | None]:
@@ -149,6 +167,8 @@ def fleet(
                 visits.append(pool.submit(visit, draw.choice(engineers), question))
             if strike and second == 30:
                 cluster.strike(own, draw)
+        if len(closed := [call.result()[1] for call in calls if call.done()]) < groups:
+            click.echo("\n".join(_still_open(own, closed)))
         visited = [one.result() for one in visits]
         while left := own.requests(open_only=True):
             for request in left:
