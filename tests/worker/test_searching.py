@@ -14,15 +14,18 @@ from rbfoundry.catalog.verdicts.admission import flaw_in_depth, require_fit_to_o
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
+from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.resize import resized, savings
-from rbfoundry.net.messages import Advice, JobOrder, Policy, SearchOrder
+from rbfoundry.language.tariff import Charges, Limits
+from rbfoundry.net.messages import Advice, JobOrder, PlanAdvice, Policy, SearchOrder
 from rbfoundry.worker import jobs, session
 from rbfoundry.worker.offload import Offload
 from rbfoundry.worker.proving import Prover
-from rbfoundry.worker.searching import WorkerSearch
+from rbfoundry.worker.searching import WorkerPlanSearch, WorkerSearch
 from testbed.known import source
 from testbed.records import RECORDS
 from tests.catalog.bench import committee, evidence
+from tests.coordinator.test_networks import FAULTS, PAIR
 
 
 class Ledger:
@@ -88,6 +91,26 @@ def test_a_find_is_reported_until_it_is_heard_and_again_to_a_new_coordinator():
         "verified",
         find.messages,
     )
+
+
+async def test_a_search_with_nothing_left_to_find_still_uses_up_its_time_unless_it_is_paused():
+    """An unchecked plan at the lower bound settles the searcher, but the coordinator cannot rely on it."""
+    problem = Problem.on_network(PAIR, FAULTS)
+    advice = PlanAdvice(problem.id, bars=(Charges(floors(problem).price, 1, 1),), targets=(Limits(),))
+    order, has_begun = SearchOrder(1, problem, 1, 0, advice), asyncio.Event()
+    search = WorkerPlanSearch(order, session_on(Ledger()), Offload(), has_begun.set)
+    search.resume(advice, Policy())
+    running = asyncio.create_task(search.run())
+    await has_begun.wait()
+    search.take_work()
+    await asyncio.sleep(0.1)
+    search.pause()
+    await asyncio.sleep(0)
+    assert (work := search.take_work()) and work.effort.cpu_seconds > 0.09
+    await asyncio.sleep(0.1)
+    search.end()
+    await running
+    assert search.take_work().effort.cpu_seconds < 0.09
 
 
 def test_a_protocol_is_resized_and_then_proved_at_its_new_size():

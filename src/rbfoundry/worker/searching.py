@@ -14,6 +14,7 @@ from typing import Any, Generic, TypeVar
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.records import VerdictRecord, text_digest
+from rbfoundry.net import timing
 from rbfoundry.net.messages import Advice, Find, PlanAdvice, Policy, SearchOrder, Work
 from rbfoundry.search.goal import Found, Goal
 from rbfoundry.search.plans.searcher import PlanSearcher
@@ -60,7 +61,9 @@ class Searching(ABC, Generic[A]):
 
     def pause(self) -> None:
         """Stop after this step, which takes a few milliseconds."""
-        self._running = False
+        if self._running:
+            self._running = False
+            self._stirred.set()
 
     def end(self) -> None:
         self._running, self._ended = False, True
@@ -83,13 +86,17 @@ class Searching(ABC, Generic[A]):
         self._unheard = list(self._finds)
 
     async def run(self) -> None:
+        """A request waits until its search has had so much CPU time, so time that it leaves unused counts."""
         while not self._ended:
             self._stirred.clear()
             is_busy = self._running or self._holds_back
             if is_busy:
                 self._gather(*await self._offload.on_thread(self._slice))
             if not is_busy or self._is_settled():
+                has_core, since = self._running, time.monotonic()
                 await self._stirred.wait()
+                if has_core:
+                    self._effort += Effort(0, min(time.monotonic() - since, timing.LONGEST_HOLD))
 
     def _slice(self) -> tuple[Effort, list[Find], list[VerdictRecord]]:
         """The searcher holds back a find for a moment, in case it can improve it, so a pause flushes it."""
