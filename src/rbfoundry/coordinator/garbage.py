@@ -11,23 +11,32 @@ import mmap
 from collections.abc import Callable
 from pathlib import Path
 
-SWEEP_SECONDS = 0.01
+SWEEP_SECONDS, SWEEPS_A_ROUND = 0.004, 60
 LEAST_LIMIT_BYTES, GROWTH = 400 << 20, 1.25
 
 
-async def sweep(is_busy: Callable[[], bool]) -> None:
-    """While it is not busy, Python's own schedule will do."""
+async def sweep(is_busy: Callable[[], bool], is_loading: Callable[[], bool]) -> None:
+    """While it is not busy, Python's own schedule will do. What it makes while loading nearly all lasts."""
     limit = LEAST_LIMIT_BYTES
     while True:
-        await asyncio.sleep(25 * SWEEP_SECONDS)
+        await asyncio.sleep(SWEEPS_A_ROUND * SWEEP_SECONDS)
         while is_busy():
             gc.disable()  # A burst of new objects would start a search of all.
-            gc.collect(1)
+            for _ in range(SWEEPS_A_ROUND):
+                if is_loading():
+                    _make_all_old()
+                else:
+                    gc.collect(1)
+                await asyncio.sleep(SWEEP_SECONDS)
             if _resident_bytes() > limit:
                 gc.collect()
                 limit = max(LEAST_LIMIT_BYTES, int(_resident_bytes() * GROWTH))
-            await asyncio.sleep(SWEEP_SECONDS)
         gc.enable()
+
+
+def _make_all_old() -> None:
+    gc.freeze()
+    gc.unfreeze()
 
 
 def _resident_bytes() -> int:

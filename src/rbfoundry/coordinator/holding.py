@@ -10,7 +10,7 @@ import math
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.net import timing
 
-MOST_IN_A_TURN = 24
+MOST_IN_A_TURN = 12
 
 
 class Holding:

@@ -95,7 +95,7 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
-                tasks.create_task(sweep(lambda: max(self._size(), self._fit) > LARGE))
+                tasks.create_task(sweep(lambda: max(self._size(), self._fit) > LARGE, self._is_taking_over))
         finally:
             server.close()
             self.catalog.ledger.close()
@@ -142,23 +142,25 @@ class Coordinator:
         searches = self.scheduler.searches
         return len(self.scheduler.workers) + max(len(searches.active), len(searches.requests))
 
+    def _is_taking_over(self) -> bool:
+        return self.scheduler is not None and self.scheduler.is_adopting
+
     # Following the ledger
 
     async def _follow(self) -> None:
         """It only reads, so engineers are served even while the ledger takes no writes."""
         cursor: Cursor | None = None
+        ahead: asyncio.Task[tuple[Changes, float]] | None = None
         while True:
-            if self._won is not None:
+            if self._won is not None and ahead is None:
                 _log.info("leading", extra={"epoch": self._won.epoch})
                 self.scheduler = Scheduler(self._won.epoch, time.monotonic())
                 cursor, self._won = None, None
                 self._informed.clear()  # Polls would only slow the reading of what is open.
-            asked = time.monotonic()
-            fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
-            families, on_networks = self.scheduler.searches.wanted() if self.scheduler else ((), ())
-            query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
-            changes = await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0)
+            changes, asked = await (ahead or self._next_page(cursor))
             now, cursor = time.monotonic(), changes.cursor
+            # The ledger lists more of the open work while the scheduler takes in this page.
+            ahead = asyncio.create_task(self._next_page(cursor, changes)) if cursor.listing else None
             self._succession.saw(changes.leader, asked, now)
             await self._learn(changes, now)
             self.read_at = asked
@@ -171,6 +173,14 @@ class Coordinator:
                     await asyncio.wait_for(self._tried.wait(), timing.LOOK)
             elif self.scheduler is None or self.scheduler.informed:
                 self._informed.set()
+
+    async def _next_page(self, cursor: Cursor | None, unread: Changes | None = None) -> tuple[Changes, float]:
+        """Also returns when it was asked for."""
+        asked, coming = time.monotonic(), {*unread.families, *unread.plans} if unread else ()
+        fresh = asked - self.read_at < REVOCATION_SECONDS / 2 and not self._due.is_set()
+        families, on_networks = self.scheduler.searches.wanted(coming) if self.scheduler else ((), ())
+        query = GetChanges(cursor, families, self.scheduler is not None, on_networks)
+        return await self.catalog.query(query, wait=self._succession.look_seconds if fresh else 0.0), asked
 
     async def _take_lead(self) -> None:
         while await self._due.wait():

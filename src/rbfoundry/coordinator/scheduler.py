@@ -260,7 +260,7 @@ class Scheduler:
             self.is_behind = True
 
         moment = searches.moment(len(workers.usable))
-        is_adopting = now < self._began + timing.SILENT and workers.ready < len(workers)
+        is_adopting = self.is_adopting
         with_news = (some(searches.with_news()) for _ in range(1 if is_adopting else MAIN_SLICES))
         for problem_id in chain(*with_news, some(searches.due())):
             searches.review(problem_id, moment)
@@ -292,7 +292,13 @@ class Scheduler:
     def hold(self, worker: WorkerRecord) -> float:
         """How long its poll may wait for news. A search gains workers only as their effort is reported."""
         most = timing.HOLD if worker.jobs else timing.hold(timing.IDLE_HOLD, len(self.workers))
-        return min(most, timing.hold(timing.SHORTEST_HOLD, self._shares.total)) if worker.search else most
+        searching = len(self.workers) if self.is_adopting else self._shares.total
+        return min(most, timing.hold(timing.SHORTEST_HOLD, searching)) if worker.search else most
+
+    @property
+    def is_adopting(self) -> bool:
+        """Whether it has just taken over, and has yet to see what some workers are doing."""
+        return self._now < self._began + timing.SILENT and self.workers.ready < len(self.workers)
 
     @property
     def is_pressed(self) -> bool:

@@ -7,7 +7,7 @@ The clock of searches stands still while nothing could be found or saved.
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 from typing import Any
 
@@ -284,9 +284,10 @@ class Searches:
 
     # What comes out
 
-    def wanted(self) -> tuple[tuple[FamilyId, ...], tuple[ProblemId, ...]]:
+    def wanted(self, coming: Container[str] = ()) -> tuple[tuple[FamilyId, ...], tuple[ProblemId, ...]]:
         """The families, and the problems on networks, to ask the ledger about. The latest go first."""
-        families, problems = reversed(self.atlas.unloaded), reversed(self._unloaded)
+        families = (one for one in reversed(self.atlas.unloaded) if one not in coming)
+        problems = (one for one in reversed(self._unloaded) if one not in coming)
         return tuple(islice(families, MOST_WANTED)), tuple(islice(problems, MOST_WANTED))
 
     def order(self, problem_id: ProblemId) -> SearchOrder | None:

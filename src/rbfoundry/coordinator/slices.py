@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, TypeVar
 
-SLICE_SECONDS = 0.001
+SLICE_SECONDS = 0.0005
 
 R = TypeVar("R")
 Steps = Generator[None, None, R]
