@@ -150,10 +150,11 @@ def fleet(
     with bench.cluster() as cluster, ThreadPoolExecutor(groups + 64) as pool:
         own, *engineers = cluster.clients(1 + OTHER_ENGINEERS * others)
 
-        def visit(client: Client, question: api.Question) -> tuple[bool, float, float]:
-            return question.is_on_network, _ask(client, question)[0], _ask(client, question)[0]
+        def visit(client: Client, question: api.Question) -> tuple[bool, float, float, float]:
+            new, again = (_ask(client, question)[0] for _ in range(2))
+            return question.is_on_network, new, again, time.monotonic() - began
 
-        until = time.monotonic() + limit
+        until = (began := time.monotonic()) + limit
         calls = [pool.submit(_ask, own, question) for question in asked]
         visits, questions, busy, memory = [], _visits(bench, 40 * first), [], 0
         for second in itertools.takewhile(
@@ -183,6 +184,8 @@ def fleet(
     for kind, on_network in (("sizes", False), ("networks", True)) if others else ():
         new, again = ([one[index] for one in visited if one[0] == on_network] for index in (1, 2))
         click.echo(f"other engineers' seconds, {kind}: first {_spread(new)}; repeated {_spread(again)}")
+    for _, _, again, ended in sorted(visited, key=lambda one: -one[2])[:3]:
+        click.echo(f"a repeat took {again:.3f} s, {ended:.0f} s into the run")
     ratios = []
     for number in draw.sample(range(groups), alone):
         with bench.cluster() as cluster:

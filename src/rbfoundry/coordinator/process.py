@@ -269,7 +269,8 @@ class Coordinator:
             for worker in scheduler.plan(now, one_slice):
                 self._polls.release(worker.name)
             if scheduler.is_behind and scheduler.informed:  # The pause lets the new orders out first.
-                self._plan_soon(time.monotonic() - now + 2 * SLICE_SECONDS)
+                as_long = 0.0 if scheduler.is_adopting else time.monotonic() - now
+                self._plan_soon(as_long + 2 * SLICE_SECONDS)
             if scheduler.has_news(now):
                 self._has_news.set()
 

@@ -24,6 +24,9 @@ def is_on_network(problem_id: ProblemId) -> bool:
     return problem_id.startswith(_ON_NETWORK)
 
 
+_model = lru_cache(maxsize=4096, typed=True)(Model.parse)
+
+
 def family_of(problem_id: ProblemId) -> FamilyId:
     return FamilyId(problem_id.partition("/")[0])
 
@@ -59,7 +62,7 @@ class Problem:
         """A threshold problem. Raises InputError."""
         if not faults:
             raise InputError("no fault model is given: expected one such as byzantine:1")
-        return cls.of_models(tuple(Model.parse(n, fault) for fault in faults))
+        return cls.of_models(tuple(_model(n, fault) for fault in faults))
 
     @staticmethod
     @lru_cache(maxsize=4096)
@@ -182,7 +185,7 @@ class Problem:
 
 @lru_cache(maxsize=4096)
 def _thresholds(n: int, faults: tuple[str, ...]) -> tuple[Model, ...]:
-    return tuple(Model.parse(n, fault) for fault in faults)
+    return tuple(_model(n, fault) for fault in faults)
 
 
 @lru_cache(maxsize=1024)
