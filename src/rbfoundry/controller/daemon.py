@@ -66,6 +66,7 @@ class Daemon:
             loop.add_signal_handler(number, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload.set)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
+        controller.expiry_of_resent = options.marks.expiry_of
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)

@@ -63,6 +63,8 @@ class Driver:
         self.check_bundle(bundle, group)
         self.folder, self.alarms_raised = Path(folder), 0
         self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has
+        # In seconds, for each payload that an upgrade has left to send again. The start asks.
+        self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
         self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
         self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
         self._resources = ExitStack()
@@ -121,6 +123,7 @@ class Driver:
             if not isinstance(listening := self._listening, socket.socket):
                 listening = listen(listening or address, own_name=not listening)
             resources.callback(listening.close)
+            self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)
             self.links = Links(self.machine, group, keys, self._limits, self._run)
             resources.callback(self.links.close)

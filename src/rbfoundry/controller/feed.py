@@ -23,6 +23,12 @@ class Marks(NamedTuple):
     urgent: bytes | None = None
     expiries: tuple[tuple[bytes, float], ...] = ()
 
+    def expiry_of(self, payload: bytes, asked: float | None = None) -> float | None:
+        for start, seconds in self.expiries:
+            if payload.startswith(start) and (asked is None or seconds < asked):
+                asked = seconds
+        return asked
+
 
 class Feed:
     """`on_answer` is also told whether a confirmation was asked for. The lanes are answered independently."""
@@ -54,11 +60,8 @@ class Feed:
         confirm: bool,
         made_ns: int | None = None,
     ) -> None:
-        prefix, expiries = self._marks
+        prefix, expires_in = self._marks.urgent, self._marks.expiry_of(payload, expires_in)
         urgent = urgent or (prefix is not None and payload.startswith(prefix))
-        for start, seconds in expiries:
-            if payload.startswith(start) and (expires_in is None or seconds < expires_in):
-                expires_in = seconds
         try:
             broadcast = self._controller.prepare(
                 payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1, made_ns

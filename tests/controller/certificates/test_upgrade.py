@@ -22,6 +22,7 @@ import msgspec
 import pytest
 
 from rbfoundry.controller.bundle import load_bundle
+from rbfoundry.controller.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.disk import FORMAT, format_of
@@ -49,9 +50,9 @@ def recorded(name, file="events.json"):
     return json.loads(Path(file).read_text())[name]
 
 
-def alone(folder, name, group="group", **options):
+def alone(folder, name, group="group", share=DEFAULT_SHARE, **options):
     """A member whose peers are all away."""
-    operator, bundle = Operator(name=group), unproven(source("eager"), 1, ["crash:0"])
+    operator, bundle = Operator(name=group, share=share), unproven(source("eager"), 1, ["crash:0"])
     operator.certify([name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"})
     return Controller(bundle, operator.group, operator.keys(name), Path(folder), **options)
 
@@ -305,12 +306,14 @@ def test_an_old_address_that_is_now_refused_can_be_given_anew():
     follow("next", "now", "a=127.0.0.1:1")
 
 
-async def test_the_old_history_is_pruned_first():
+async def test_the_origin_that_holds_the_most_loses_its_oldest_events_and_no_other_loses_any():
     unpack("0.5.0")
-    async with alone("c", "c", limits=Limits(history_bytes=1 << 20)) as node:
+    async with alone("c", "c", share=1 << 18, limits=Limits(history_bytes=1 << 20)) as node:
         await node.broadcast(b"new")
-        while not isinstance((events := (await history(node, last=os.urandom(8)))[0])[0], Missed):
+        while Missed not in map(type, events := (await history(node, last=os.urandom(8)))[0]):
             pass
-    gone, kept = events[0].count, [event for event in events if event.position <= 18][1:]
-    assert_same(kept, recorded("c")[gone:])
-    assert (events[0].position, events[len(kept) + 1].payload) == (gone, b"new")
+    before = recorded("c")
+    gone, kept = events.pop(3), [event for event in events if event.position <= 18]
+    assert {event["origin"] for event in before[3 : gone.position]} == {"c"}
+    assert_same(kept, before[:3] + before[gone.position :])
+    assert (gone.position, events[len(kept)].payload) == (3 + gone.count, b"new")

@@ -258,6 +258,29 @@ def test_its_versions_rise_above_those_of_its_other_lane(urgent, slow):
     assert max(world.record.programs["c"].events, key=lambda event: event.version).payload == newest
 
 
+@pytest.mark.parametrize("urgent", [True, False])
+@pytest.mark.parametrize("restarts", [True, False])
+def test_its_versions_rise_above_a_lost_branch_that_it_meets_after_its_start(urgent, restarts):
+    world = World.running("crash-3")
+    world.cut("c")
+    lost = world.send("a", 2, gap=0.1)
+    world.stop("b")
+    world.lose_folder("a")
+    world["a"].clock_error = -3600
+    world.mend()
+    world.start("a")
+    world.run(5)
+    world.send("a", 3, gap=0.1)
+    world.rest()
+    if restarts:
+        world.crash("a")
+        world.rest()
+    [newest] = world.send("a", urgent=urgent)
+    world.rest()
+    assert {*lost} <= {*world.got("c")}
+    assert max(world.record.programs["c"].events, key=lambda event: event.version).payload == newest
+
+
 def test_a_clock_that_ran_ahead_outranks_nothing_after_the_next_certificate():
     world = World.running("liar-4")
     world["a"].clock_error = 3e8

@@ -18,7 +18,11 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import Ref, pack
 
 _RECENT = 96  # entries that are also in memory
+# No more than an earlier release counted beside a payload, so that what fitted in a history then still does.
 _IMPORTED_OVERHEAD = 128
+_IMPORTED_IN_A_ROW = 64
+
+FormerLane = tuple[str, bool]  # of an earlier release: the origin's name, and whether it is urgent
 
 
 class Lines(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
@@ -46,9 +50,8 @@ def _key(last: int) -> bytes:
     return rows.ENTRY + last.to_bytes(8)
 
 
-def _imported_size(event: Delivery | Replayed | Missed) -> int:
-    """No more than the release that wrote it counted, so that what fitted in a history then still does."""
-    return 0 if isinstance(event, Missed) else len(event.payload) + _IMPORTED_OVERHEAD
+def _imported_key(lane: FormerLane) -> bytes:
+    return rows.IMPORTED + pack(lane)
 
 
 def _former(origin: str, id: bytes) -> tuple[bytes, bytes]:
@@ -64,10 +67,7 @@ class Log:
         self.durable = 0
         self.missed = False  # since the start
         self.readings: dict[object, tuple[int, float]] = {}  # how far each reader has got, and when
-        # Of an earlier release's events: the last that has been pruned, and the size of the rest.
-        self._imported_pruned, self.imported_bytes = rows.read_note(
-            store, "imported", tuple[int, int], (0, 0)
-        )
+        self.imported_bytes = rows.read_note(store, "imported", dict[FormerLane, int], {})
         self._recent: dict[int, Entry] = {}  # by their first number
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
@@ -112,27 +112,38 @@ class Log:
         key, mark = _former(origin, id)
         return mark in (self._store.get(key) or b"")
 
-    def prune_imported(self, wanted: int) -> None:
-        goal = max(self.imported_bytes - wanted, 0)
-        for key, data in self._store.scan(rows.ENTRY, (self._imported_pruned + 1).to_bytes(8), limit=16):
-            entry = _entries.decode(data)
-            if self.imported_bytes > goal and isinstance(entry, Whole):
-                self._imported_pruned = int.from_bytes(key)
-                if not isinstance(entry.event, Missed):
-                    self.imported_bytes -= _imported_size(entry.event)
-                    self.drop(self._imported_pruned)
-        rows.write_note(self._store, "imported", (self._imported_pruned, self.imported_bytes))
+    def prune_imported(self, lane: FormerLane, wanted: int, most: int, last_event: int) -> bool:
+        """Drop its oldest events to free `wanted` bytes, but not over `most`. Returns whether it did."""
+        prefix, freed = _imported_key(lane), 0
+        [(key, data)] = self._store.scan(prefix, limit=1)
+        events = msgspec.msgpack.decode(data, type=list[tuple[int, int]])
+        while events and freed < wanted:
+            number, size = events[0]
+            if number > last_event or freed + size > most:
+                break
+            self.drop(number)
+            freed += size
+            del events[0]
+        if freed:
+            self._store.put(prefix + key, pack(events) if events else None)
+            self.imported_bytes[lane] -= freed
+            if not self.imported_bytes[lane]:
+                del self.imported_bytes[lane]
+            rows.write_note(self._store, "imported", self.imported_bytes)
+        return bool(freed)
 
 
 class Import:
     """Writes an earlier release's history into an empty store. Peers are never served from it."""
 
     def __init__(self, store: Store) -> None:
-        self._store, self._bytes = store, 0
+        self._store = store
+        self._bytes: defaultdict[FormerLane, int] = defaultdict(int)
+        self._unlisted: defaultdict[FormerLane, list[tuple[int, int]]] = defaultdict(list)
         self._runs = [(0, 0, 0)]  # each with the numbers before its first and of its last, and its offset
         self._former: defaultdict[bytes, bytearray] = defaultdict(bytearray)
 
-    def add(self, event: Delivery | Replayed | Missed) -> None:
+    def add(self, event: Delivery | Replayed | Missed, urgent: bool) -> None:
         """In the order of their positions, which they keep. A `Missed` with no origin has `count` of them."""
         before, last, offset = self._runs[-1]
         pruned = isinstance(event, Missed) and event.origin is None
@@ -144,10 +155,18 @@ class Import:
         else:
             self._runs.append((last, last + count, event.position - count - last))
         self._store.put(_key(last + count), pack(Whole(count, event)))
-        self._bytes += _imported_size(event)
         if not isinstance(event, Missed):
             key, mark = _former(event.origin, bytes.fromhex(event.id))
             self._former[key] += mark
+            lane, size = (event.origin, urgent), len(event.payload) + _IMPORTED_OVERHEAD
+            self._bytes[lane] += size
+            self._unlisted[lane].append((last + 1, size))
+            if len(self._unlisted[lane]) == _IMPORTED_IN_A_ROW:
+                self._list(lane)
+
+    def _list(self, lane: FormerLane) -> None:
+        events = self._unlisted.pop(lane)
+        self._store.put(_imported_key(lane) + events[-1][0].to_bytes(8), pack(events))
 
     def finish(self, handled: int) -> None:
         """`handled` is the position up to which the program was done."""
@@ -160,6 +179,8 @@ class Import:
             earlier, done = run, min(handled - offset, last) if handled - offset >= before else done
         for key, marks in self._former.items():
             self._store.put(key, bytes(marks))
+        for lane in list(self._unlisted):
+            self._list(lane)
         rows.write_note(self._store, "log", self._runs[-1][1])
-        rows.write_note(self._store, "imported", (0, self._bytes))
+        rows.write_note(self._store, "imported", dict(self._bytes))
         rows.write_note(self._store, "handled", done)

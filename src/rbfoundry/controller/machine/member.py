@@ -22,6 +22,7 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from rbfoundry.controller.bundle import Bundle
@@ -225,6 +226,10 @@ class Machine(Rules):
         """
         self._begin_input()
         return self.origin.broadcast(payload, urgent, time_ns, expires_ns, confirm)
+
+    def expire_unsent(self, expiry_of: Callable[[bytes], float | None]) -> None:
+        """Before the first tick: what an upgrade has left to send expires so many seconds after its time."""
+        self.origin.expire_unsent(expiry_of)
 
     def is_confirmed(self, id: str) -> bool:
         """Raises `InputError` for an id that is not this member's, or is older than its history."""

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -132,6 +133,15 @@ class Origin:
         self._enqueue(_Waiting(self._tickets, payload, clock, time, lifetime, confirm), urgent)
         return self._tickets
 
+    def expire_unsent(self, expiry_of: Callable[[bytes], float | None]) -> None:
+        for queue in self._queues:
+            queue.waiting = deque(
+                line._replace(lifetime=min(math.ceil(seconds * 1e6), _LATEST))
+                if line.row and (seconds := expiry_of(line.payload))
+                else line
+                for line in queue.waiting
+            )
+
     def _stamp(self, time_ns: int | None) -> tuple[int, int]:
         """The clock's reading, and a time that is higher than any before it in either lane."""
         clock = min(max((self._context.world.time_ns() if time_ns is None else time_ns) // 1000, 0), _LATEST)
@@ -174,16 +184,23 @@ class Origin:
             for queue in self._queues
         )
 
+    def _rise_above(self, floor: int) -> None:
+        if floor > self._signed_time:  # an earlier run signed it, whose clock may have been ahead
+            self._signed_time = floor
+            self._restamp(floor)
+
     def _restamp(self, floor: int) -> None:
-        """Give the waiting lines times above `floor`, in the order in which they came."""
+        """Give the waiting lines times above `floor`, in order, unless a later one has been signed."""
         waiting = [(line, queue) for queue in self._queues for line in queue.waiting]
         self._time = floor
         for queue in self._queues:
             queue.waiting.clear()
         for line, queue in sorted(waiting, key=lambda each: each[0].ticket):
-            if not line.epoch:
+            if line.ticket < self._signed_ticket:
+                queue.waiting.append(line)
+            else:
                 self._time = max(line.clock, self._time + 1)
-            queue.waiting.append(line if line.epoch else line._replace(time=self._time))
+                queue.waiting.append(line._replace(time=self._time))
 
     def count_closed(self) -> None:
         """Batches of a closed epoch go only with a later one, so they must leave room for it."""
@@ -198,9 +215,7 @@ class Origin:
     def resume(self, lane: Lane, floor: int) -> None:
         """Go on with the unconfirmed batches of this epoch, whether this folder or a lost one signed them."""
         context, chains, queue = self._context, self._chains, self._queues[lane.urgent]
-        if floor > self._signed_time:  # an earlier run signed it, whose clock may have been ahead
-            self._signed_time = floor
-            self._restamp(floor)
+        self._rise_above(floor)
         ref = lane.state.highest
         for _ in range(context.limits.window):
             if not ref or ref.epoch != context.running.id or chains.has_passed(lane, ref):
@@ -242,6 +257,9 @@ class Origin:
             tally.blocked_at = min(tally.blocked_at, context.now)
             return False
         tally.blocked_at = math.inf
+        for certificate, time in (context.own_lane(urgent).state.newest for urgent in (False, True)):
+            if certificate == context.running.id[0]:  # a lost folder's branch can arrive at any time
+                self._rise_above(time)
         if not (taken := self._take(lane, queue)):
             return False
         time = 0  # versions rise along a chain, until the next certificate

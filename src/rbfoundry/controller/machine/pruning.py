@@ -1,13 +1,14 @@
 """Rules 6, 9 and 10 as they bear on the disk: dropping old batches, and giving up a lane full of forks."""
 
 import math
+from collections import Counter
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.log import FormerLane, Log
 from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place
 
 FORK_SHARES = 4
@@ -77,17 +78,21 @@ class Pruning:
     def _free(self, room: int) -> bool:
         """Returns whether it has dropped anything."""
         lanes, imported = self._context.lanes.values(), self._log.imported_bytes
-        held: dict[bytes, int] = {}
+        held: dict[bytes | str, int] = {}  # by key, or by name for an origin that has only imported events
         for lane in lanes:
             held[lane.key] = held.get(lane.key, 0) + lane.state.kept_bytes + lane.state.staged_bytes
-        excess = sum(held.values()) + imported - room
+        keys = {lane.name: lane.key for lane in sorted(lanes, key=lambda lane: lane.id)} if imported else {}
+        for (name, _), size in imported.items():
+            owner = keys.get(name, name)
+            held[owner] = held.get(owner, 0) + size
+        excess = sum(held.values()) - room
         self._full, self._spare = excess > 0, max(0, -excess)
-        if self._full and imported:
-            self._log.prune_imported(excess)
-            return True
         context = self._context
         self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
         fair = room // max(1, sum(map(bool, held.values())))
+        over = {former: held[keys.get(former[0], former[0])] - fair for former in imported}
+        if self._full and over and self._prune_imported(over, excess):
+            return True
         crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
         crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
         for lane in crowded:
@@ -95,6 +100,21 @@ class Pruning:
             # lane has that room too: a member that catches up delivers a whole share at once.
             waits = min(excess, lane.state.kept_bytes - context.share) <= _READER_SHARES * context.share
             if self._prune(lane, min(excess, held[lane.key] - fair), self._done if waits else self._read):
+                return True
+        return False
+
+    def _prune_imported(self, over: dict[FormerLane, int], excess: int) -> bool:
+        """An earlier release's events are the oldest of their lanes, and count toward those lanes' shares.
+
+        `over` is how far each lane's origin is above its equal part of the history.
+        """
+        share, kept = self._context.share, Counter(self._log.imported_bytes)
+        for lane in self._context.lanes.values():
+            kept[lane.name, lane.urgent] += lane.state.kept_bytes
+        for former in sorted(over, key=lambda former: (-over[former], -kept[former])):
+            wanted, most = min(excess, over[former]), kept[former] - share
+            last_event = self._done if min(excess, most) <= _READER_SHARES * share else self._read
+            if min(wanted, most) > 0 and self._log.prune_imported(former, wanted, most, last_event):
                 return True
         return False
 

@@ -29,6 +29,7 @@ RUN = b"g"  # the last position that is reserved for it
 OWN = b"o"  # hash: the lane and ref of a batch of the member's own key
 UNCONFIRMED = b"u"  # lane, ref
 UNSENT = b"w"  # number: a payload that an upgrade has left for the origin
+IMPORTED = b"j"  # origin, lane, number of the last: the numbers and sizes of events from before an upgrade
 FORMER = b"e"  # a hash's first bits: the short hashes of the broadcasts from before an upgrade
 
 _PLACE = struct.Struct(">IIQ")

@@ -117,8 +117,8 @@ def _write(history: History, draft: Path) -> Converted:
     count = size = 0
     with closing(Disk(draft)) as disk:
         log = Import(disk)
-        for event in events_of(history):
-            log.add(event)
+        for event, urgent in events_of(history):
+            log.add(event, urgent)
             count += 1
             size += _EVENT_BYTES + (0 if isinstance(event, Missed) else len(event.payload))
             if size > _COMMIT_BYTES:

@@ -27,6 +27,7 @@ class Broadcast(NamedTuple):
     payload: bytes
     is_new: bool  # to a program that gives its position
     late: bool
+    urgent: bool = False
 
 
 class Gap(NamedTuple):
@@ -53,31 +54,34 @@ class History(NamedTuple):
     unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
 
 
-def events_of(history: History) -> Iterator[Delivery | Replayed | Missed]:
-    """As the earlier release would give them to a program with a position. No peer has the rest any more."""
+def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:
+    """As the earlier release would give them to a program with a position, and whether each was urgent.
+
+    No peer has the rest any more.
+    """
     reached = 0
     for entry in history.entries():
         yield from _pruned(history, reached, entry.entry - 1)
         reached, position = entry.entry, position_of(history, entry.entry)
         if isinstance(entry, Gap):
-            yield Missed(position, entry.origin, entry.missed)
+            yield Missed(position, entry.origin, entry.missed), False
         elif isinstance(entry, Broadcast):
             named, time = (position, entry.origin, entry.id, entry.payload), entry.time / 1e9
             if entry.is_new:
-                yield Delivery(*named, entry.late, entry.version, time)
+                yield Delivery(*named, entry.late, entry.version, time), entry.urgent
             else:
-                yield Replayed(*named, entry.version, time)
+                yield Replayed(*named, entry.version, time), entry.urgent
     yield from _pruned(history, reached, history.last)
     for entry_number, (origin, count) in enumerate(history.undelivered.items(), history.last + 1):
-        yield Missed(position_of(history, entry_number), origin, count)
+        yield Missed(position_of(history, entry_number), origin, count), False
 
 
-def _pruned(history: History, after: int, last: int) -> Iterator[Missed]:
+def _pruned(history: History, after: int, last: int) -> Iterator[tuple[Missed, bool]]:
     """One event for each run of consecutive positions."""
     for stop in (
         (*(entry for entry, _ in history.offsets if after < entry < last), last) if after < last else ()
     ):
-        yield Missed(position_of(history, stop), None, stop - after)
+        yield Missed(position_of(history, stop), None, stop - after), False
         after = stop
 
 

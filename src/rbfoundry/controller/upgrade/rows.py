@@ -107,16 +107,16 @@ def _entries(rows: _Rows) -> Iterator[Broadcast | Gap | Blank]:
         elif kind == _MISSED:
             yield Gap(entry, _origin(stream), slot)
         else:
-            origin, time, payload = _content(rows, stream, slot)
+            origin, time, payload, urgent = _content(rows, stream, slot)
             shown_id = full_id if _STREAM_ID.unpack_from(stream)[0] else full_id[:TAG_BYTES]
             is_new = entry > replayed and (kind == _NEW or (kind == _UNSURE and entry > unsure))
             yield Broadcast(
-                entry, origin, shown_id.hex(), version_of(time, full_id), time, payload, is_new, late
+                entry, origin, shown_id.hex(), version_of(time, full_id), time, payload, is_new, late, urgent
             )
 
 
-def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes]:
-    """The origin, the time and the payload."""
+def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes, bool]:
+    """The origin, the time, the payload, and whether it was urgent."""
     place = stream + b"\0" + slot.to_bytes(8)
     _, time, payload, size, *_ = decode((rows.get(_VALUE + place) or b"")[_VALUE_HEADER_BYTES:])
     if size:
@@ -128,4 +128,4 @@ def _content(rows: _Rows, stream: bytes, slot: int) -> tuple[str, int, bytes]:
         stream, _, value, large, *_ = decode(payload)
         _, time, body, *_ = decode(value)
         payload = large or body
-    return origin, time, payload
+    return origin, time, payload, _STREAM_ID.unpack_from(stream)[2] == _URGENT
