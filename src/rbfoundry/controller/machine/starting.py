@@ -214,7 +214,7 @@ class Starting:
             ]
             self._goals[lane] = epoch, slots, attested
         _, slots, refs = self._goals[lane]
-        wants = self._wants.get(lane, {}).values()
+        wants, was_read = self._wants.get(lane, {}).values(), lane in self._read
         if lane.own and all(self._on_disk(lane, want.ref) for want in wants):
             self._note_read(lane)
         if lane.own and any(want.job for want in wants):
@@ -228,6 +228,9 @@ class Starting:
             other = context.own_lane(not lane.urgent)
             if not other.caught_up and other not in self._read:
                 return False  # versions rise across both lanes
+            if not (other.caught_up or lane.urgent or was_read):
+                lane.stir()
+                return False  # the urgent lane has waited for this one, and goes first in the next pass
         del self._goals[lane]
         self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
