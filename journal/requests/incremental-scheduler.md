@@ -101,3 +101,17 @@ A new coordinator now reads what is open before it takes polls, and reviews a wo
 Twelve answers in a turn shorten the turns, but they also halve what a starved coordinator can answer. At a load of 160 on 32 cores, 500 stand-ins dropped out of such a run, most likely because one lost its lease. So it is 24 again.
 
 A takeover at this size costs the coordinator about 2.2 CPU-seconds in a flat profile. Under two seconds would probably need a standby that keeps the searches loaded, which was not built. Workers go on searching meanwhile.
+
+## Shorter turns, and less waste in a takeover
+
+Samples of the long turns showed no single cause: 10 ms of planning, 6 to 15 ms of collecting garbage, and 8 to 12 ms of polls. So slices, polls and answers in a turn were all halved, and young objects are searched every 4 ms.
+Unlike the earlier try with 12 answers, this keeps the answers' share of a turn.
+
+In a takeover, polls were held by the number of workers adopted so far, so the first ones polled ten times a second ahead of the rest. They are now held by the size of the cluster.
+Meanwhile no garbage is collected, the ledger lists the next page while one is read, and plans follow each other with only a short pause.
+
+One run each on a busy machine, with a sampling profiler, gave a longest turn of 40 ms before and 21 ms after, and takeovers of 4.6 and 2.6 s. The machine's load differed between the two.
+The shorter pause came afterwards. No change was measured by itself.
+
+With 9,900 requests on 60 problems and four workers, a worker still waits 74 to 134 ms between jobs of about 15 ms. Reviews take 82% of the coordinator's time there, since `assess` goes through all 165 requests
+of a problem each time. Assessing requests with alike budgets together has not been tried.
