@@ -65,6 +65,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Does the role search still need all its parts?](search/search-roles-ablation.md)
 - [Screens that make up their own attacks](search/search-screens.md)
 - [Tight groups: doubled signals, following, and an archive of outlines](search/search-tight-groups.md)
+- [A high price on relays in tight groups](search/search-few-relays.md)
 - [A learned policy for the threshold searches](search/threshold-policy.md)
 - [Making per-node protocols readable](search/tidying-protocols.md)
 - [Training the policy in a cluster](search/training-in-a-cluster.md)
