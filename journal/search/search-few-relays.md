@@ -3,11 +3,11 @@
 ## The problem
 
 On 32 cores, 73 messages for `byzantine:2` and `crash:3` at n=9 came within 10 s in 7 of 12 untrained runs, and in 1 of 12 with the policy. That is 300 CPU seconds a find or more.
-Unless a table says otherwise, the trials below used six cores of a busy machine, and every cost under 78 had the walk's full proof.
+The trials below used six cores of a busy machine. In the tables, every cost under 78 had a full proof.
 
 ## How I found the cause
 
-I ran 494 single lines, each followed by an archive of its own, and printed the cheapest nets. Those of 70 to 74 messages had no relay of their own. Their echoes also fire on any three
+I ran about 4,000 single lines, a quarter of them followed by an archive of their own, and printed the cheapest nets. Those of 70 to 74 messages had no relay of their own. Their echoes also fire on any three
 of the signals that the node hears, and several gates count one signal twice. My explanation is that a relay answers an attack on totality in one edit, so a walk takes it and never builds the other answer.
 An earlier change had removed the bonus for relays, which was a step the right way but too small.
 
