@@ -48,6 +48,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Annealing who hears whom](search/annealing-wirings.md)
 - [Plans under dense fault models](search/committees.md)
 - [The search's figures before the crowds and the annealer](search/figures-before-the-crowds.md)
+- [Runs that end late, and checks that come too soon](search/late-runs.md)
 - [A learned policy for the search on networks](search/policy-on-networks.md)
 - [Polishing by annealing over the lines](search/polishing.md)
 - [The search against its prototype and the last release](search/search-against-peers.md)
@@ -188,6 +189,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Liars that falsify what follows pruning and changes](testing/cunning-liars.md)
 - [Faults that missed their mark](testing/faults-that-missed.md)
 - [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
+- [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md)
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
