@@ -76,3 +76,8 @@ started again also stayed until the next reboot: 47 after twenty minutes of test
 
 The code is in `benchmarks/alternatives/handover.patch`. `test_with_two_machines_lost_the_process_of_a_third_may_restart` is expected to fail again, and the second trial is in
 [test_coming_back.py](../../tests/ledger/test_coming_back.py).
+
+## A correction
+
+A later reader found that "the first cannot be mended" claims too much. It holds if the two machines are lost while the replica is stopped. If they are lost first, the stopping process knows which two are left.
+Its note could name their incarnations, and the next process could recover from just those two, with a new claim, if neither knows a later one. A replayed note would then be refused. That design is neither built nor modelled, so the bug stays open.

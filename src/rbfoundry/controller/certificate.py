@@ -29,9 +29,10 @@ DEFAULT_SHARE = 32 << 20
 MAX_NUMBER = (1 << 32) - 1
 MAX_PREFIXES = 64  # of one member
 MAX_PREFIX_BYTES = 128
-MAX_CERTIFICATE_BYTES = 1 << 20
+MAX_CERTIFICATE_BYTES = 60 << 10  # a handshake must be able to carry one
 
 _PURPOSE = b"certificate"
+_SIGNATURE_ROOM = 128
 
 
 class Conflict(InputError):
@@ -106,6 +107,10 @@ class Certificate(
         self._check_faults()
 
     def _check_roster(self) -> None:
+        if len(msgspec.msgpack.encode(self)) + _SIGNATURE_ROOM * (not self.signature) > MAX_CERTIFICATE_BYTES:
+            raise InputError(
+                f"the certificate is over {MAX_CERTIFICATE_BYTES >> 10} KiB: expected fewer prefixes"
+            )
         if not 1 <= self.n <= MAX_NODES:
             raise InputError(f"n is {self.n}: expected a group of 1 to {MAX_NODES} nodes")
         owners: dict[object, Entry] = {}  # by name, address and key
@@ -190,7 +195,7 @@ class Certificate(
     def from_bytes(cls, data: bytes) -> "Certificate":
         """Takes any bytes, and raises only `InputError`."""
         if len(data) > MAX_CERTIFICATE_BYTES:
-            raise InputError(f"expected a certificate of at most {MAX_CERTIFICATE_BYTES >> 20} MiB")
+            raise InputError(f"expected a certificate of at most {MAX_CERTIFICATE_BYTES >> 10} KiB")
         try:
             return msgspec.msgpack.decode(data, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -21,6 +21,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from rbfoundry.controller.certificate import MAX_CERTIFICATE_BYTES
 from rbfoundry.controller.datagrams import LENGTH_BYTES, Copies
 from rbfoundry.controller.keys import MAX_NAME, Keys, verify
 
@@ -28,7 +29,7 @@ VERSION = 5  # of all that goes over a connection
 
 _PURPOSE = b"link"
 _TAG_BYTES = 16
-_CERTIFICATES, _CERTIFICATE_BYTES = 64, 60 << 10  # in one handshake; the next carries more
+_CERTIFICATES, _CERTIFICATE_BYTES = 64, MAX_CERTIFICATE_BYTES  # in one handshake; the next carries more
 _MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, _CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
 # One connection may keep the others waiting for a part of the time that it has waited itself, within bounds.

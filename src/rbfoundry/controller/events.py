@@ -54,7 +54,7 @@ class Expired(msgspec.Struct, frozen=True, tag="expired", tag_field="event"):
 class Missed(msgspec.Struct, frozen=True, tag="missed", tag_field="event"):
     """Up to `count` broadcasts that are older than the history kept. `origin` is None if it is not known.
 
-    If the origin has signed a fork, a later one counts the other branches.
+    If the origin lies or has lost its folder, `count` is only an estimate.
     """
 
     position: int

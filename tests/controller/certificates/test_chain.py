@@ -125,3 +125,9 @@ def test_each_origin_has_its_own_protocol_and_ranks():
         Bundle.from_bytes(replace(bundle, origins=()).to_bytes(), certificate.bundle)
     with pytest.raises(InputError, match="for other members"):
         bundle.plans(Operator().certify("abd", CRASH))
+
+
+def test_a_certificate_that_no_handshake_could_carry_is_not_signed():
+    prefixes = dict.fromkeys("abcdefgh", tuple(b"%0128d" % number for number in range(64)))
+    with pytest.raises(InputError, match="over 60 KiB: expected fewer prefixes"):
+        Operator().certify("abcdefgh", CRASH, prefixes=prefixes)

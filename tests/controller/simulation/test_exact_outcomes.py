@@ -359,3 +359,17 @@ def test_an_old_copys_head_in_a_closed_epoch_is_not_reported_again_in_each_epoch
     world.rest()
     world.run(30)
     assert world.missed("b") == reported
+
+
+@pytest.mark.parametrize("urgent", [False, True])
+def test_a_key_that_has_signed_the_highest_time_signs_nothing_that_its_peers_cannot_read(urgent):
+    world = short("liar-4")
+    world["a"].machine.origin._time = wire.MAX_COUNT - 1  # as a thief of its key could
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("rbfoundry.controller.machine.origin._MOST", wire.MAX_COUNT, raising=False)
+        stolen = world.send("a", gap=1)
+    world.lose_folder("a")
+    world.start("a")
+    world.send("a", urgent=urgent, gap=20)
+    assert (world.record.programs["a"].sent[-1].refused, world.got("b")) == (True, stolen)
+    assert world.shows("b", "a") == "up"

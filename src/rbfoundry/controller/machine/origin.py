@@ -24,11 +24,12 @@ from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import EpochId, Header, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_COUNT, EpochId, Header, Ref, pack
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
 _LATEST = (1 << 61) - 1  # microseconds
+_MOST = MAX_COUNT - (1 << 32)  # a time, slot or total past this leaves no room for another batch
 
 
 class _Waiting(NamedTuple):
@@ -260,11 +261,14 @@ class Origin:
         for certificate, time in (context.own_lane(urgent).state.newest for urgent in (False, True)):
             if certificate == context.running.id[0]:  # a lost folder's branch can arrive at any time
                 self._rise_above(time)
-        if not (taken := self._take(lane, queue)):
-            return False
         time = 0  # versions rise along a chain, until the next certificate
         if parent and parent.certificate == epoch[0] and (record := chains.record(lane, parent)):
             time = record.time
+            if epoch != ended:
+                self._rise_above(time)
+        counts = (parent_header.slot, parent_header.lines, parent_header.size) if parent_header else ()
+        if not (taken := self._take(lane, queue, time, is_used_up=max(time, self._time, *counts) > _MOST)):
+            return False
         lines = []
         for each in taken:
             time = max(each.time, time + 1)
@@ -320,7 +324,7 @@ class Origin:
         slot = parent.slot + 1 if parent and parent.epoch == epoch else 0
         return top > (*epoch, slot) and top[:2] <= self._context.running.id and not lane.given_up
 
-    def _take(self, lane: Lane, queue: _Queue) -> list[_Waiting]:
+    def _take(self, lane: Lane, queue: _Queue, parent_time: int, is_used_up: bool) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""
         context, size, epoch = self._context, 0, queue.waiting[0].epoch
         taken: list[_Waiting] = []
@@ -339,9 +343,13 @@ class Origin:
                 self.check(line.payload)
                 if line.epoch:
                     self.check(line.payload, line.epoch)
-                if lane.given_up:
+                if lane.given_up or is_used_up:
+                    abuse = "flooded this lane with forks" if lane.given_up else "used up its times or totals"
+                    raise InputError(f"the key of {lane.name} has {abuse}: expected a new key")
+                if 0 < line.ticket < self._signed_ticket and line.time <= parent_time:
                     raise InputError(
-                        f"the key of {lane.name} has flooded this lane with forks: expected a new key"
+                        "no version lies between a lost folder's broadcast and a later one of the other "
+                        "lane: send this again if it is still current"
                     )
             except InputError as error:
                 self._refuse(lane, line, str(error))
