@@ -281,7 +281,8 @@ def test_its_versions_rise_above_a_lost_branch_that_it_meets_after_its_start(urg
     assert max(world.record.programs["c"].events, key=lambda event: event.version).payload == newest
 
 
-def test_a_line_that_was_overtaken_is_refused_if_a_lost_branch_would_make_it_the_newest():
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_line_that_was_overtaken_stays_lower_though_a_lost_branch_has_come(changes):
     world = World.running("crash-3")
     world.cut("c")
     world.send("a", 3, gap=0.1)
@@ -295,10 +296,14 @@ def test_a_line_that_was_overtaken_is_refused_if_a_lost_branch_would_make_it_the
     machine.origin._queues[False].sign_at = machine.context.now + 20  # as a full window would hold it up
     sent = world.send("a") + world.send("a", urgent=True)
     world.start("b")
-    world.run(30)
+    world.run(10)
+    if changes:
+        world.change()
+    world.run(20)
+    sent += world.send("a")
     world.rest()
-    assert [each.refused for each in world.record.programs["a"].sent[-2:]] == [True, False]
-    assert [payload for payload in world.got("c") if payload in sent] == sent[1:]
+    versions = {event.payload: event.version for event in world.record.programs["c"].events}
+    assert sorted(sent, key=versions.__getitem__) == sent
 
 
 def test_a_clock_that_ran_ahead_outranks_nothing_after_the_next_certificate():

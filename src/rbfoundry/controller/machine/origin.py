@@ -246,6 +246,8 @@ class Origin:
     def _sign(self, lane: Lane, queue: _Queue) -> bool:
         context, chains, state, limits = self._context, self._chains, lane.state, self._context.limits
         epoch, (parent, parent_header) = context.running.id, self._parent(lane, queue)
+        if parent and self._would_outrank(queue.waiting[0], lane, parent):
+            parent = parent_header = None  # a fork, as if it had been signed before that branch came
         tally, ended = self._voting.vouching.tally(lane), queue.waiting[0].epoch
         if (
             ended
@@ -267,7 +269,7 @@ class Origin:
             if epoch != ended:
                 self._rise_above(time)
         counts = (parent_header.slot, parent_header.lines, parent_header.size) if parent_header else ()
-        if not (taken := self._take(lane, queue, time, is_used_up=max(time, self._time, *counts) > _MOST)):
+        if not (taken := self._take(lane, queue, is_used_up=max(time, self._time, *counts) > _MOST)):
             return False
         lines = []
         for each in taken:
@@ -316,6 +318,13 @@ class Origin:
             header = own.header if (ref is None or ref.place <= mine.place) and ref != mine else None
         return (mine, header) if header else (state.highest, state.highest_header)
 
+    def _would_outrank(self, line: _Waiting, lane: Lane, parent: Ref) -> bool:
+        """Whether following a lost folder's batch would lift the line above one that has overtaken it."""
+        if not 0 < line.ticket < self._signed_ticket:
+            return False
+        record, epoch = self._chains.record(lane, parent), line.epoch or self._context.running.id
+        return record is not None and parent.certificate == epoch[0] and record.time >= line.time
+
     def _may_be_old(self, lane: Lane, epoch: EpochId, parent: Ref | None) -> bool:
         """Whether a lost folder's batch may have made the next place old. No place of a new round is."""
         state, top = lane.state, lane.shown
@@ -324,7 +333,7 @@ class Origin:
         slot = parent.slot + 1 if parent and parent.epoch == epoch else 0
         return top > (*epoch, slot) and top[:2] <= self._context.running.id and not lane.given_up
 
-    def _take(self, lane: Lane, queue: _Queue, parent_time: int, is_used_up: bool) -> list[_Waiting]:
+    def _take(self, lane: Lane, queue: _Queue, is_used_up: bool) -> list[_Waiting]:
         """The lines of the next batch. The unconfirmed ones fit in a share, or are a single batch."""
         context, size, epoch = self._context, 0, queue.waiting[0].epoch
         taken: list[_Waiting] = []
@@ -346,11 +355,6 @@ class Origin:
                 if lane.given_up or is_used_up:
                     abuse = "flooded this lane with forks" if lane.given_up else "used up its times or totals"
                     raise InputError(f"the key of {lane.name} has {abuse}: expected a new key")
-                if 0 < line.ticket < self._signed_ticket and line.time <= parent_time:
-                    raise InputError(
-                        "no version lies between a lost folder's broadcast and a later one of the other "
-                        "lane: send this again if it is still current"
-                    )
             except InputError as error:
                 self._refuse(lane, line, str(error))
             else:
