@@ -190,6 +190,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [Faults that missed their mark](testing/faults-that-missed.md)
 - [A fourth reading of the controller's tests, and of its status query](testing/fourth-reading-of-the-controller.md)
 - [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
+- [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md)
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
