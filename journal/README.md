@@ -192,7 +192,8 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [A fifth reading of the controller: wrong clocks, rights, and upgrades under load](testing/fifth-reading-of-the-controller.md)
 - [The last check of the promises before 0.6.0](testing/last-check-of-the-promises.md)
 - [A second reading of moves, probes and restarts](testing/operations-review.md)
-- [0.3.0 against 0.4.0, side by side](testing/release-timing.md)
+- [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
+- [Figures of releases 0.4.0 and 0.5.0](testing/figures-of-earlier-releases.md)
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
 - [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
 - [A second reading of the tests that were ported or loosened for 0.6.0](testing/review-of-ported-tests.md)

@@ -81,3 +81,54 @@ Only two requests fell on `byzantine:2` at n=7 or 8, neither at the record itsel
 d739433, with its `up` [patched as before](baseline.md#against-the-baseline), alternated with 25eff8b on `tight --samples 3`, which asks six requests. The seeds were 9401 to 9403,
 the host was quiet, and each run was stopped after 75 s. The Baseline met three requests, all at an easy optimum, in 10.7 to 11.0 s. In each run it then came to
 `byzantine:1,crash:1`, and had no answer after the 50 to 75 s that were left. The new code met the three unanswered ones in 0.7 to 1.4 s, and all 18, with worst waits of 1.38, 1.38 and 2.02 s.
+
+## 0.5.0 against 0.6.0
+
+b61f0fd (0.5.0) and 1920918 (0.6.0) took turns on a 32-core AMD EPYC virtual machine that ran nothing else, three times each and with no warm-up. Both ran the new commit's `benchmarks/mixes.py`, with
+`tight settled --samples 10` and then `open burst --samples 6`, on seeds 14401 to 14403. Every run is listed, in order. Bold is a missed target, or worse than 0.5.0 on the same seed.
+Of each release's 696 answers, none was wrong, dearer than an earlier one, or a protocol without a confirmed live run.
+
+| What | 0.5.0 | 0.6.0 |
+|---|---|---|
+| `tight`, median of 12 | 0.934, 0.961, 1.05 s | **1.11**, 0.916, 0.973 s |
+| Its worst wait | 2.10, 2.38, 2.16 s | **2.57, 2.48, 2.47** s |
+| Its worst cost over the record | 7.5, 7.5, 0% | 0, 7.5, **1.7**% |
+| `settled`, median of 12 | 0.269, 0.297, 0.299 s | **0.312, 0.309, 0.302** s |
+| Its worst wait | 0.447, 0.338, 0.375 s | **0.475, 0.375, 0.414** s |
+| Its worst cost over the optimum | 0, 0, 0% | 0, 0, 0% |
+| `open`, median of 8 | 1.88, 1.91, 1.98 s | **1.94**, 1.89, 1.89 s |
+| Its worst wait | 3.81, 3.84, 3.55 s | 3.59, 3.79, 3.25 s |
+| Its worst cost over the record | 0, 1.5, 0% | **1.6**, 0, 0% |
+| `burst`, median of 200 | 2.21, 3.18, 3.49 s | 1.72, 2.82, 3.44 s |
+| Its p99, with a target of 5 s | **6.63, 5.96, 5.60** s | **5.21, 5.26, 5.12** s |
+| Its median cost over the record | 0, 0, 2.8% | 0, 0, 0% |
+| Its worst cost over the record | 15.0, 10.0, 11.1% | 12.5, **18.4, 18.4**% |
+| CPU seconds that the run waited for the host | 42, 9, 2 | 52, 14, 6 |
+| CPU seconds used, which for 0.6.0 include the next table | 1,048; 1,031; 1,057 | 2,819; 3,475; 2,764 |
+
+The burst is quicker on every seed, and still misses its target. Both of its answers at 18.4% were for `byzantine:2` with `crash:3` at n=9. The worst waits of `tight` and `settled` are longer on every seed,
+by 0.1 to 0.5 s and by about 35 ms. Release 0.5.0 had a burst p99 of 4.1 to 5.5 s in [its own runs](figures-of-earlier-releases.md#waiting-for-an-answer), so only runs that took turns compare closely.
+
+Each run of 0.6.0 went on to other benchmarks, which 0.5.0 did not run.
+
+| Run | What | Result |
+|---|---|---|
+| 1 | `benchmarks.network_targets`: `pair-8`; `vendors-12` | 78 in 1.3 s; 87 in 1.4 s |
+| | `triangle-9`, at its two delays | 289 in 6.9 s; 290 in 6.8 s |
+| | `mesh-12` | 647 in 6.9 s; 702 in 7.1 s |
+| | `mesh-12-outage` | 523 in 6.9 s; 563 in 7.1 s |
+| | `dual-hub-16` | 817 in 7.6 s; 824 in 7.7 s |
+| | `ring-15`; `hard-ring-16` | **559** in 7.8 s; **1,004** in 7.7 s |
+| 2 | `benchmarks.search_targets records --runs 6`: `byzantine:2`, 38 at n=7 | 2.24, 2.42, 2.47, 2.48, 2.59, 2.75 s |
+| | 40 in 4 steps at n=7 | 1.38, 1.45, 1.47, 1.55, 1.56, 1.70 s |
+| | 44 at n=9 | 1.89, 1.97, 2.79, 2.83, 3.19, 3.82 s |
+| | 78 at n=16 | 2.00, 2.99, 3.09, 3.23, 7.73, 7.80 s |
+| | With `crash:3`, 73 at n=9 | 2.21, 2.56, 4.38, 6.12, 6.91, 7.21 s |
+| | With `crash:3`, 89 at n=13 | 1.54, 1.76, 1.90, 2.15, 2.26, 2.63 s |
+| 3 | `benchmarks.fleet` | 389 of 389 confirmed in 56.0 s, at worst 2.5% over the record |
+| | `live_cost.py --runs 4`, as a command, for the three protocols at n=16 | 0.51, 0.49, 0.53 s; **1.91, 1.96, 1.93** CPU s |
+| | At n=7, as a command and as a call | 0.44 s and 0.91 CPU s; 0.20 s and 0.64 CPU s |
+
+The records' waits are sorted, and the output for live calls at n=16 was not kept. In 0.4.0 the live command at n=16 took 1.39 to 1.44 CPU seconds.
+`hard-ring-16` had cost 464 in the manual's earlier run, and [454 to 462](../search/policy-on-networks.md) in three more. The benchmark has no price for it, and so calls 1,004 met. The cause was not examined.
+An early build of 0.6.0 had met the budget of 73 in time in 1 run of 12, and 7fefff65 in 7 of 9.
