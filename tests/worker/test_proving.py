@@ -320,13 +320,16 @@ def lack_a_thread(job):
     ],
     ids=["killed", "given up", "crashed", "no memory", "no thread"],
 )
-def test_a_resizing_that_failed_is_not_taken_as_tried(monkeypatch, tmp_path, resize, give_up, setback):
+def test_a_resizing_that_failed_is_not_taken_as_tried(
+    monkeypatch, tmp_path, caplog, resize, give_up, setback
+):
     monkeypatch.setattr(jobs, "_resize", resize)
     order = JobOrder(
         ResizeJob("resize/x", (), Problem.of_models((Model(4, liars=1),))), 1, give_up, awaited=True
     )
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
     assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback
+    assert any(record.exc_info for record in caplog.records) == (setback == "crashed")
 
 
 def test_a_check_on_one_worker_shows_its_states_and_that_it_is_being_rechecked(tmp_path, monkeypatch):

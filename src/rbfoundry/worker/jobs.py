@@ -113,8 +113,12 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
     except LeaseOver:
         raise
     except Exception as error:
-        _log.exception("a job failed", extra={"job": job.id})
-        return structs.replace(done, setback=setback_of(error), why=str(error)[:300] or repr(error))
+        setback, why = setback_of(error), str(error)[:300] or repr(error)
+        if setback == "crashed":
+            _log.exception("a job failed", extra={"job": job.id})
+        else:
+            _log.warning("a job could not be finished here", extra={"job": job.id, "why": why})
+        return structs.replace(done, setback=setback, why=why)
     return done
 
 
