@@ -110,3 +110,18 @@ No tuning had used either seed, and every answer was right. `cold` and `idle` ha
 Against the baseline, `rate` went from 52,000 to 61,000 verdicts a minute to 117,000 to 142,000, and its repeats from 19 to 22% to under 0.5%.
 It tries a quarter fewer candidates a second. Against 0.2.0, `idle` has not gained and was slower in three pairs of four, and the burst on four cores saves
 4,700 to 7,100 verdicts a minute where it saved 7,800 to 11,700.
+
+## Release 0.6.0 against the baseline
+
+The baseline and e44f100d ran alternately on an idle 32-core AMD EPYC machine, three times each. The requests are the five loose ones that `benchmarks.releases` draws with `--seed 4401`, which no tuning had used.
+Each is one `rbfoundry search` with default options from an empty folder. Every answer was proved again. The baseline needed no patch for this.
+
+| Request | Baseline: messages | Seconds | 0.6.0: messages | Seconds |
+|---|---|---|---|---|
+| n=14, `crash:3` | 52, 52, 52 | 12.1, 11.5, 11.5 | 52, 52, 52 | 0.9, 1.0, 0.9 |
+| n=9, `byzantine:1,crash:1` | 42, 41, 42 | 11.7, 11.6, 11.6 | 36, 36, 36 | 2.7, 2.8, 2.7 |
+| n=8, `byzantine:2` | 45, 45, 45 | 11.7, 11.6, 11.6 | 42, 41, 42 | 3.2, 3.1, 3.2 |
+| n=13, `byzantine:2` and `crash:3` | 108, 111, 103 | 11.9, 11.7, 11.7 | 89, 89, 88 | 3.8, 3.5, 3.5 |
+| n=14, `byzantine:3` | 144, 151, 146 | 11.6, 11.6, 11.6 | 124, 119, 121 | 4.2, 4.1, 4.2 |
+
+The baseline always searches for 10 s, so much of the gain in time comes from knowing when to stop. The benchmark's tight request was left out, because in a trial with two workers the baseline spent 120 s on it and found nothing.
