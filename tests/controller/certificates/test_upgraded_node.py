@@ -1,15 +1,21 @@
 """`rbfoundry node` on the folders that release 0.5.0 wrote."""
 
 import json
+import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import islice
+from pathlib import Path
 
 import pytest
 
+from rbfoundry.cli.commands.node import load_member
+from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.disk import FORMAT, format_of
+from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
-from tests.controller.certificates.commands import follow, run
+from tests.controller.certificates.commands import LIAR, follow, run
 from tests.controller.certificates.test_upgrade import unpack
 
 
@@ -42,3 +48,27 @@ def test_a_broadcast_that_is_sent_again_expires_by_its_prefix_and_its_first_time
             for each in islice(events, 3)
         }
     assert got == {"ALARM": ("expired", 0.5), "large": ("expired", 0.25), "uncon": ("delivery", None)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A refused start can convert an old folder.")
+@pytest.mark.parametrize("option", ["--after", "--listen"])
+def test_a_refused_start_leaves_the_folder_to_the_earlier_release(members, option):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        value = "999" if option == "--after" else f"127.0.0.1:{taken.getsockname()[1]}"
+        done = subprocess.run(node("c", option, value), stdin=subprocess.DEVNULL, capture_output=True)
+    assert done.returncode == 2
+    assert format_of(Path("c/history.db")) < FORMAT
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="The wrong group's files can claim an old folder.")
+async def test_the_right_files_still_serve_after_a_start_with_another_groups(members):
+    def member(files):
+        given = load_member(Path("bracha.bundle"), Path(files, "group.json"), Path(files, "c.keys"))
+        return Controller(*given, Path("c"))
+
+    run("keys", "other", *members, *LIAR, "--foundry", "foundry.key.pub")
+    with suppress(InputError):
+        async with member("other"):
+            pass
+    async with member("next") as right:
+        assert right.machine.chain.latest.number == 3
