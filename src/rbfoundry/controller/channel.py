@@ -29,8 +29,8 @@ VERSION = 5  # of all that goes over a connection
 
 _PURPOSE = b"link"
 _TAG_BYTES = 16
-_CERTIFICATES, _CERTIFICATE_BYTES = 64, MAX_CERTIFICATE_BYTES  # in one handshake; the next carries more
-_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, _CERTIFICATE_BYTES + 1024
+_CERTIFICATES = 64  # in one handshake, of `MAX_CERTIFICATE_BYTES` in all; the next carries more
+_MAX_GREETING_BYTES, _MAX_PROOF_BYTES = 512, MAX_CERTIFICATE_BYTES + 1024
 _WELCOME, _UNWELCOME = b"", b"\0"
 # One connection may keep the others waiting for a part of the time that it has waited itself, within bounds.
 # With a fixed slice, a member whose turns are slow would read less than its peers send.
@@ -271,7 +271,7 @@ class Channel(asyncio.Protocol):
         self.peer_key, self.peer_certificate = greeting.key, greeting.certificate
         self._take, self._longest = self._take_proof, _MAX_PROOF_BYTES
         newer = owner.certificates_after(greeting.certificate)[:_CERTIFICATES]
-        while sum(map(len, newer)) > _CERTIFICATE_BYTES:
+        while sum(map(len, newer)) > MAX_CERTIFICATE_BYTES:
             newer.pop()
         self.send(msgspec.msgpack.encode(_Proof(newer, owner.keys.sign(_PURPOSE, outgoing))))
 

@@ -258,18 +258,24 @@ def test_its_versions_rise_above_those_of_its_other_lane(urgent, slow):
     assert max(world.record.programs["c"].events, key=lambda event: event.version).payload == newest
 
 
-@pytest.mark.parametrize("urgent", [True, False])
-@pytest.mark.parametrize("restarts", [True, False])
-def test_its_versions_rise_above_a_lost_branch_that_it_meets_after_its_start(urgent, restarts):
-    world = World.running("crash-3")
+def lose_lines_and_an_hour(world, count):
+    """a starts on an empty folder with its clock set back. Only b, which is down, has its lines."""
     world.cut("c")
-    lost = world.send("a", 2, gap=0.1)
+    lost = world.send("a", count, gap=0.1)
     world.stop("b")
     world.lose_folder("a")
     world["a"].clock_error = -3600
     world.mend()
     world.start("a")
     world.run(5)
+    return lost
+
+
+@pytest.mark.parametrize("urgent", [True, False])
+@pytest.mark.parametrize("restarts", [True, False])
+def test_its_versions_rise_above_a_lost_branch_that_it_meets_after_its_start(urgent, restarts):
+    world = World.running("crash-3")
+    lost = lose_lines_and_an_hour(world, 2)
     world.send("a", 3, gap=0.1)
     world.rest()
     if restarts:
@@ -284,14 +290,7 @@ def test_its_versions_rise_above_a_lost_branch_that_it_meets_after_its_start(urg
 @pytest.mark.parametrize("changes", [False, True])
 def test_a_line_that_was_overtaken_stays_lower_though_a_lost_branch_has_come(changes):
     world = World.running("crash-3")
-    world.cut("c")
-    world.send("a", 3, gap=0.1)
-    world.stop("b")
-    world.lose_folder("a")
-    world["a"].clock_error = -3600
-    world.mend()
-    world.start("a")
-    world.run(5)
+    lose_lines_and_an_hour(world, 3)
     machine = world["a"].machine
     machine.origin._queues[False].sign_at = machine.context.now + 20  # as a full window would hold it up
     sent = world.send("a") + world.send("a", urgent=True)

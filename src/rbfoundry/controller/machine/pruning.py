@@ -90,9 +90,10 @@ class Pruning:
         context = self._context
         self._done = min(self._read, self._log.slowest(context.now - context.timing.stall))
         fair = room // max(1, sum(map(bool, held.values())))
-        over = {former: held[keys.get(former[0], former[0])] - fair for former in imported}
-        if self._full and over and self._prune_imported(over, excess):
-            return True
+        if self._full and imported:
+            over = {former: held[keys.get(former[0], former[0])] - fair for former in imported}
+            if self._prune_imported(over, excess):
+                return True
         crowded = [lane for lane in lanes if self._full and held[lane.key] > fair and not lane.walks]
         crowded.sort(key=lambda lane: (-held[lane.key], -lane.state.kept_bytes))
         for lane in crowded:
