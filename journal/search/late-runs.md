@@ -81,3 +81,8 @@ A stalled search could end after 60 CPU seconds, which none of four distinct ori
 On 15 held-out requests, small teams' prices were unchanged on average.
 
 The request for two liars and a site took 8.7 to 9.7 s, for 2,807 to 2,831. It had taken 17 to 19 s, for 2,755 to 2,788, at e8efa6c8. The build just before these changes was not timed on it, so that gain may not be theirs.
+
+## A cost that showed later
+
+With these changes `hard-ring-16` cost 1,004, 469, 457 and 708 in four runs, against 454, 461 and 458 in three without them. With only the brief runs and the rule that the best wiring goes on taken out, ten runs gave 457 to 479,
+and `dual-hub-16` at 50 ms kept its gain, with 830 and 828. That removal has not been made yet.

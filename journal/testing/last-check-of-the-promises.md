@@ -35,3 +35,17 @@ Six sharded passes were struck at 1.4 to 1.9 million of their 4.0 million states
 0.1 s after its fault, so its violation may have been found before. The pools' faults hit 26 processes of coordinators and none of replicas, since this load does not start a replica's pool.
 
 In a fresh clone of bdd3a237, the README's first command installed the product and answered with 40 messages, in 83 s in all.
+
+## The final run
+
+The check was repeated on e44f100d. The cluster's six stages held, with 57,953 calls and 94 faults. The controllers' checks did not.
+
+| Recorder | Result |
+|---|---|
+| Seeded runs on real nodes, with 1.34 million broadcasts | 64 of 65 held. In the other, a member restarted on an old folder after a closing. A new broadcast was accepted and confirmed, but both peers reported 160 `missed` and never delivered it |
+| A second recorder, which also sets clocks wrong | 11 of 13 held. In two, later broadcasts got lower versions than a confirmed one after a lost folder |
+
+Neither cause has been found. The simulator passed 100,000 fresh seeds on the same rules, so it misses both.
+
+The order of versions after a lost folder had by then been mended three times: at the start, when a lost branch arrives later, and for a broadcast that was overtaken. Each mend takes the highest time from whatever bodies are on disk.
+Putting that time in the signed header, so that any greeting shows it, was proposed and not built. For the overtaken broadcast, keeping its own time broke the order along its chain, and refusing it broke the rule that only a prefix causes a refusal, so it begins a fork.
