@@ -1,5 +1,8 @@
 """Small inventories for the reader's tests, and a short form of what it makes of them."""
 
+import re
+import zipfile
+
 import xlsxwriter
 
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
@@ -28,3 +31,34 @@ def workbook(tmp_path, rows, decorate=None, **options):
         if decorate:
             decorate(book, sheet)
     return tmp_path / "fleet.xlsx"
+
+
+def keys(inventory):
+    return [question.key for question in inventory.questions]
+
+
+def lines(*rows):
+    return "".join(f"{row}\n" for row in rows)
+
+
+def with_sheet(name, rows):
+    """Adds a second sheet, as the `decorate` of `workbook`."""
+
+    def decorate(book, _):
+        sheet = book.add_worksheet(name)
+        for number, row in enumerate(rows):
+            sheet.write_row(number, 0, row)
+
+    return decorate
+
+
+def rewritten(path, part, pattern, replacement):
+    """The workbook with one of its parts spelled as another program would."""
+    with zipfile.ZipFile(path) as archive:
+        parts = {name: archive.read(name).decode() for name in archive.namelist()}
+    parts[part], count = re.subn(pattern, replacement, parts[part])
+    assert count
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, text in parts.items():
+            archive.writestr(name, text)
+    return path

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.fleet.inventories import read, sizes, workbook
+from tests.fleet.inventories import keys, read, sizes, workbook
 
 GROUPS = ("Ashby", "Carlton", "Denholm")
 COLUMNS = {
@@ -40,10 +40,6 @@ def register(title=None, change=str, rows=(9,)):
 
 def as_csv(rows):
     return "".join(";".join(map(str, row)) + "\n" for row in rows)
-
-
-def keys(found):
-    return [question.key for question in found.questions]
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])

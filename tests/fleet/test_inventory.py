@@ -14,6 +14,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
+from rbfoundry.fleet.kinds import failure_kind, fault_models
 
 DATA = Path(__file__).parent / "data"
 CONTROLLERS = (DATA / "controllers.csv").read_text()
@@ -145,7 +146,7 @@ def test_what_is_not_settled_is_not_guessed_and_stops_no_other_group(read, old, 
     ],
 )
 def test_failure_kinds(words, models):
-    assert cells.fault_models(cells.failure_kind(words), None) == models
+    assert fault_models(failure_kind(words), None) == models
 
 
 @pytest.mark.parametrize(
@@ -167,7 +168,7 @@ def test_failure_kinds(words, models):
 )
 def test_failure_kinds_that_are_refused(words):
     with pytest.raises(cells.Unreadable):
-        cells.failure_kind(words)
+        failure_kind(words)
 
 
 def test_both_kinds_in_columns_or_rows_need_the_option(read):

@@ -17,7 +17,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import cells, inventory, outside
 from rbfoundry.fleet.claims import Unbalanced
 from rbfoundry.fleet.questions import Question, load_answers, save_questions
-from tests.fleet.inventories import read, sizes, workbook
+from tests.fleet.inventories import keys, read, sizes, workbook
 
 HEADER = "Group,Controller,Failure kind,Budget"
 SEVENS = {"North": 7, "South": 7}
@@ -33,10 +33,6 @@ def listed(title=None, usual="", last=""):
 
 def grid(text):
     return [[int(cell) if cell.isdigit() else cell for cell in line.split(",")] for line in text.splitlines()]
-
-
-def keys(found):
-    return [question.key for question in found.questions]
 
 
 @pytest.mark.parametrize(
@@ -75,7 +71,7 @@ def keys(found):
         ),
         (
             listed().replace("South,RTU-1", "Soutth,RTU-1"),
-            ("name", "South"),
+            ("alike", "South", "Soutth"),
             "Soutth",
             {"North": 7, "Soutth": 7},
         ),

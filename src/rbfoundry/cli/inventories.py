@@ -39,7 +39,11 @@ def _pairs(context: click.Context, option: click.Parameter, values: tuple[str, .
     pairs = [[part.strip() for part in split(value, "=")] for value in values]
     if not all(map(all, pairs)):
         raise click.BadParameter(f"expected {option.metavar}")
-    return {name.lower(): value for name, _, value in pairs}
+    given: dict[str, str] = {}
+    for name, _, value in pairs:
+        if given.setdefault(name.lower(), value).lower() != value.lower():
+            raise click.BadParameter(f'"{name}" is given as both "{given[name.lower()]}" and "{value}"')
+    return given
 
 
 reading_options = all_of(

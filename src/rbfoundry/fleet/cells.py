@@ -1,19 +1,14 @@
-"""Reads single cells: whole numbers, dates, and failure kinds as engineers write them.
-
-Every word of a failure kind must be known, so "not byzantine" or "crash and restart" is refused, not misread.
-"""
+"""Reads single cells: whole numbers, limits, dates and ticks."""
 
 import re
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from datetime import date
 from decimal import Decimal
 from functools import lru_cache
 from typing import Literal
 
 from rbfoundry.fleet.grid import UNCALCULATED, fold
-
-Both = Literal["separately", "together"]
 
 
 class Unreadable(ValueError):
@@ -31,7 +26,7 @@ TICKS = ("yes", "y", "true", "t", "1", "x", "\u2713", "\u2714")
 CROSSES = ("no", "n", "false", "f", "0")
 
 _SMALL_NUMBERS = ("zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten")
-_NUMBER_WORDS = {word: number for number, word in enumerate(_SMALL_NUMBERS)} | {"single": 1, "double": 2}
+NUMBER_WORDS = {word: number for number, word in enumerate(_SMALL_NUMBERS)} | {"single": 1, "double": 2}
 _AROUND_NUMBER = re.compile(
     r"^(?:'|<=|≤|up to|at most|max(?:imum)?\.?|[nf] ?=) ?"
     rf"| ?(?:messages?|msgs?|{UNIT}s?|pcs|ea|off|nos|faults?|failures?|steps?|rounds?|max)"
@@ -45,6 +40,9 @@ DATE = (
     rf"|\b(?:\d\d?(?:st|nd|rd|th)?[ -]?)?{MONTH}[ -]?(?:\d\d?,? )?\d\d(?:\d\d)?"
     r"|\b(?:19|20)\d\d(?:-?[01]\d(?:[0-3]\d)?)?\b)(?:[ t]\d\d?:\d\d[\d:.+z-]*(?: ?[ap]m)?)?"
 )
+# Systems write "no date" as the day from which they count, or as the last day of the year 99 or 9999.
+_LAST_ZERO, _FIRST_START = (2001, 1, 1), (1910,)
+_NEVER = ((1969, 12, 31), (1970, 1, 1), (1999, 12, 31))
 _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 
 
@@ -52,9 +50,9 @@ _DECIMAL = re.compile(r"\+?\d{1,12}(?:[.,]\d{1,12})?(?:e[+-]?\d{1,2})?")
 def whole_number(cell: str) -> int:
     """Reads 90, "90.0", "1,000", "1 000", "max 90 msgs" and "two"."""
     text = _AROUND_NUMBER.sub("", fold(cell))
-    _require_result(text)
-    if text in _NUMBER_WORDS:
-        return _NUMBER_WORDS[text]
+    require_result(text)
+    if text in NUMBER_WORDS:
+        return NUMBER_WORDS[text]
     if len(text) <= 24 and _GROUPED.fullmatch(text):
         return int(re.sub(r"\D", "", re.sub(r"[.,]0{1,2}$", "", text)))
     if re.fullmatch(r"\d{2,3}\.\d{3}", text):
@@ -64,27 +62,41 @@ def whole_number(cell: str) -> int:
     raise Unreadable("is not a whole number")
 
 
-def _require_result(text: str) -> None:
+def require_result(text: str) -> None:
     if text == fold(UNCALCULATED):
         raise Unreadable("is a formula that was not calculated; recalculate the workbook and save it again")
 
 
-def message_count(cell: str) -> int:
-    if re.search(rf"\d ?({UNIT}|pcs|ea|off|nos|fault|failure|step|round)", fold(cell)):
-        raise Unreadable("is not a number of messages")
+def _number_of(what: str, units: str, cell: str) -> int:
+    """A number with another column's unit may have strayed from there."""
+    others = re.sub(units, "", re.split("/|per", fold(cell))[0])
+    if re.search(rf"{UNIT}|pcs|ea\b|off|nos|fault|failure|step|round|message|msg|[nf] ?=", others):
+        raise Unreadable(f"is not a number of {what}")
     return whole_number(cell)
+
+
+def controller_count(cell: str) -> int:
+    return _number_of("controllers", rf"{UNIT}|pcs|ea\b|off|nos|n ?=", cell)
+
+
+def message_count(cell: str) -> int:
+    return _number_of("messages", "message|msg", cell)
 
 
 def fault_count(cell: str) -> int:
     """A number of failures, which planners also write as a contingency: "N-2"."""
     if fold(cell) in ("none", "no", "nil", "-", "\u2013", "\u2014"):
         return 0
-    return whole_number(re.sub(r"^n ?[-\u2013\u2212] ?(?=\d)", "", fold(cell)))
+    text = re.sub(r"^n ?[-\u2013\u2212] ?(?=\d)", "", fold(cell))
+    return _number_of("failures", f"{UNIT}|fault|failure|f ?=", text)
 
 
 def step_limit(cell: str) -> int | None:
-    is_free = re.fullmatch(r"none|null|no limit|unlimited|any|n/a|[-\u2013\u2014]", fold(cell))
-    return None if is_free else whole_number(cell)
+    if re.fullmatch(r"none|null|no limit|unlimited|any|n/a|[-\u2013\u2014]", fold(cell)):
+        return None
+    if re.search(r"\d[.,]\d{3}(?!\d)", cell):
+        raise Unreadable("could have decimals or thousands; write plain digits")
+    return _number_of("steps", "step|round", cell)
 
 
 def delay_limit(cell: str) -> int | None:
@@ -96,7 +108,7 @@ def delay_limit(cell: str) -> int | None:
 
 
 def network_file(cell: str) -> str:
-    _require_result(fold(cell))
+    require_result(fold(cell))
     if not fold(cell).endswith(".toml"):
         raise Unreadable("is not the name of a network file, which ends in .toml")
     return cell.replace("\\", "/")
@@ -111,23 +123,34 @@ def reads(read: Callable[[str], object], cell: str) -> bool:
 
 
 @lru_cache(maxsize=16384)
-def when(cell: str, today: date) -> Literal["past", "ahead"] | None:
-    """None for no date, for a database's zero, and where it depends on the order of day and month."""
+def when(cell: str, today: date, is_end: bool = False) -> Literal["past", "ahead"] | None:
+    """None unless every way to read the date agrees, and none of them may stand for "no date"."""
     if not re.fullmatch(DATE, text := fold(cell)):
         return None
-    text = re.sub(r"[ t]\d\d?:.*", "", text)
-    numbers = [int(one) for one in re.findall(r"\d{1,4}", text)]
-    if text.isdigit():
-        numbers = [int(part) for part in (text[:4], text[4:6], text[6:]) if part]
-    year, *rest = numbers if numbers[0] > 99 else (numbers[-1], *numbers[:-1])
-    year += 0 if year > 99 else 2000 if year < 70 else 1900
+    now, said = (today.year, today.month, today.day), set[Literal["past", "ahead"] | None]()
+    for day in _days(re.sub(r"[ t]\d\d?:.*", "", text), is_end):
+        is_unset = day <= _LAST_ZERO if is_end else day < _FIRST_START or day in _NEVER
+        is_now = day == now[: len(day)] and (is_end or day != now)
+        said.add(None if is_unset or is_now else "past" if day <= now else "ahead")
+    return said.pop() if len(said) == 1 else None
+
+
+def _days(text: str, is_end: bool) -> Iterator[tuple[int, ...]]:
+    """Each year, month and day that a date may mean, as far as it gives them."""
+    parts = (text[:4], text[4:6], text[6:]) if text.isdigit() else re.findall(r"\d{1,4}", text)
+    numbers = [int(part) for part in parts if part]
     month = [index for index, name in enumerate(_MONTHS, 1) if name in text]
-    orders = [month + rest] if month or numbers[0] > 99 else [rest, rest[::-1]]
-    days = [(year, *order) for order in orders if order[:1] <= [12]]
-    are_past = {day <= (today.year, today.month, today.day) for day in days}
-    if len(are_past) != 1 or year <= 1900 or days[0] in ((today.year,), (today.year, today.month)):
-        return None
-    return "past" if are_past.pop() else "ahead"
+    *rest, last = numbers
+    year_first = [numbers[0], *month, *numbers[1:]]
+    orders = [year_first] if len(parts[0]) > 2 else [[last, *month, *rest], [last, *month, *rest[::-1]]]
+    if all(len(part) < 3 for part in parts):
+        orders = [[year + (2000 if year < 70 else 1900), *more] for year, *more in orders]
+        if not month and numbers[0] > 12 and (is_end or "-" in text):
+            orders.append([2000 + numbers[0], *numbers[1:]])
+    for order in orders:
+        with suppress(ValueError):
+            date(*[*order, 1, 1][:3])
+            yield tuple(order)
 
 
 def yes_or_no(cell: str) -> bool:
@@ -135,134 +158,5 @@ def yes_or_no(cell: str) -> bool:
         return True
     if fold(cell) in (*CROSSES, "", "none", "-"):
         return False
-    _require_result(fold(cell))
+    require_result(fold(cell))
     raise Unreadable("is neither yes nor no")
-
-
-@dataclass(frozen=True)
-class Kind:
-    """What a failure-kind cell says: each kind with its count, if given, and how the kinds combine."""
-
-    counts: tuple[tuple[str, int | None], ...]
-    both: Both | None = None
-    uniform: bool = False
-    models: tuple[str, ...] = ()  # in place of the rest, if it names a network's domains
-
-    @property
-    def is_counted(self) -> bool:
-        return all(count is not None for _, count in self.counts)
-
-
-_CRASH_WORDS = (
-    r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
-    r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)"
-)
-_LIAR_WORDS = (
-    r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
-    r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?"
-)
-_WORDS = {
-    "crash": _CRASH_WORDS,
-    "byzantine": f"{_LIAR_WORDS}|conflicting",
-    "uniform": "uniform",
-    "separately": "or|either|separately",
-    "together": r"\+|plus|mixed|together|simultaneous(?:ly)?|at once|at the same time",
-    "and": "and|&|both",
-    "number": r"(?:n )?\d{1,6}|" + "|".join(_NUMBER_WORDS),
-    "filler": r"up to|at most|max|must|tolerates?|toleran(?:t|ce)|survives?|withstands?|only|any|of|with|x|f"
-    r"|faults?|faulty|failures?|controllers?|nodes?|devices?|units?|messages?|contingency|delivery"
-    r"|msgs?|ctrls?|ctlrs?|ctrlrs?|ieds?|rtus?|plcs?|relays?|devs?|flts?|fails?|tol|maximum|upto"
-    r"|send(?:s|ing)?|can|may",
-}
-_WORD = re.compile("|".join(f"(?P<{name}>(?:{pattern})(?= |$))" for name, pattern in _WORDS.items()))
-_INDEFINITE = re.compile(r"\d[.,]\d|(?<![a-z ]) ?-\d|[?>≥%~≈±¬!]|<(?!=)|\d\+ ?\D*$")
-_MODEL_SYNTAX = re.compile(
-    r"(?:(?:byzantine|crash) ?: ?\d+ ?[,;] ?)+(?:byzantine|crash) ?: ?\d+(?: ?, ?uniform)?"
-)
-
-
-_TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
-_NETWORK_MODEL = re.compile(rf"{_TERM}(?:,{_TERM})*(?:,uniform)?")
-
-
-@lru_cache(maxsize=4096)
-def failure_kind(cell: str) -> Kind:
-    """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
-    text = fold(cell)
-    _require_result(text)
-    if "@" in text:
-        models = tuple(re.sub(r" ?([:,@]) ?", r"\1", one.replace(";", ",")) for one in text.split(" or "))
-        if not all(map(_NETWORK_MODEL.fullmatch, models)):
-            raise Unreadable("is not a fault model such as byzantine:1,outage:1@site")
-        return Kind((), models=models)
-    words = _without_synonyms(_classify(text))
-    said = {name for name, _ in words}
-    counts = _pair_up([word for word in words if word[0] in ("crash", "byzantine", "number")])
-    if not counts:
-        raise Unreadable("names no failure kind, such as crash or byzantine")
-    both: Both | None = None
-    if re.search(r"\bor both\b", text):
-        both = "together"
-    elif "separately" in said and "together" not in said:
-        both = None if re.search(r"(\band|&)\W*or\b|\bor\W*(and\b|&)", text) else "separately"
-    elif ("together" in said and "separately" not in said) or _MODEL_SYNTAX.fullmatch(text):
-        both = "together"
-    return Kind(tuple(sorted(counts.items())), both if len(counts) > 1 else None, "uniform" in said)
-
-
-def _classify(text: str) -> list[tuple[str, str]]:
-    if _INDEFINITE.search(text):
-        raise Unreadable("does not give a definite, whole number of failures")
-    if len(text) > 200:
-        raise Unreadable("is too long for a failure kind")
-    rest = " ".join(re.findall(r"\d+|[^\W\d_]+|[^\w\s:,;.()\[\]=/<≤\u2013-]", text))
-    words = []
-    while rest:
-        match = _WORD.match(rest)
-        if match is None:
-            raise Unreadable(f'has a word that is not known as a failure kind, "{rest.split()[0]}"')
-        words.append((str(match.lastgroup), match.group()))
-        rest = rest[match.end() :].lstrip()
-    return words
-
-
-def _without_synonyms(words: list[tuple[str, str]]) -> list[tuple[str, str]]:
-    """The "or" of "hacked or forged" says nothing of how two kinds combine."""
-    names = ["", *(name for name, _ in words), ""]
-    return [
-        word
-        for before, word, after in zip(names, words, names[2:], strict=False)
-        if not (word[0] in ("separately", "and") and before == after and after in ("crash", "byzantine"))
-    ]
-
-
-def _pair_up(words: list[tuple[str, str]]) -> dict[str, int | None]:
-    """Gives each kind its number. The numbers all come before their kinds, or all after."""
-    # Two words for one kind, as in "crash (fail-stop)", count as one.
-    words = [
-        word for i, word in enumerate(words) if word[0] == "number" or not i or words[i - 1][0] != word[0]
-    ]
-    kinds = [name for name, _ in words if name != "number"]
-    numbers = [whole_number(text.removeprefix("n ")) for name, text in words if name == "number"]
-    if len(set(kinds)) == 1 and len(numbers) <= 1:
-        return {kinds[0]: numbers[0] if numbers else None}
-    if not kinds or not numbers:
-        return dict.fromkeys(kinds)
-    shape = "".join("#" if name == "number" else "k" for name, _ in words)
-    if len(set(kinds)) != 2 or shape not in ("#k#k", "k#k#"):
-        raise Unreadable("does not give one number for each failure kind")
-    return dict(zip(kinds, numbers, strict=True))
-
-
-def fault_models(kind: Kind, default: Both | None) -> tuple[str, ...]:
-    """The fault models that a fully counted kind asks for, in the notation of `--fault`."""
-    parts = [f"{name}:{count}" for name, count in kind.counts if count]
-    if not parts:
-        raise Unreadable("asks for no failures at all")
-    both = kind.both or default
-    if len(parts) > 1 and both is None:
-        raise Unreadable("does not say whether both kinds strike at once")
-    models = parts if both == "separately" else [",".join(parts)]
-    if kind.uniform:
-        models[-1] += ",uniform"  # the one with the crashes, if there are any
-    return tuple(models)

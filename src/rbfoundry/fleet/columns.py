@@ -54,21 +54,25 @@ def _check_read(table: Table, column: int, role: str, reading: Reading) -> None:
 def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None:
     """One question for a column that gives no value, unless all of its cells are harmless."""
     title, values = table.title(column), table.columns[column]
-    meant = {value for value in set(values) if fold(value) in reading.meanings} if reading.meanings else set()
-    odd = [value for value in _odd_cells(table, column, sort) if value not in meant]
+    odd = _odd_cells(table, column, sort)
+    meant = {value for value in odd if _is_meant(table, fold(value), reading)}
+    odd = [value for value in odd if value not in meant]
+    is_place = sort in PLACES or (sort == "describing" and column in table.locations)
     choices = _CHOICES | dict.fromkeys(ROLES if sort in ("unknown", "group") else (), "the column gives that")
-    choices |= {"region": "each place has its own groups"} if sort in PLACES else {}
+    choices |= {"region": "each place has its own groups"} if is_place else {}
     answer, key = None, ("column", title)
     if odd:
         what = "is not known. It holds" if sort == "unknown" else "has text that is not known to be harmless:"
         text = f"The column {quoted(title)} {what} {examples(odd)}."
         answer = reading.ask(key, table.entries[values.index(odd[0])].place(column), text, choices)
-    spread = _spread(table, column, sort) if sort in PLACES and "region" not in table.chosen else []
+    spread = _spread(table, column, sort) if is_place and "region" not in table.chosen else []
     for entry in (one for one in spread if one.group not in reading.on_networks):
         text = f"The group {quoted(entry.name)} has more than one {quoted(title)}, so it may be two groups."
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])
         odd.append(entry.row.cell(column))
     asked = meant.union(odd if answer == "values" else ())
+    if reading.meanings:  # One that would leave rows out, but may be another column's, is asked about.
+        asked |= {one for one in set(values) if NOT_IN_SERVICE.fullmatch(reading.meanings.get(fold(one), ""))}
     if reading.options.answers:  # An answer holds even where its text would no longer be asked about.
         asked |= {
             one
@@ -78,7 +82,15 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
     for entry, value in zip(table.entries, values, strict=True) if asked else ():
         if value in asked:
             text = f"The column {quoted(title)} holds {quoted(value)}."
-            reading.count_or_skip(("value", title, value), [entry], column, text, value, touched=None)
+            words = value if value in meant else ""
+            reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
+
+
+def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
+    """Whether `--meaning` can only speak of this column. A code may be one that another lacks just now."""
+    own = reading.holders.get(remark, set())
+    has_rival = "status" in table.roles or any(its - own for its in reading.holders.values())
+    return len(own) == 1 and not (has_rival and not re.search(r"[^\W\d]{3}", remark))
 
 
 def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
@@ -185,6 +197,7 @@ def _spread(table: Table, column: int, sort: str) -> list[Entry]:
         places[entry.group][place] += bool(place and entry["controller"] and not entry["size"])
     second = {group: (+its).most_common(2)[1][1] for group, its in places.items() if len(+its) > 1}
     fewest = 1 if 2 * len(second) <= len(places) > 1 else 3 if sort == "site" else 2
+    fewest = fewest if sort in PLACES else 3
     return [
         entry for entry in table.entries if second.get(entry.group, 0) >= fewest and entry.row.cell(column)
     ]

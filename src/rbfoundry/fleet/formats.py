@@ -4,7 +4,7 @@ import re
 from colorsys import rgb_to_hsv
 from datetime import datetime, timedelta
 from functools import lru_cache
-from itertools import takewhile
+from itertools import chain
 from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
@@ -36,7 +36,7 @@ class NumberFormat(NamedTuple):
     digits: int = 0
     after: str = ""
     is_date: bool = False
-    is_for_text: bool = False
+    instead: str = ""
 
     @lru_cache(maxsize=8192)  # noqa: B019
     def show(self, value: float, day_zero: datetime) -> str:
@@ -47,7 +47,7 @@ class NumberFormat(NamedTuple):
             )
         if "%" in self.after:
             value = round(value * 100, 9)
-        return f"{self.before}{number_text(value).zfill(self.digits)}{self.after}"
+        return self.instead or f"{self.before}{number_text(value).zfill(self.digits)}{self.after}"
 
 
 @lru_cache(maxsize=4096)
@@ -58,29 +58,47 @@ def number_text(value: float) -> str:
     return f"{value}0" if re.fullmatch(r"\d+\.\d{3}", str(value)) else str(value)
 
 
+class Sections(NamedTuple):
+    """How a format shows each sort of value. None is for one that it only groups, rounds or aligns."""
+
+    number: NumberFormat | None
+    zero: NumberFormat | None
+    text: NumberFormat | None
+
+
 @lru_cache(maxsize=256)
-def number_format(code: str) -> NumberFormat | None:
-    """None for a format that only groups, rounds or aligns the digits."""
-    tokens = _TOKEN.findall(code)
+def number_format(code: str) -> Sections:
     unknown = NumberFormat(after=f" shown in the format {code}")
     if re.search(r"\[[<=>]", code):  # It depends on the value.
-        return unknown
-    last = list(takewhile(";".__ne__, reversed(tokens)))[::-1]  # A last section with words is for text.
-    tokens = last if "@" in last and _words([one for one in last if one != "@"]) else tokens
-    tokens = list(takewhile(";".__ne__, tokens))
+        return Sections(unknown, unknown, None)
+    parts: list[list[str]] = [[]]
+    for token in _TOKEN.findall(code):
+        if token == ";":
+            parts.append([])
+        else:
+            parts[-1].append(token)
+    text = _section(parts.pop(), unknown) if "@" in parts[-1] or parts[3:] else None
+    number = _section(parts[0], unknown) if parts and code else None
+    zero = number
+    if parts[2:]:
+        is_dash = not any(map(_DIGITS.fullmatch, set(parts[2]) - {"?"})) and not _words(parts[2]).strip("?- ")
+        zero = NumberFormat(instead="-") if is_dash else _section(parts[2], unknown)
+    return Sections(None, None, None) if code.startswith(";") else Sections(number, zero, text)
+
+
+def _section(tokens: list[str], unknown: NumberFormat) -> NumberFormat | None:
     places = [index for index, token in enumerate(tokens) if _DIGITS.fullmatch(token)]
     if any(map(_DATE_PART.fullmatch, tokens[: places[0]] if places else tokens)):
-        return unknown if re.search(r'"[^"]*[^\W\d]{2}[^"]*"', code) else NumberFormat(is_date=True)
+        has_words = any(re.match(r'".*[^\W\d]{2}', token) for token in tokens)
+        return unknown if has_words else NumberFormat(is_date=True)
     if not places:
-        return unknown if _words(tokens) else None
-    if not _PLAIN_DIGITS.fullmatch("".join(tokens[places[0] : places[-1] + 1])) or tokens[places[-1] + 1 :][
-        :1
-    ] == [","]:
+        return unknown
+    digits, rest = tokens[places[0] : places[-1] + 1], tokens[places[-1] + 1 :]
+    before, after = _words(tokens[: places[0]]), _words(rest)
+    if not _PLAIN_DIGITS.fullmatch("".join(digits)) or rest[:1] == [","] or (before + after).isdigit():
         return unknown  # It may scale the number, or put words among its digits.
-    before, after = (_words(part) for part in (tokens[: places[0]], tokens[places[-1] + 1 :]))
-    digits = tokens[places[0] : places[-1] + 1]
     padding = len(digits) if set(digits) == {"0"} and len(digits) > 1 else 0
-    return NumberFormat(before, padding, after, False, "@" in digits) if before or padding or after else None
+    return NumberFormat(before, padding, after) if before or padding or after else None
 
 
 def _words(tokens: list[str]) -> str:
@@ -93,6 +111,16 @@ def _words(tokens: list[str]) -> str:
     return text if text.strip(" .,()+-\xa0") else ""
 
 
+def _resolve_alternatives(root: Element) -> None:
+    """Where a part offers several spellings of the same, keeps the last, which any program can read."""
+    for parent in reversed(root.findall(".//{*}AlternateContent/..")):
+        parent[:] = [
+            one
+            for child in parent
+            for one in (chain(*child[-1:]) if child.tag.endswith("}AlternateContent") else [child])
+        ]
+
+
 class Styles:
     """A workbook's styles, by the numbers that cells and conditional formatting give them."""
 
@@ -102,6 +130,7 @@ class Styles:
             for index, name in enumerate(_THEME_ORDER)
             for one in theme.iterfind(f".//{{*}}clrScheme/{{*}}{name}/*")
         }
+        _resolve_alternatives(root)
         fonts, fills, borders = (
             dict(enumerate(root.iterfind(f"{{*}}{name}s/{{*}}{name}"))) for name in ("font", "fill", "border")
         )
@@ -110,7 +139,7 @@ class Styles:
             for one in root.iterfind("{*}numFmts/{*}numFmt")
         }
         self.of_rules = {str(index): one for index, one in enumerate(root.iterfind("{*}dxfs/{*}dxf"))}
-        self.of_cells: dict[str, tuple[Look | None, NumberFormat | None]] = {}
+        self.of_cells: dict[str, tuple[Look | None, Sections]] = {}
         for number, style in enumerate(root.iterfind("{*}cellXfs/{*}xf")):
             font, fill, border, code = (
                 int(style.get(f"{n}Id", 0)) for n in ("font", "fill", "border", "numFmt")
@@ -120,7 +149,9 @@ class Styles:
                 look = look._replace(line="crossed out")
             elif codes.get(code, "").startswith(";"):
                 look = look._replace(line="invisible")
-            if any(look) or number_format(codes.get(code, "")):
+            elif any(at and at not in its for at, its in ((font, fonts), (fill, fills), (border, borders))):
+                look = look._replace(line="unknown style")
+            if any(look) or any(number_format(codes.get(code, ""))):
                 self.of_cells[str(number)] = look if any(look) else None, number_format(codes.get(code, ""))
 
     def look(self, font: Element | None, fill: Element | None = None) -> Look:

@@ -63,6 +63,7 @@ class Sheet:
     hidden_rows: set[int] = field(default_factory=set)
     hidden_columns: set[int] = field(default_factory=set)
     formulas: dict[int, set[int]] = field(default_factory=dict)  # row numbers by column
+    spans: dict[int, list[range]] = field(default_factory=dict)  # the columns of merged cells, by row number
     notes: list[Note] = field(default_factory=list)
 
     def place(self, row: int, column: int | None = None) -> str:

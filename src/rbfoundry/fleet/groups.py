@@ -2,13 +2,15 @@
 
 import re
 import unicodedata
-from collections import defaultdict
+from bisect import bisect
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import combinations, groupby, pairwise
 from statistics import median
 
 from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted, word_set
-from rbfoundry.fleet.reading import Entry, Reading, Table
+from rbfoundry.fleet.questions import Key
+from rbfoundry.fleet.reading import Doubt, Entry, Reading, Table
 from rbfoundry.fleet.shapes import DEVICES, Words, is_name, stem, unknown_words, words
 from rbfoundry.fleet.titles import REQUIREMENTS
 
@@ -17,40 +19,51 @@ Groups = Mapping[str, list[Entry]]
 
 _UNITS = DEVICES | word_set("group ring site substation station zone cluster scheme system bay panel rack")
 _MOST_ALIKE = 4  # More names that are alike are a scheme.
-RIGHT_NAME = {"NAME": "its right name, which is its own if it is a group by itself"}
 _ONE_GROUP = {"one": "all rows with this name are one group"}
 
 
 def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
-    for table in tables:
-        if "controller" in table.roles:
-            _runs(table, reading)
+    doubts = [doubt for table in tables if "controller" in table.roles for doubt in _runs(table, reading)]
     for group, entries in groups.items():
-        if apart := next(
-            (entry for entry in entries if entry.table.sheet is not entries[0].table.sheet), None
-        ):
-            text = f"The group {quoted(apart.name)} has controllers on two sheets, so it may be two groups."
-            reading.ask(("group", apart.name), apart.place(), text, _ONE_GROUP, [group])
+        if apart := next((entry for entry in entries if _part(entry) != _part(entries[0])), None):
+            how = "under two headings" if apart.table.sheet is entries[0].table.sheet else "on two sheets"
+            text = f"The group {quoted(apart.name)} has controllers {how}, so it may be two groups."
+            doubts.append(Doubt(("group", apart.name), apart.place(), text, _ONE_GROUP, [group]))
+    summary = "The rows of some groups stand apart, so each may be two groups"
+    reading.confirm(
+        ("names", "apart"), summary, "rows with one name are one group wherever they stand", doubts
+    )
+    waiting: dict[str, Key] = {}  # A group's next pair waits for the answer about its first.
     for one, other in _alike(groups):
-        small, large = sorted((groups[one], groups[other]), key=len)
-        text = f"The group {quoted(small[0].name)} may be the same as {quoted(large[0].name)}."
-        if not any(reading.interview.known("name", rows[0].name) for rows in (small, large)):
-            reading.ask(("name", small[0].name), small[0].place(), text, RIGHT_NAME, (one, other))
+        small, large = (its[0] for its in sorted((groups[one], groups[other]), key=len))
+        if reading.interview.known("alike", large.name, small.name):
+            small, large = large, small
+        text = f"The group {quoted(small.name)} may be the same as {quoted(large.name)}."
+        choices = {small.name.lower(): "it is a group by itself", large.name.lower(): "they are one group"}
+        key = waiting.get(small.group, ("alike", small.name, large.name))
+        if not reading.ask(key, small.place(), text, choices, (one, other)):
+            waiting[small.group] = key
 
 
-def _runs(table: Table, reading: Reading) -> None:
-    """In a table that keeps groups together, rows that stand apart may be another group's."""
+def _part(entry: Entry) -> tuple[Table, int]:
+    return entry.table, bisect(entry.table.headings, entry.row.number)
+
+
+def _runs(table: Table, reading: Reading) -> Iterator[Doubt]:
+    """Rows that stand apart may be another group's, unless the table's order plainly ignores groups."""
     runs = [list(run) for _, run in groupby(table.entries, lambda entry: entry.group)]
     first = {run[0].group: index for index, run in reversed(list(enumerate(runs)))}
     asks = [column for role in REQUIREMENTS for column in table.roles.get(role, ())]
+    blocks = Counter(run[0].group for run in runs if len(run) > 2)
     is_sorted = len(runs) - len(first) <= 2 + len(first) // 4
+    is_sorted |= 4 * sum(len(run) == 1 for run in runs) < len(runs)
     end = len(runs)
-    while end > 1 and len(runs[end - 1]) < 3 and first[runs[end - 1][0].group] < end - 1:
+    while end > 1 and len(runs[end - 1]) < min(3, len(runs[first[runs[end - 1][0].group]])):
         end -= 1  # Controllers that were added later stand at the end.
     for index, run in enumerate(runs):
         group = run[0].group
         stated = [entry for entry in run if any(map(entry.row.cell, asks))]
-        is_apart = is_sorted and index < end and first[group] < index
+        is_apart = (is_sorted or blocks[group] > 1) and first[group] < index < end
         is_restated = 1 < len(stated) <= len(run) // 2 and len({entry["kind"] for entry in stated}) == 1
         if (is_apart or is_restated) and not any(entry["size"] for entry in run):
             odd, stray = (
@@ -60,7 +73,7 @@ def _runs(table: Table, reading: Reading) -> None:
             near = [one[0].group for one in runs[max(stray - 1, 0) : stray + 2]]
             if any(entry.fate == "controller" for entry in run):
                 text = f"The group {quoted(odd.name)} starts again here, so its rows may be two groups'."
-                reading.ask(("group", odd.name), odd.place(), text, _ONE_GROUP, near if is_apart else [group])
+                yield Doubt(("group", odd.name), odd.place(), text, _ONE_GROUP, near if is_apart else [group])
         # A row at a group's edge that asks for what the next group does may be one of that group's.
         for own, inner, other in ((0, 1, index - 1), (-1, -2, index + 1)) if len(run) > 2 else ():
             beside = runs[other][-1 - own] if 0 <= other < len(runs) else run[inner]

@@ -6,6 +6,7 @@ from itertools import chain, pairwise, zip_longest
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import Row, Sheet, fold, letter
+from rbfoundry.fleet.kinds import failure_kind
 from rbfoundry.fleet.questions import Interview
 from rbfoundry.fleet.reading import Table
 from rbfoundry.fleet.titles import REQUIREMENTS, ROLES, sort_of, title_words
@@ -168,7 +169,7 @@ def _has_digit(text: str) -> bool:
 
 def _exceeds(count: str, kind: str) -> bool:
     """Whether the kind has a number of failures of its own, and a smaller one."""
-    own = cells.failure_kind(kind).counts if cells.reads(cells.failure_kind, kind) else ()
+    own = failure_kind(kind).counts if cells.reads(failure_kind, kind) else ()
     return (
         count.isdecimal()
         and all(number for _, number in own)
@@ -180,7 +181,7 @@ def _has_values(row: Row) -> bool:
     """No header has a small number for a title, or a fault model and a number."""
     return any(cell.isdigit() and len(cell) < 4 for cell in row.cells) or (
         any(cell[:1].isdigit() and cells.reads(cells.whole_number, cell) for cell in row.cells)
-        and any(cells.reads(cells.failure_kind, cell) for cell in row.cells)
+        and any(cells.reads(failure_kind, cell) for cell in row.cells)
     )
 
 

@@ -24,8 +24,9 @@ from rbfoundry.fleet.addresses import read_roster
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.columns import check_columns
 from rbfoundry.fleet.grid import Sheet, fold, quoted
-from rbfoundry.fleet.groups import RIGHT_NAME, check_groups, check_names
+from rbfoundry.fleet.groups import check_groups, check_names
 from rbfoundry.fleet.headers import Headers
+from rbfoundry.fleet.joins import check_joins, retire_groups
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.networks import read_problem
@@ -137,7 +138,7 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         list(groups.values()),
         {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
         [name for name in dict.fromkeys(table.sheet.name for table in tables) if name],
-        _notes(tables, interview),
+        _notes(tables, [its[0].name for key, its in entries.items() if key not in read], interview),
         questions,
         reading.claims.balance(),
         lambda: _lines(sheets, tables, groups, reading.claims),
@@ -189,6 +190,7 @@ def _read_tables(path: Path, sheets: list[Sheet], headers: Headers, reading: Rea
                 where = sheet.place(table.header.number)
                 raise InputError(f"{path}, {where}: tables stand side by side; move one below the other")
             loose += rows.fill(table, below, reading)
+            reading.find_meanings(table)
             tables.append(table)
     if not tables:
         raise InputError(f"{path}: every sheet with a table is hidden or ignored; name one with --sheet")
@@ -220,19 +222,11 @@ def _is_plain(sheet: Sheet) -> bool:
 
 def _count(tables: list[Table], entries: dict[str, list[Entry]], reading: Reading) -> None:
     check_names(entries, reading)
-    for its in entries.values():
-        heading = its[0]
-        if heading.fate == OUT and not heading["controller"] and len(its) > 1 and its[1]["controller"]:
-            for entry in its:  # What is said of a group's own row is said of its controllers.
-                entry.fate = OUT
+    retire_groups(entries, reading)
     members = {
         key: some for key, its in entries.items() if (some := [e for e in its if e.fate == "controller"])
     }
-    sized = {key for key, its in entries.items() if any(one["size"] or one["controller"] for one in its)}
-    for its in (its for key, its in entries.items() if sized and key not in sized):
-        if its[0].table.roles.keys().isdisjoint(("size", "controller")):
-            text = f"The group {quoted(its[0].name)} has requirements, but no table gives its controllers."
-            reading.ask(("name", its[0].name), its[0].place(), text, RIGHT_NAME)
+    check_joins(tables, entries, reading)
     count_members(tables, reading)
     check_groups(tables, members, reading)
 
@@ -257,7 +251,7 @@ def _group(entries: list[Entry], reading: Reading, folder: Path) -> tuple[Group,
     file = settled(lambda: values.agreed("network", cells.network_file))
     needs_budget, network = not (file or unread), None
     live = [entry for entry in entries if entry.fate != OUT]
-    n = settled(lambda: size_of(live, values.agreed("size", cells.whole_number)))
+    n = settled(lambda: size_of(live, values.agreed("size", cells.controller_count)))
     faults, budget = settled(values.faults) or (), settled(read_budget)
     steps = settled(lambda: values.agreed("steps", cells.step_limit))
     delay = settled(lambda: values.agreed("delay", cells.delay_limit))
@@ -297,7 +291,7 @@ def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question
     return replace(group, problem=problem, provisional=is_whole and bool(own))
 
 
-def _notes(tables: list[Table], interview: Interview) -> list[str]:
+def _notes(tables: list[Table], left_out: list[str], interview: Interview) -> list[str]:
     unread = {
         table.header.cell(column): None
         for table in tables
@@ -305,6 +299,7 @@ def _notes(tables: list[Table], interview: Interview) -> list[str]:
         if table.header.cell(column)
     }
     notes = [f"columns that give no value: {', '.join(map(quoted, unread))}"] * bool(unread)
+    notes += [f"groups with no row in service: {', '.join(map(quoted, left_out))}"] * bool(left_out)
     return notes + [
         f"the mapping file says {name} = {quoted(answer)}" for name, answer in interview.used.items()
     ]

@@ -34,13 +34,19 @@ def check_looks(table: Table, reading: Reading) -> None:
             titles = ", ".join(map(table.title, sorted(set().union(*its.values()))))
             alike[", ".join(whole) or f"{', '.join(sorted(its))} under {titles}"].append(entry)
     for look, entries in alike.items():
-        is_grey = "grey" in look and 3 * len(entries) < len(
-            table.entries
-        )  # More may be bands that have slipped.
-        is_out = " under " not in look and (is_grey or bool({"hidden", "struck out"} & set(look.split(", "))))
-        word = next((one for one in look.replace(",", "").split() if one in reading.meanings), "")
+        parts = look.partition(" under ")[0].split(", ")
+        is_gone = bool({"hidden", "struck out"} & set(parts))
+        is_grey = "grey" in look and 3 * len(entries) < len(table.entries)  # More may be bands that slipped.
+        is_marked = " under " not in look and (is_gone or is_grey)
+        # Shading and bold type guide the eye, so they are no ground for leaving a row out.
+        is_sure = is_gone or bool(re.search(r"grey \w+ text", look) and "bold" not in look)
+        # A word that a cell holds was given its meaning for that column.
+        named = (word for part in parts if part not in _LACKING for word in part.split())
+        word = next((one for one in named if one in reading.meanings and not reading.holders.get(one)), "")
         text = f"Some rows have a format that the others lack: {quoted(look)}."
-        reading.count_or_skip(("format", look), entries, None, text, word, is_out)
+        for entry in entries:
+            may_settle = reading.options.inactive == "count" or (is_sure and not entry.is_active)
+            reading.count_or_skip(("format", look), [entry], None, text, word, is_marked and may_settle)
 
 
 def _marked_blanks(table: Table) -> Iterator[tuple[Entry, int, str]]:

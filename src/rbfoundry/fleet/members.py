@@ -99,13 +99,17 @@ def _pattern(cell: str) -> str:
 
 
 def _ask_odd_names(names: dict[Entry, list[str]], reading: Reading) -> None:
-    answered = {
-        entry: key
-        for entry in (names if reading.options.answers else ())
-        for key in (_pattern(entry["controller"]), entry["controller"])
-        if reading.interview.known("controller", key)
-    }
-    odd = [(_pattern(entry["controller"]), entry) for entry in _odd_names(names) if entry not in answered]
+    known, unusual = reading.interview.known, dict.fromkeys(_odd_names(names))
+    # A pattern stands only for odd names, so it is no key if a plain name fits it too.
+    plain = {fold(_pattern(one["controller"])) for one in (names if unusual else ()) if one not in unusual}
+    answered, odd = dict[Entry, str](), list[tuple[str, Entry]]()
+    for entry in names if reading.options.answers else unusual:
+        cell, pattern = entry["controller"], _pattern(entry["controller"])
+        is_exact = known("controller", cell) or entry not in unusual or fold(pattern) in plain
+        if known("controller", key := cell if is_exact else pattern):
+            answered[entry] = key
+        elif entry in unusual or known("controller", pattern) == "0":
+            odd.append((key, entry))
     text, meaning = "Some names may not be one controller each", "whatever a name says, it is one controller"
     is_by_name = reading.one_by_one(("names", "controllers"), odd, text, meaning)
     for pattern, entry in (*((key, one) for one, key in answered.items()), *(odd if is_by_name else ())):
@@ -215,27 +219,30 @@ def size_of(entries: list[Entry], stated: int | None) -> int:
         raise cells.Unsettled(f"{entries[0].place()}: the size is given as {stated}, but {listed} are listed")
     if stated is None and not listed:
         raise missing(entries, "size")
-    rows = {
-        tuple(
-            fold(cell) for i, cell in enumerate(entry.row.cells) if entry.table.sorts.get(i) != "numbering"
-        ): entry
-        for entry in entries
-        if entry["size"] and entry.table is entries[0].table
-    }
-    is_quantity = any(
-        sort_of(e.table.title(i)) == "quantity" for e in rows.values() for i in e.table.roles["size"]
-    )
-    if (
-        not listed
-        and (is_quantity or stated != len(rows))
-        and len(rows) > len({(fold(one["kind"]), one["count"]) for one in rows.values()})
-    ):
-        one, other, *_ = rows.values()
+    for table in () if listed else dict.fromkeys(entry.table for entry in entries):
+        _require_one_size(table, [one for one in entries if one.table is table and one["size"]], stated)
+    return listed or stated or 0
+
+
+def _require_one_size(table: Table, entries: list[Entry], stated: int | None) -> None:
+    """Rows that each give a size may be parts of the group, unless each is a requirement or a controller."""
+
+    def different(columns: Collection[int]) -> list[Entry]:
+        said = {tuple(fold(entry.row.cell(column)) for column in columns): entry for entry in entries}
+        return [entry for its, entry in said.items() if any(its)]
+
+    if len(entries) < 2:
+        return
+    rows = different([one for one in range(len(table.columns)) if table.sorts.get(one) != "numbering"])
+    is_quantity = any(sort_of(table.title(column)) == "quantity" for column in table.roles["size"])
+    are_controllers = stated == len(rows) == len(different(table.identifiers)) and not is_quantity
+    kinds = different([*table.roles.get("kind", ()), *table.roles.get("count", ())])
+    is_spread = len(different([*table.places, *table.locations])) > 1
+    if is_spread or not (are_controllers or len(rows) in (1, len(kinds))):
         raise cells.Unsettled(
-            f"{one.place()} and {other.place()} differ, and each gives a size of {stated}; "
+            f"{rows[0].place()} and {rows[1].place()} differ, and each gives a size of {stated}; "
             "keep one row for the group, or tell two groups apart with --column region=NAME"
         )
-    return listed or stated or 0
 
 
 def missing(entries: list[Entry], role: str) -> cells.Unsettled:

@@ -2,12 +2,16 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from functools import cache
+from collections.abc import Callable, Sequence
+from functools import cache, cached_property, partial
+from itertools import starmap
+from typing import NamedTuple
 
 from rbfoundry.fleet import cells
 from rbfoundry.fleet.grid import UNCALCULATED, Note, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES
+from rbfoundry.fleet.kinds import failure_kind
+from rbfoundry.fleet.questions import Key
 from rbfoundry.fleet.reading import Entry, Reading, Table
 from rbfoundry.fleet.rows import ROW_CHOICES, TALLY, Loose
 from rbfoundry.fleet.shapes import (
@@ -39,8 +43,13 @@ class Outside:
             self._groups[entry.group].append(entry)
         self._controllers = {entry["controller"] for entry in self._entries} - {""}
         self._scopes = {None: self._entries} | {table: table.entries for table in tables}
-        self._cells = cache(lambda table, column: {entry.row.cell(column) for entry in table.entries} - {""})
         self._figures = cache(lambda scope, column: _figures(self._scopes[scope], column))
+
+    @cached_property
+    def _row_comments(self) -> set[str]:
+        rows = {(entry.table.sheet, entry.row.number) for entry in self._entries}
+        notes = ((table.sheet, note) for table in self._tables for note in table.sheet.notes)
+        return {note.text for sheet, note in notes if note.what == "comment" and (sheet, note.row) in rows}
 
     def is_label(self, text: str) -> bool:
         return bool(re.fullmatch(r"[-=+_*| ]*", text)) or is_label(text, self._groups)
@@ -59,9 +68,10 @@ class Outside:
             is_whole = has_all_pages or "page" not in row.text.lower()
             if self._adds_up(one, last_total[1] if last_total[0] is table else 0):
                 fate, last_total = "total", (table, position)
-            elif _is_heading(one) or (
-                is_whole and self.is_label(row.text) and (row.text in titles or _is_footer(one))
-            ):
+            elif table and _is_heading(one):
+                fate = "title or footer"
+                table.headings.append(row.number)
+            elif is_whole and self.is_label(row.text) and (row.text in titles or _is_footer(one)):
                 fate = "title or footer"
             else:
                 last = paragraphs[-1][-1] if paragraphs else None
@@ -106,7 +116,7 @@ class Outside:
     def _is_a_choice(self, cell: str) -> bool:
         """Whether a cell of a sheet of pick lists is a title, or a word that a table's cell may hold."""
         is_status = IN_SERVICE.fullmatch(fold(cell)) or NOT_IN_SERVICE.fullmatch(fold(cell))
-        is_value = cells.reads(cells.failure_kind, cell) or cells.reads(cells.yes_or_no, cell) or is_status
+        is_value = cells.reads(failure_kind, cell) or cells.reads(cells.yes_or_no, cell) or is_status
         is_word = (
             is_value
             or (cell.isdigit() and len(cell) < 4)
@@ -124,14 +134,21 @@ class Outside:
             self._reading.claims.note(sheet, index)
             if is_settled or self._is_harmless(note, tables):
                 continue
-            key, text = (
-                (note.what.split()[0], note.text),
-                f"The {note.what} {quoted(note.text)} is not known to be harmless.",
-            )
+            key: Key = note.what.split()[0], note.text
+            text = f"The {note.what} {quoted(note.text)} is not known to be harmless."
             if note.what == "comment" and note.row in entries:
+                if (self._reading.interview.known(*key) or "").lower() == "ignore":  # said of one outside
+                    self._reading.interview.reopen(*key)
                 self._reading.count_or_skip(key, [entries[note.row]], None, text, note.text, touched=None)
             else:
+                if note.what == "comment":
+                    key = self._key_outside(note.text)
                 self._reading.ask(key, sheet.place(note.row), text, _IGNORE)
+
+    def _key_outside(self, comment: str) -> Key:
+        """A comment outside the table has other answers than the same on a row, so it may need a key too."""
+        answer = (self._reading.interview.known("comment", comment) or "ignore").lower()
+        return "text" if answer != "ignore" or comment in self._row_comments else "comment", comment
 
     def _is_harmless(self, note: Note, tables: list[Table]) -> bool:
         if note.what == "picture or shape":  # a logo
@@ -140,11 +157,14 @@ class Outside:
             return self.is_label(re.sub("_|(?<=[a-z])(?=[A-Z])", " ", note.text))
         if note.what.startswith("rule"):
             return "strikes" not in note.what and all(_repeats_cells(note, table) for table in tables)
-        return note.what not in ("part", "form control", "comment") and self.is_label(note.text)
+        return note.what not in ("part", "form control", "comment", "merged cell") and self.is_label(
+            note.text
+        )
 
     def _adds_up(self, one: Loose, since: int) -> bool:
         """Whether the row is a total, and each of its numbers counts or sums the rows that it covers."""
         numbers: list[tuple[int | None, int]] = []
+        required: dict[int, str] = {}
         rest, table = [], one.table
         asked = {one for role in REQUIREMENTS for one in table.roles.get(role, ())} if table else set()
         named = named_in(one.row.text, self._groups) | ({fold(one.row.cells[0])} & self._groups.keys())
@@ -152,9 +172,10 @@ class Outside:
             is_described = (
                 table and table.sorts.get(column) == "describing" and not re.search("[a-z]", fold(cell))
             )
-            if column in asked and cell in self._cells(table, column):  # the largest or the first of them
-                continue
             if cell == UNCALCULATED or PLACEHOLDER.fullmatch(fold(cell)) or is_described:
+                continue
+            if column in asked and not TALLY.search(cell):
+                required[column] = cell
                 continue
             if (
                 table
@@ -168,7 +189,9 @@ class Outside:
                 cell = re.sub(rf"(?i)\b{re.escape(name)}\b", " ", cell)
             numbers += [(None, int(found.replace(",", ""))) for found in _NUMBER.findall(cell)]
             rest.append(_TALLY_WORDS.sub(" ", _NUMBER.sub(" ", cell)))
-        is_bare = numbers and not rest and one.position > since + 1
+        # Nobody adds up failures or steps, so without a label such a row is a requirement.
+        is_summable = required.keys() <= set(table.roles.get("budget", ()) if table else ())
+        is_bare = (numbers or required) and is_summable and not rest and one.position > since + 1
         said = " | ".join(rest)
         for cell in table.entries[one.position - 1].row.cells if table and one.position else ():
             said = said.replace(cell, " ") if len(cell) > 2 else said  # the region that a subtotal is for
@@ -176,15 +199,25 @@ class Outside:
         if not (is_bare or TALLY.search(one.row.text)) or not is_label(said):
             return False
 
-        def scopes() -> Iterator[dict[int | None, set[int]]]:
-            columns = {column for column, _ in numbers}
-            own = [[entry for name in named for entry in self._groups[name]]] if named else []
-            for entries in own or ([table.entries[since : one.position]] if table else []):
-                yield {column: _figures(entries, column) for column in columns}
-            for scope in () if named else (table, None):
-                yield {column: self._figures(scope, column) for column in columns}
+        def covers(entries: list[Entry], figures: Callable[[int | None], _Figures]) -> bool:
+            def is_drawn(column: int, cell: str) -> bool:
+                """Whether a requirement is the sum of the rows above, or repeats one of theirs."""
+                is_sum = (
+                    cells.reads(cells.whole_number, cell) and cells.whole_number(cell) in figures(column).sums
+                )
+                # Between the rows, it could be a requirement of just the group above.
+                is_theirs = entries is own or (table is not None and one.position in (0, len(table.entries)))
+                return is_theirs and (is_sum or (not is_bare and cell in figures(column).cells))
 
-        return any(all(number in figures[column] for column, number in numbers) for figures in scopes())
+            return all(
+                number in figures(None).sums | figures(column).sums - {0} for column, number in numbers
+            ) and all(starmap(is_drawn, required.items()))
+
+        own = [entry for name in named for entry in self._groups[name]]
+        own = own or (table.entries[since : one.position] if table else [])
+        return bool((named or table) and covers(own, cache(partial(_figures, own)))) or any(
+            covers(self._scopes[scope], partial(self._figures, scope)) for scope in (table, None) if not named
+        )
 
 
 def _is_heading(one: Loose) -> bool:
@@ -219,18 +252,22 @@ def _repeats_cells(rule: Note, table: Table) -> bool:
     return bool(_BANDING.fullmatch(rule.text.replace(" ", "")) or (rule.columns and rule.columns <= read))
 
 
-def _figures(entries: Sequence[Entry], column: int | None) -> set[int]:
+class _Figures(NamedTuple):
+    sums: set[int]
+    cells: set[str]
+
+
+def _figures(entries: Sequence[Entry], column: int | None) -> _Figures:
+    """What a total may say of a column. Without one, the sums are the counts of rows and groups."""
+
     def total(texts: Sequence[str]) -> int:
         return sum(cells.whole_number(text) for text in texts if cells.reads(cells.whole_number, text))
 
-    listed = sum(entry.fate != "group row" for entry in entries)
-    sizes = {entry.group: entry["size"] for entry in entries if entry["size"]}
-    counts = {
-        listed or len(entries),
-        total(list(sizes.values())) or listed,
-        len({entry.group for entry in entries}),
-    }
     if column is None:
-        return counts
+        listed = sum(entry.fate != "group row" for entry in entries)
+        sizes = {entry.group: entry["size"] for entry in entries if entry["size"]}
+        groups = len({entry.group for entry in entries})
+        return _Figures({listed or len(entries), total(list(sizes.values())) or listed, groups}, set())
     given = [(entry.group, cell) for entry in entries if (cell := entry.row.cell(column))]
-    return counts | {total([cell for _, cell in given]), total(list(dict(given).values()))} - {0}
+    texts = [cell for _, cell in given]
+    return _Figures({total(texts), total(list(dict(given).values()))}, set(texts))

@@ -59,6 +59,24 @@ class Interview:
         self._answers = {_folded(key): answer.strip() for key, answer in answers.items() if answer.strip()}
         self.open: dict[Key, Question] = {}
         self.used: dict[str, str] = {}
+        self._renames = {
+            fold(key[1]): (key, answer.strip())
+            for key, answer in answers.items()
+            for said in [fold(answer.strip())]
+            if (key[0], len(key)) == ("name", 2) or (key[0] == "alike" and _folded(key[2:]) == (said,))
+            if said not in ("", fold(key[1]))
+        }
+
+    def right_name(self, group: str) -> str:
+        """A group's name once the answers have corrected it. Names that lead to each other are one."""
+        passed: list[str] = []
+        while fold(group) in self._renames and group not in passed:
+            passed.append(group)
+            key, group = self._renames[fold(group)]
+            self.used[Question(key, "", "", {}).name] = group
+            if key[0] == "name" and self._renames.get(fold(group), (key,))[0][0] == "name":
+                return group  # Two such answers may exchange names.
+        return min(passed[passed.index(group) :]) if group in passed else group
 
     def known(self, *key: str) -> str | None:
         return self._answers.get(_folded(key)) if self._answers else None

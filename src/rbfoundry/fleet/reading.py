@@ -1,21 +1,23 @@
 """What the steps of reading an inventory share: the options, a table, its rows, and the open questions."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import zip_longest
-from typing import Literal
+from typing import Literal, NamedTuple
 
-from rbfoundry.fleet.cells import Both
 from rbfoundry.fleet.claims import Claims
 from rbfoundry.fleet.grid import Row, Sheet, fold, letter, quoted, tidy
+from rbfoundry.fleet.kinds import Both
 from rbfoundry.fleet.questions import Interview, Key
 from rbfoundry.fleet.shapes import IN_SERVICE, NOT_IN_SERVICE, unnumbered
-from rbfoundry.fleet.titles import IDENTIFIERS, PLACES
+from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, title_words
 
 OUT = "row not in service"
 _SHOWN = 3
+_ONE_BY_ONE = {"values": "ask about each, now and in later files"}
 _COUNT_OR_SKIP = {"count": "all such rows are counted, now and later", "skip": "all such rows are left out"}
 
 
@@ -44,6 +46,7 @@ class Table:
     entries: list["Entry"] = field(default_factory=list)
     titles_elsewhere: set[str] = field(default_factory=set)  # those of the file's other tables
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
+    headings: list[int] = field(default_factory=list)  # the numbers of the rows that head its parts
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:
@@ -68,6 +71,11 @@ class Table:
         return [column for column, sort in self.sorts.items() if sort in PLACES]
 
     @cached_property
+    def locations(self) -> list[int]:
+        """The columns that may name a site, or only a spot within one."""
+        return [column for column in self.sorts if "location" in title_words(self.title(column)).split()]
+
+    @cached_property
     def identifiers(self) -> dict[int, str]:
         """The titles of the columns in which no two controllers have the same value."""
         columns = [column for column, sort in self.sorts.items() if sort in (*IDENTIFIERS, "name")]
@@ -90,6 +98,7 @@ class Entry:
     fate: str
     controllers: int = 0
     is_in_question: bool = False
+    is_active: bool = False  # A column says that it is in service.
 
     def __getitem__(self, role: str) -> str:
         columns, cells = self.table.roles.get(role), self.row.cells
@@ -104,6 +113,16 @@ class Entry:
         return self.table.sheet.place(self.row.number, column)
 
 
+class Doubt(NamedTuple):
+    """A question whose only answer confirms what was read."""
+
+    key: Key
+    place: str
+    text: str
+    choices: Mapping[str, str]
+    groups: Sequence[str]
+
+
 def examples(texts: Sequence[str]) -> str:
     more = f" and {len(texts) - _SHOWN:,} more" if len(texts) > _SHOWN else ""
     return ", ".join(map(quoted, texts[:_SHOWN])) + more
@@ -112,17 +131,43 @@ def examples(texts: Sequence[str]) -> str:
 class Reading:
     def __init__(self, options: ReadOptions, interview: Interview, claims: Claims) -> None:
         self.options, self.interview, self.claims = options, interview, claims
-        self.meanings = {fold(tidy(words)): meaning for words, meaning in options.meanings.items()}
+        meanings = {fold(tidy(words)): fold(meaning) for words, meaning in options.meanings.items()}
+        self.meanings = {
+            words: meaning
+            for words, meaning in meanings.items()
+            if IN_SERVICE.fullmatch(meaning) or NOT_IN_SERVICE.fullmatch(meaning) or meaning in ("yes", "no")
+        }
+        """Those that give a status. They say nothing of a failure kind, nor the others of a status."""
+        self.kind_meanings = {words: its for words, its in meanings.items() if words not in self.meanings}
+        self.holders: dict[str, set[tuple[str, bool]]] = defaultdict(set)
+        """For the words of each meaning, the titles over them, and whether each is that of a status."""
         self.ask = interview.ask
         self.on_networks: set[str] = set()
         """The groups that name a network file. It must list just their controllers, and so confirms them."""
+
+    def find_meanings(self, table: Table) -> None:
+        read = {column: role for role, columns in table.roles.items() for column in columns}
+        for column, values in enumerate(table.columns) if self.meanings else ():
+            if read.get(column) in (None, "status"):
+                for words in self.meanings.keys() & map(fold, set(values)):
+                    self.holders[words].add((fold(table.title(column)), column in read))
+
+    def confirm(self, key: Key, summary: str, meaning: str, doubts: Sequence[Doubt]) -> None:
+        """Asks about each doubt. If several are open, one question for all goes first, under `key`."""
+        fresh = {one.key[1]: one for one in doubts[::-1] if not self.interview.known(*one.key)}
+        is_shared = len(fresh) > 1 or bool(self.interview.known(*key))
+        text, choices = f"{summary}: {examples(list(fresh)[::-1])}.", _ONE_BY_ONE | {"any": meaning}
+        for one in doubts:
+            is_own = not is_shared or self.interview.known(*one.key)
+            if is_own or self.ask(key, one.place, text, choices, one.groups) == "values":
+                self.ask(*one)
 
     def one_by_one(self, key: Key, odd: Sequence[tuple[str, Entry]], text: str, meaning: str) -> bool:
         """Whether to ask about each odd name. If there are several, one question for all goes first."""
         texts = list(dict(odd))
         if not texts or (len(texts) == 1 and not self.interview.known(*key)):
             return True
-        choices = {"values": "ask about each, now and in later files", "any": meaning}
+        choices = _ONE_BY_ONE | {"any": meaning}
         return self.ask(key, odd[0][1].place(), f"{text}: {examples(texts)}.", choices) == "values"
 
     def count_or_skip(

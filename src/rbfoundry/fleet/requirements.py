@@ -6,17 +6,20 @@ from dataclasses import replace
 from typing import TypeVar
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.cells import Kind, Unreadable, Unsettled
+from rbfoundry.fleet.cells import Unreadable, Unsettled
 from rbfoundry.fleet.grid import UNCALCULATED, fold, quoted
+from rbfoundry.fleet.kinds import Both, Kind, failure_kind, fault_models
 from rbfoundry.fleet.members import missing
 from rbfoundry.fleet.reading import OUT, Entry, Reading
 from rbfoundry.fleet.shapes import PLACEHOLDER
+from rbfoundry.fleet.titles import REQUIREMENTS
 
 T = TypeVar("T")
 
 _MODEL = {"MODEL": "its fault model as --fault takes it, such as crash:2, or on a network outage:1@site"}
 _BOTH = {"separately": "either kind may strike, but not both", "together": "both kinds strike at once"}
 _BLANK = {"none": "a blank means that there is none", "above": "a blank repeats the value above it"}
+_FORMER = {"read": "it still holds for the group", "ignore": "it no longer holds"}
 
 
 class Asked(Exception):
@@ -24,9 +27,12 @@ class Asked(Exception):
 
 
 class Values:
-    """One group's values. Rows that are not in service speak only where the others are silent."""
+    """One group's values. A row that is not in service speaks only where the others are silent."""
 
     def __init__(self, entries: list[Entry], reading: Reading) -> None:
+        # A row of the group's own that is not in service has been replaced, if its table has another.
+        current = {one.table for one in entries if not (_is_out(one) or one["controller"])}
+        entries = [one for one in entries if one["controller"] or not (_is_out(one) and one.table in current)]
         self._entries, self._reading = entries, reading
         self._roles = {role for table in {entry.table for entry in entries} for role in table.roles}
 
@@ -37,6 +43,8 @@ class Values:
             for column in entry.table.roles.get(role, ()):
                 if cell := entry.row.cell(column):
                     given[entry.fate == OUT].setdefault(cell, (entry, column))
+        if given[1] and not given[0]:
+            given[1] = {cell: at for cell, at in given[1].items() if self._still_holds(cell, *at)}
         values: dict[T, str] = {}
         for cell, (entry, column) in (given[0] or given[1] or self._merged(role)).items():
             if not PLACEHOLDER.fullmatch(fold(cell)) or cells.reads(read, cell):
@@ -48,6 +56,18 @@ class Values:
             hint = " (if the group must survive each, pass --both separately)" * (role == "kind")
             raise Unsettled(f"the {'failure kind' if role == 'kind' else role} is {one} but {other}{hint}")
         return next(iter(values), None)
+
+    def _still_holds(self, cell: str, entry: Entry, column: int) -> bool:
+        """For a value that only a row not in service gives. It holds if no other row states requirements."""
+        others = (one for one in self._entries if one.table is entry.table and not _is_out(one))
+        if PLACEHOLDER.fullmatch(fold(cell)) or not any(one[role] for one in others for role in REQUIREMENTS):
+            return True
+        title = entry.table.title(column)
+        text = f"Only a row that is not in service gives {quoted(cell)} under {quoted(title)}."
+        key = "former", entry.name, title, cell
+        if not (answer := self._reading.ask(key, entry.place(column), text, _FORMER, [entry.group])):
+            raise Asked
+        return answer == "read"
 
     def _merged(self, role: str) -> dict[str, tuple[Entry, int]]:
         """A CSV file has a merged cell's value in its first row only, and it may have spanned groups."""
@@ -96,11 +116,11 @@ class Values:
 
     def _faults(self, entries: list[Entry]) -> tuple[str, ...]:
         place, both = entries[0].place(), self._reading.options.both
-        by_column = {
-            name: count
+        stated = {
+            name: self.agreed(role, _counter(name), entries)
             for name, role in (("byzantine", "liars"), ("crash", "crashes"))
-            if (count := self.agreed(role, _counter(name), entries))
         }
+        by_column = {name: count for name, count in stated.items() if count}
         # A column such as "Failures" may hold the whole requirement in words.
         is_in_words = not any("kind" in entry.table.roles for entry in entries) and not all(
             cells.reads(cells.fault_count, entry["count"] or "0") for entry in entries
@@ -114,6 +134,8 @@ class Values:
                 )
             ending = ",uniform" * bool(self.agreed("uniform", cells.yes_or_no))
             return tuple(model.removesuffix(ending) + ending for model in kind.models)
+        if kind and any(count and stated[name] == 0 for name, count in kind.counts):
+            raise Unsettled(f"{place}: the failure kind and the columns of counts disagree")
         if by_column:
             kind = _with_columns(kind, by_column, place)
         if kind is None:
@@ -128,39 +150,45 @@ class Values:
         is_uniform = self.agreed("uniform", cells.yes_or_no, entries)
         if is_uniform is None and "crash" in dict(kind.counts):
             is_uniform = self.agreed("uniform", cells.yes_or_no)
+        if kind.uniform and is_uniform is False:
+            raise Unsettled(f"{place}: the failure kind says uniform, but the column for that says no")
         if not (kind.both or both) and sum(bool(count) for _, count in kind.counts) > 1:
-            words = next((entry["kind"] for entry in entries if entry["kind"]), "crashes and liars")
+            said = (one["count" if is_in_words else "kind"] for one in sorted(entries, key=_is_out))
+            words = next(filter(None, said), "crashes and liars")
             text = f"The requirement {quoted(words)} does not say whether both kinds strike at once."
             if not (answer := self._reading.ask(("both", words), place, text, _BOTH, [entries[0].group])):
                 raise Asked
             both = "together" if answer == "together" else "separately"
         try:
-            return cells.fault_models(replace(kind, uniform=True) if is_uniform else kind, both)
+            return fault_models(replace(kind, uniform=True) if is_uniform else kind, both)
         except Unreadable as error:
             raise Unsettled(f"{place}: the failure kind {error}") from error
 
     def _kind(self, cell: str) -> Kind:
         """A meaning may be given for the whole cell, or for some of its words."""
-        text = self._reading.meanings.get(fold(cell))
-        if text is None:
-            text = fold(cell)
-            for words, meaning in self._reading.meanings.items():
-                text = meaning.join(re.split(rf"(?<!\w){re.escape(words)}(?!\w)", text))
-        kind = cells.failure_kind(text)
+        text, meanings = fold(cell), self._reading.kind_meanings
+        if meanings:
+            known = "|".join(map(re.escape, sorted(meanings, key=len, reverse=True)))
+            text = re.sub(rf"(?<!\w)({known})(?!\w)", lambda words: meanings[words[0]], text)
+        kind = failure_kind(text)
         is_on_network = self._entries[0].group in self._reading.on_networks
         if is_on_network and not kind.models and re.search("outage|power|pwr|supply", text):
             raise Unreadable("could mean the loss of a controller or of a whole site")
         return kind
 
 
+def _is_out(entry: Entry) -> bool:
+    return entry.fate == OUT
+
+
 def _counter(name: str | None) -> Callable[[str], int]:
     """Reads a number of failures of one kind: 2, or "2 liars"."""
 
     def read(cell: str) -> int:
-        if not cells.reads(cells.fault_count, cell) and cells.reads(cells.failure_kind, cell):
-            kind = cells.failure_kind(cell)
-            (its, count), *others = kind.counts
-            if its == name and count is not None and not others and not kind.uniform:
+        if not cells.reads(cells.fault_count, cell) and cells.reads(failure_kind, cell):
+            kind = failure_kind(cell)
+            count = dict(kind.counts).get(name or "")
+            if count is not None and len(kind.counts) == 1 and not kind.uniform:
                 return count
         return cells.fault_count(cell)
 
@@ -175,14 +203,14 @@ def _with_columns(kind: Kind | None, by_column: dict[str, int], place: str) -> K
     return replace(kind, counts=tuple((name, by_column.get(name, count)) for name, count in kind.counts))
 
 
-def _with_count(kind: Kind, count: int, both: cells.Both | None, place: str) -> Kind:
+def _with_count(kind: Kind, count: int, both: Both | None, place: str) -> Kind:
     if all(number is None for _, number in kind.counts):
         if len(kind.counts) == 1 or kind.both == "separately":
             return replace(kind, counts=tuple((name, count) for name, _ in kind.counts))
         return kind
     own = [number or 0 for _, number in kind.counts]
     # A count that is the sum of two columns says that both kinds strike at once.
-    is_sum = count == sum(own) and (kind.both or both != "separately")
+    is_sum = count == sum(own) and (kind.both or both) != "separately"
     if kind.is_counted and count != max(own) and not is_sum:
         raise Unsettled(f"{place}: the failure kind's own number disagrees with the count, {count}")
     return kind

@@ -3,12 +3,14 @@
 import re
 from collections import Counter
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
-from rbfoundry.fleet.cells import UNIT, failure_kind, reads
+from rbfoundry.fleet.cells import UNIT, reads
 from rbfoundry.fleet.grid import Row, Sheet, fold, quoted
 from rbfoundry.fleet.headers import VALUES, Headers
-from rbfoundry.fleet.reading import Entry, Reading, Table
+from rbfoundry.fleet.kinds import failure_kind
+from rbfoundry.fleet.reading import Doubt, Entry, Reading, Table
 from rbfoundry.fleet.shapes import NO_NAME, is_footer, unnumbered
 
 TALLY = re.compile(
@@ -52,9 +54,25 @@ def split(sheet: Sheet, headers: Headers) -> tuple[list[tuple[Table, list[Row]]]
             if table.header.cells != tables[-1][0].header.cells:
                 tables.append((table, []))
         else:
-            tables[-1][1].append(row)
+            sheet.rows[index] = _unmerged(row, tables[-1][0])
+            tables[-1][1].append(sheet.rows[index])
             index += 1
     return tables, header_rows, sheet.rows[:start]
+
+
+def _unmerged(row: Row, table: Table) -> Row:
+    """A cell that is merged sideways holds for each value that it spans, unless it is a name or a title."""
+    if row.number not in table.sheet.spans:
+        return row
+    names = {column for role in ("group", "controller", "region") for column in table.roles.get(role, ())}
+    values = {column for role in (*VALUES, "status") for column in table.roles.get(role, ())}
+    cells = list(row.cells)
+    for span in table.sheet.spans[row.number]:
+        is_title = row.text == cells[span[0]] or TALLY.search(cells[span[0]])
+        if span[0] not in names and not is_title:
+            for column in values.intersection(span):
+                cells[column] = cells[span[0]]
+    return Row(row.number, tuple(cells))
 
 
 def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
@@ -66,6 +84,8 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
             )
             rows[index] = Row(row.number, tuple(cells))
     shape, loose, name, region = _Shape(table, rows), [], "", ""
+    regions = [cell for row in rows for one in table.roles.get("region", ()) if (cell := row.cell(one))]
+    repeats_regions = any(one == other for one, other in pairwise(regions))  # so they were not merged cells
     table.is_merged = shape.is_merged and table.sheet.separator is not None
     for index, row in enumerate(rows):
         answer = (reading.interview.known("row", row.text) or "").lower() if reading.options.answers else ""
@@ -86,12 +106,38 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
             continue
         name = own or name
         entry = Entry(table, row, name, "", fate)
+        if region and own and not entry["region"] and repeats_regions:
+            title = table.title(table.roles["region"][0])
+            text = f"The column {quoted(title)} is blank in some rows, so their groups are not known."
+            reading.ask(("blank", title), entry.place(), text, {"above": "such rows are in the region above"})
         region = entry["region"] or region
-        entry.name = f"{region} / {name}" if region else name
-        entry.name = reading.interview.known("name", entry.name) or entry.name
+        entry.name = reading.interview.right_name(f"{region} / {name}" if region else name)
         entry.group = fold(entry.name)
         table.entries.append(entry)
+    if table.sheet.separator:
+        _check_widths(table, reading)
     return loose
+
+
+def _check_widths(table: Table, reading: Reading) -> None:
+    """In a row with a field too few or too many, any value may stand in another's column."""
+    widths = Counter(len(entry.row.cells) for entry in table.entries)
+    usual, header = max(widths, key=widths.__getitem__, default=0), table.header.cells
+    is_padded = usual <= len(header) and not any(header[usual:])
+    width = usual if is_padded or not header else len(header)
+    doubts = [
+        Doubt(
+            ("fields", entry.row.text),
+            entry.place(),
+            f"The row {quoted(entry.row.text)} has {count} fields, where the table has {width}.",
+            {"read": "each of its values stands in the right column"},
+            [entry.group],
+        )
+        for entry in table.entries
+        if (count := len(entry.row.cells)) not in (1, width)
+    ]
+    summary = f"Some rows do not have the table's {width} fields"
+    reading.confirm(("rows", "fields"), summary, "rows differ only in empty fields at their ends", doubts)
 
 
 def _is_no_name(name: str) -> bool:

@@ -14,18 +14,39 @@ from rbfoundry.fleet.titles import sort_of
 
 def read_statuses(table: Table, groups: set[str], reading: Reading) -> None:
     columns = [one for one in table.roles.get("status", ()) if any(e.row.cell(one) for e in table.entries)]
-    sorts = {column: sort_of(table.header.cell(column)) for column in columns}
+
+    @cache
+    def status_of(cell: str, column: int, is_of_group: bool) -> str:
+        text, title = fold(cell), table.header.cell(column)
+        own = _status(text, sort := sort_of(title))
+        is_tick = own != "unknown" and text in (*cells.TICKS, *cells.CROSSES)
+        if text not in reading.meanings:
+            # A group's row may count its retired controllers, or say that it has a spare.
+            may_count = is_of_group and is_tick and (text == "1" or "spare" in fold(title))
+            return "unknown" if own == "out" and may_count else own
+        meant = _status(reading.meanings[text], sort)
+        holders = sum(is_status for _, is_status in reading.holders[text])
+        may_be_anothers = holders > 1 or (is_tick and len(table.roles["status"]) > 1)
+        if not may_be_anothers:
+            return meant
+        return own if meant == own or (meant, own) == ("in", "silent") else "unknown"
+
     for column in list(columns):
         values = set(table.columns[column]) - {""}
-        is_known = any(_status(value, sorts[column], reading) != "unknown" for value in values)
+        is_dated = sort_of(table.header.cell(column)) == "until"
+        is_known = any(
+            status_of(one, column, False) != "unknown"
+            or fold(one) in reading.meanings
+            or (is_dated and re.fullmatch(cells.DATE, fold(one)))
+            for one in values
+        )
         answer = (reading.interview.known("column", table.title(column)) or "").lower()
         if len(values) > 1 and not is_known and answer != "status" and "status" not in table.chosen:
             check_unread(table, column, "unknown", reading)
             columns.remove(column)
-    status_of = cache(lambda cell, sort: _status(cell, sort, reading))
-    known = [[status_of(cell, sorts[column]) for cell in table.columns[column]] for column in columns]
-    for entry, *statuses in zip(table.entries, *known, strict=True):
-        said = dict(zip(columns, statuses, strict=True))
+    for entry in table.entries if columns else ():
+        said = {one: status_of(entry.row.cell(one), one, entry.fate == "group row") for one in columns}
+        entry.is_active = "in" in said.values()
         for column, status in said.items():
             if status not in ("in", "silent"):
                 _ask_status(entry, column, status, set(said.values()), groups, reading)
@@ -47,18 +68,18 @@ def _ask_status(
         reading.count_or_skip(("blank", title), [entry], column, text, "blank")
     elif status == "ahead" and "out" not in said:
         text = f"The column {quoted(title)} has dates that may be still to come, such as {quoted(cell)}."
-        reading.count_or_skip(("future", title), [entry], column, text, cell)
+        reading.count_or_skip(("future", title), [entry], column, text, "")
     elif status in ("out", "unknown"):
         why = "another column contradicts" if status == "out" else "is not known as a status"
         text = f"The column {quoted(title)} holds {quoted(cell)}, which {why}."
         reading.count_or_skip(
-            ("value", title, cell), [entry], column, text, cell, touched=named_in(cell, groups)
+            ("value", title, cell), [entry], column, text, "", touched=named_in(cell, groups)
         )
 
 
-def _status(cell: str, sort: str, reading: Reading) -> str:
+def _status(text: str, sort: str) -> str:
     """One of in, out, silent (nothing against it), blank, ahead and unknown."""
-    text, is_end = fold(reading.meanings.get(fold(cell), cell)), sort == "until"
+    is_end = sort == "until"
     if PLACEHOLDER.fullmatch(text):
         return "silent" if is_end else "blank"
     if NOT_IN_SERVICE.fullmatch(text) or IN_SERVICE.fullmatch(text):
@@ -68,6 +89,9 @@ def _status(cell: str, sort: str, reading: Reading) -> str:
     if text in (*cells.TICKS, *cells.CROSSES):
         return "out" if (text in cells.TICKS) == is_end else "silent" if is_end else "in"
     if re.fullmatch(cells.DATE, text):
-        when = cells.when(text, date.today())
-        return "silent" if when == ("ahead" if is_end else "past") else "out" if is_end and when else "ahead"
+        when = cells.when(text, date.today(), is_end)
+        if not is_end:
+            return "silent" if when == "past" else "ahead"
+        if when:
+            return "out" if when == "past" else "silent"
     return "unknown"

@@ -48,7 +48,7 @@ _RECORDS = (
 def _made_of(*needed: str, may: str) -> re.Pattern[str]:
     """A title that has one word of each of `needed`, and otherwise only words of `may`."""
     has = "".join(rf"(?=(.* )?({words})( |$))" for words in needed)
-    return re.compile(rf"{has}(({'|'.join((*needed, may))})( |$))+")
+    return re.compile(rf"{has}(?>({'|'.join((*needed, may))})( |$))+")  # Atomic, as a word may be in two.
 
 
 def _titled(titles: str) -> re.Pattern[str]:

@@ -6,6 +6,8 @@ import zlib
 from collections.abc import Iterable, Iterator
 from datetime import datetime
 from functools import lru_cache
+from itertools import count
+from math import inf
 from pathlib import Path
 from posixpath import basename, dirname, join, normpath
 from typing import cast
@@ -21,6 +23,11 @@ from rbfoundry.fleet.grid import MAX_COLUMNS, MAX_ROWS, UNCALCULATED, Look, Note
 
 MAX_UNPACKED_BYTES = 128 << 20
 
+Grid = dict[int, list[object]]
+Runs = list[tuple[str, Look | None]]
+"""The parts of a text, each with its format, or None if it has its cell's."""
+
+_LOWEST_ROW, _NARROWEST_COLUMN = 3, 1  # that can be seen, in points and in characters
 _DAMAGE = (BadZipFile, zlib.error, EOFError, RuntimeError, ValueError, LookupError, OverflowError)
 _CHUNK = 1 << 20
 _TRUE = ("1", "true")
@@ -40,7 +47,7 @@ _SILENT_ELEMENTS = re.compile(
 )
 _CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
 _VALUE = rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>"
-_BARE_CELL = rb'<c r="\w+"(?: s="(?!(?:%b)")\d+")?(?: t="\w+")?><v>[^<]*</v></c>(?=<c r=|</row>)'
+_BARE_CELL = rb'<c r="\w+"(?: s="(?!(?:%b)")\d+")?(?: t="\w+")?><v>[^<]+</v></c>(?=<c r=|</row>)'
 _PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
@@ -65,10 +72,10 @@ class _Workbook:
         self._root, self._main = self._xml(main), main
         self._style_part = next(self._related(main, "styles"), "")
         self._styles = Styles(self._xml(self._style_part), self._xml(next(self._related(main, "theme"), "")))
-        self._rich: dict[str, tuple[str, Look]] = {}  # texts whose words have styles of their own
+        self._rich: dict[int, Runs] = {}  # the shared texts whose words have styles of their own
         for part in self._related(main, "sharedStrings"):
             if b"rPr" in self._read(part).replace(b"\0", b""):
-                self._note_rich(self._xml(part))
+                self._rich = self._runs(self._xml(part).iterfind(".//{*}si"))
         settings = {key: value for one in self._root.iterfind("*") for key, value in one.items()}
         self._day_zero = datetime(1904, 1, 1) if settings.get("date1904") in _TRUE else datetime(1899, 12, 30)
         # A program that cannot calculate saves 0 for each formula, and asks whoever opens the file to do it.
@@ -85,8 +92,12 @@ class _Workbook:
         for one in self._root.iterfind("{*}sheets/{*}sheet"):
             if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
                 sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
-                self._read_cells(sheet, path, values.get_sheet_by_name(sheet.name, load_merged_cells=True))
-                sheet.notes += [*self._around_cells(sheet, path), *self._attached(path)]
+                around = fromstring(_CELLS.sub(b"", self._read(path)))
+                self._read_cells(
+                    sheet, path, around, values.get_sheet_by_name(sheet.name, load_merged_cells=True)
+                )
+                sheet.hidden_columns = _hidden_columns(around)
+                sheet.notes += [*self._around_cells(around), *self._attached(path)]
                 sheets.append(sheet)
         about = self._xml(next(self._related("", "core-properties"), ""))
         texts = (about.findtext(f"{{*}}{name}") for name in ("title", "subject", "description"))
@@ -96,103 +107,119 @@ class _Workbook:
         notes += [Note("part", part) for part in sorted(self._unread) if not _SILENT_PARTS.fullmatch(part)]
         return [*sheets, Sheet("", notes=notes)]
 
-    def _read_cells(self, sheet: Sheet, path: str, values: CalamineSheet) -> None:
+    def _read_cells(self, sheet: Sheet, path: str, around: Element, values: CalamineSheet) -> None:
         last_row, last_column = values.end or (0, 0)
         if last_row >= MAX_ROWS or last_column >= MAX_COLUMNS:
             sheet.damage = (
                 f'sheet "{sheet.name}" reaches row {last_row + 1:,} and column {last_column + 1:,}, '
                 f"past the limit of {MAX_ROWS:,} and {MAX_COLUMNS}"
             )
-            self._unread.discard(path)
             return
         table = values.to_python(skip_empty_area=False, preserve_errors=True)
         grid = dict(enumerate(cast(list[list[object]], table), 1))
         del table
-        self._apply_styles(sheet, self._read(path), grid)
+        self._apply_styles(sheet, self._read(path), grid, _default(around, "defaultRowHeight"))
         for (top, left), (bottom, right) in values.merged_cell_ranges:
-            value = next(iter(grid.get(top + 1, [])[left:]), "")
-            # Text that is merged sideways is a title or a remark. A number holds for each of its columns.
-            end = min(right, last_column) + 1 if _shown(value).isdigit() else left + 1
-            for number in range(top + 1, min(bottom, last_row) + 2) if value != "" else ():
-                cells = grid.get(number, [])
-                cells[left:end] = [value if own == "" else own for own in cells[left:end]]
-                if look := sheet.looks.get(top + 1, {}).get(left):
-                    sheet.looks.setdefault(number, {})[left] = look
+            if top <= last_row and left <= last_column and grid.get(top + 1):
+                numbers = range(top + 1, min(bottom, last_row) + 2)
+                _merge(sheet, grid, numbers, range(left, min(right, last_column) + 1))
         rows = (Row(number, tuple(map(_shown, grid.pop(number)))) for number in sorted(grid))
         sheet.rows = [row for row in rows if any(row.cells)]
 
-    def _apply_styles(self, sheet: Sheet, xml: bytes, grid: dict[int, list[object]]) -> None:
+    def _apply_styles(self, sheet: Sheet, xml: bytes, grid: Grid, height: float) -> None:
         """One pass over the cells for what the reader of values leaves out: styles and formulas."""
         number, column, kind, styles = 0, -1, "", self._styles.of_cells
         cells: list[object] = []
         looks: dict[int, Look] = {}
+        formulas: list[tuple[range, range]] = []  # the rows and columns that each fills
+        empty_texts: set[tuple[int, int]] = set()
+        characters: list[str] = []
 
         def start(tag: str, attributes: dict[str, str]) -> None:
             nonlocal number, column, kind, cells, looks
+            characters.clear()
             if tag == "c" or (tag := tag.rpartition(":")[2]) == "c":
                 column = _column(attributes["r"].rstrip("0123456789")) if "r" in attributes else column + 1
                 kind, style = attributes.get("t", ""), styles.get(attributes.get("s", "0"))
-                if (style or self._rich) and column < len(cells) and (value := cells[column]) != "":
-                    look, shown = style or (None, None)
-                    if shown and isinstance(value, float | int) and kind != "b":
-                        cells[column] = shown.show(float(value), self._day_zero)
-                    elif shown and shown.is_for_text:
-                        cells[column] = f"{shown.before}{value}{shown.after}"
-                    if self._rich and (rich := self._rich.get(str(value))):
-                        cells[column], look = rich[0], Look(*map(max, look or Look(), rich[1]))
+                value = cells[column] if column < len(cells) else ""
+                if style and value != "":
+                    look, formats = style
+                    if isinstance(value, float | int) and kind != "b":
+                        shown = formats.number if value else formats.zero
+                        cells[column] = shown.show(float(value), self._day_zero) if shown else value
+                    elif formats.text:
+                        cells[column] = f"{formats.text.before}{value}{formats.text.after}"
                     if look:
                         looks[column] = look
                 elif style and style[0] and style[0].fill and column < MAX_COLUMNS:
                     sheet.blank_fills.append((number, column, style[0].fill))
+                if kind == "str" and value == "":
+                    empty_texts.add((number, column))
             elif tag == "row":
                 number, column = int(attributes.get("r", number + 1)), -1
                 cells, looks = grid.setdefault(number, []), sheet.looks.setdefault(number, {})
-                if attributes.get("hidden") in _TRUE or float(attributes.get("ht", 9)) < 3:
+                if attributes.get("hidden") in _TRUE or float(attributes.get("ht", height)) < _LOWEST_ROW:
                     sheet.hidden_rows.add(number)
-            elif tag == "f" and column < MAX_COLUMNS:
-                cells += [""] * (column + 1 - len(cells))
-                sheet.formulas.setdefault(column, set()).add(number)
-                is_zero = self._zero_is_no_result and cells[column] in (0, "0")
-                if self._is_stale or is_zero or (cells[column] == "" and kind != "str"):
-                    cells[column] = UNCALCULATED
+            elif tag == "f":
+                formulas.append((range(number, number + 1), range(column, column + 1)))
+                if attributes.get("t") in ("array", "dataTable") and "ref" in attributes:
+                    formulas.append(_area(attributes["ref"]))
+
+        def end(tag: str) -> None:
+            tag, runs = tag.rpartition(":")[2], None
+            if tag == "is":
+                runs = inline.get(next(inline_index))
+            elif tag == "v" and kind == "s" and characters:
+                runs = self._rich.get(int("".join(characters)))
+            if runs and column < len(cells):
+                cells[column], looks[column] = _marked(cells[column], looks.get(column, Look()), runs)
 
         body = _CELLS.search(xml)
-        if body and b"rPr" in xml:  # rich text that is written in the cells themselves
-            self._note_rich(fromstring(xml).iterfind(".//{*}is"))
+        is_rich = b"rPr" in xml.replace(b"\0", b"")  # rich text that is written in the cells themselves
+        inline, inline_index = self._runs(fromstring(xml).iterfind(".//{*}is") if is_rich else ()), count()
         parser = expat.ParserCreate()
         parser.StartElementHandler = start
         first, last = body.span() if body else (0, len(xml))
         # The parser is spared the values, and whole cells that have no style and no formula.
         styled = "|".join(styles).encode() or b"none"
-        bare = _BARE_CELL % styled + b"|" if not self._rich and "0" not in styles else b""
-        spared = re.compile(bare + _VALUE)
+        spared = re.compile((_BARE_CELL % styled + b"|") * ("0" not in styles) + _VALUE)
+        if has_runs := bool(inline or self._rich):
+            parser.EndElementHandler, parser.CharacterDataHandler = end, characters.append
         for at in range(first, last, _CHUNK):
-            parser.Parse(spared.sub(b"", xml[at : min(at + _CHUNK, last)]), at + _CHUNK >= last)
+            chunk = xml[at : min(at + _CHUNK, last)]
+            parser.Parse(chunk if has_runs else spared.sub(b"", chunk), at + _CHUNK >= last)
+        self._note_formulas(sheet, grid, formulas, empty_texts)
 
-    def _note_rich(self, texts: Iterable[Element]) -> None:
-        """In a text of mixed formats, each marked part says so: "{struck out: 120} 100" is no number."""
-        for text in texts:
-            runs = [(_text(run), self._styles.look(run.find("{*}rPr"))) for run in text.iterfind("{*}r")]
-            looks = {look for part, look in runs if part.strip()}
-            if len(looks) > 1:
-                parts = (
-                    f"{{{' '.join(filter(None, look))}: {part}}}" if any(look) else part
-                    for part, look in runs
-                )
-                self._rich[_text(text)] = "".join(parts), Look()
-            elif looks and any(look := looks.pop()):
-                self._rich[_text(text)] = _text(text), look
+    def _note_formulas(
+        self, sheet: Sheet, grid: Grid, areas: list[tuple[range, range]], empty_texts: set[tuple[int, int]]
+    ) -> None:
+        for numbers, columns in areas:
+            for number in (one for one in numbers[:MAX_ROWS] if one in grid):
+                for column in range(columns.start, min(columns.stop, MAX_COLUMNS)):
+                    cells = grid[number]
+                    cells += [""] * (column + 1 - len(cells))
+                    sheet.formulas.setdefault(column, set()).add(number)
+                    is_zero = self._zero_is_no_result and cells[column] in (0, "0", "-")
+                    is_missing = cells[column] == "" and (number, column) not in empty_texts
+                    if self._is_stale or is_zero or is_missing:
+                        cells[column] = UNCALCULATED
 
-    def _around_cells(self, sheet: Sheet, path: str) -> Iterator[Note]:
-        root = fromstring(_CELLS.sub(b"", self._read(path)))
+    def _runs(self, texts: Iterable[Element]) -> dict[int, Runs]:
+        """By their positions, the texts in which some part has a format of its own."""
+        return {
+            index: [
+                (_text(run) or run.text or "", None if font is None else self._styles.look(font))
+                for run in (*text.iterfind("{*}t"), *text.iterfind("{*}r"))
+                for font in [run.find("{*}rPr")]
+            ]
+            for index, text in enumerate(texts)
+            if text.find("{*}r/{*}rPr") is not None
+        }
+
+    def _around_cells(self, root: Element) -> Iterator[Note]:
         for one in root:
             if not _SILENT_ELEMENTS.fullmatch(name := one.tag.rpartition("}")[2]):
                 yield Note("part", name)
-        for one in root.iterfind("{*}cols/{*}col"):
-            if one.get("hidden") in _TRUE:
-                sheet.hidden_columns.update(
-                    range(int(one.attrib["min"]) - 1, int(one.attrib["max"]))[:MAX_COLUMNS]
-                )
         for one in root.iterfind("{*}headerFooter/*"):
             yield Note("printed header or footer", tidy(_PRINT_CODE.sub(" ", one.text or "")))
         for one in root.iterfind(".//{*}dataValidation[@prompt]"):
@@ -271,6 +298,56 @@ class _Workbook:
     def _read(self, part: str) -> bytes:
         self._unread.discard(part)
         return self._archive.read(self._names[part])
+
+
+def _marked(value: object, own: Look, runs: Runs) -> tuple[object, Look]:
+    """In a text of mixed formats, each marked part says so: "{struck out: 120} 100" is no number."""
+    parts = [(part, own._replace(fill="") if look is None else look) for part, look in runs]
+    looks = {look for part, look in parts if part.strip()}
+    if len(looks) < 2:
+        return value, Look(*map(max, own, next(iter(looks), own)))
+    marked = (f"{{{' '.join(filter(None, look))}: {part}}}" if any(look) else part for part, look in parts)
+    return "".join(marked).replace("_x000D_", ""), Look(
+        line=own.line.replace("struck out", ""), fill=own.fill
+    )
+
+
+def _merge(sheet: Sheet, grid: Grid, numbers: range, columns: range) -> None:
+    """Gives each row the value that a merged cell shows. Any other value that it covers becomes a note."""
+    top, left = numbers[0], columns[0]
+    value, look = grid[top][left], sheet.looks.get(top, {}).get(left)
+    for number in numbers:
+        for column in columns:
+            if (covered := _shown(grid[number][column])) not in ("", _shown(value)):
+                text = f"{_shown(value) or 'nothing'} shown over {covered}"
+                sheet.notes.append(Note("merged cell", text, number))
+            grid[number][column] = value if column == left else ""
+            if top in sheet.formulas.get(left, ()):
+                sheet.formulas.setdefault(column, set()).add(number)
+        if look:
+            sheet.looks.setdefault(number, {})[left] = look
+        if len(columns) > 1:
+            sheet.spans.setdefault(number, []).append(columns)
+
+
+def _default(around: Element, size: str) -> float:
+    return min((float(one.get(size, inf)) for one in around.iterfind("{*}sheetFormatPr")), default=inf)
+
+
+def _hidden_columns(around: Element) -> set[int]:
+    usual = _default(around, "defaultColWidth")
+    widths = dict.fromkeys(range(MAX_COLUMNS), usual)
+    for one in around.iterfind("{*}cols/{*}col"):
+        columns = range(int(one.attrib["min"]) - 1, int(one.attrib["max"]))[:MAX_COLUMNS]
+        widths |= dict.fromkeys(columns, 0 if one.get("hidden") in _TRUE else float(one.get("width", usual)))
+    return {column for column, width in widths.items() if width < _NARROWEST_COLUMN}
+
+
+def _area(reference: str) -> tuple[range, range]:
+    """The row numbers and the columns of "E2:F4"."""
+    corners = re.findall(r"([A-Z]+)\$?(\d*)", reference.upper())
+    (left, top), (right, bottom) = corners[0], corners[-1]
+    return range(int(top or 1), int(bottom or MAX_ROWS) + 1), range(_column(left), _column(right) + 1)
 
 
 def _part_name(name: str, folder: str = "") -> str:

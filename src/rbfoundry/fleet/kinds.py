@@ -1,0 +1,162 @@
+"""Reads a failure kind as engineers write it.
+
+Each word and sign of the cell becomes one symbol, and the grammar must use every symbol. So "not byzantine",
+"n/3 liars" and "2 down or sending faulty messages" are asked about, and are not read in part.
+"""
+
+import re
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Literal
+
+from rbfoundry.fleet.cells import NUMBER_WORDS, Unreadable, fault_count, require_result
+from rbfoundry.fleet.grid import fold
+
+Both = Literal["separately", "together"]
+
+
+@dataclass(frozen=True)
+class Kind:
+    """What a failure-kind cell says: each kind with its count, if given, and how the kinds combine."""
+
+    counts: tuple[tuple[str, int | None], ...]
+    both: Both | None = None
+    uniform: bool = False
+    models: tuple[str, ...] = ()  # in place of the rest, if it names a network's domains
+
+    @property
+    def is_counted(self) -> bool:
+        return all(count is not None for _, count in self.counts)
+
+
+_CRASH_WORDS = (
+    r"crash(?:es|ed|ing|ers?)?(?: stop)?|fail ?(?:stop|silent)|cft|outages?|dead|offline|down|halts?"
+    r"|stop(?:s|ped)?|(?:power|pwr) (?:loss(?:es)?|failures?|cuts?|outages?)|loss of (?:power|supply)"
+)
+_LIAR_WORDS = (
+    r"byzantine|byz|bft|liars?|lying|malicious|compromised?|hacked|hijacked|rogue|arbitrary"
+    r"|tamper(?:ed|ing)|forg(?:ed|ery|eries|ing)|spoof(?:ed|ing)|cyber(?: ?attacks?)?"
+)
+_SYMBOLS = {
+    "C": _CRASH_WORDS,
+    "B": f"{_LIAR_WORDS}|conflicting",
+    "N": r"n ?- ?(?!1 crashes)\d{1,6}",  # a contingency; the textbooks' "n-1 crashes" are all but one
+    "9": r"\d{1,6}|" + "|".join(NUMBER_WORDS),
+    "<": "up ?to|at most|max(?:imum)?|<=|≤",
+    "v": "must|can|may|tolerates?|tol|survives?|withstands?|only|any",
+    "d": "controllers?|nodes?|devices?|units?|ctrls?|ctlrs?|ctrlrs?|ieds?|rtus?|plcs?|relays?|devs?",
+    "F": "faults?|faulty|failures?|flts?|fails?|contingency|toleran(?:t|ce)",
+    "s": "send(?:s|ing)?",
+    "m": "messages?|msgs?",
+    "u": "(?:with )?uniform(?: delivery)?",
+    "?": "and ?/ ?or|with",
+    "o": "or",
+    "&": "and|&",
+    "p": r"\+|plus",
+    "e": "either",
+    "b": "both",
+    "S": "separately",
+    "T": "mixed|together|simultaneous(?:ly)?|at once|at the same time",
+    "O": "of",
+    ",": "[,;]",
+    ":": "[:=]",
+    "(": r"[(\[]",
+    ")": r"[)\]]",
+    **{sign: sign for sign in "xf/-"},
+}
+_TOKEN = re.compile(  # It ends where its word or number does. An abbreviation may have a full stop.
+    f"(?:{'|'.join(f'({words})' for words in _SYMBOLS.values())})"
+    r"(?:(?<=[a-z])(?![a-z])(?:\.(?!\d))?|(?<=\d)(?![.,]?\d)|(?<![a-z\d])) ?"
+)
+
+# The grammar. A term has one kind, perhaps in several words, and at most one number.
+_KIND = r"(?:C(?:F?[o&/]?C)*(?:F?\(C\))?|s?B(?:F?[o&/]?s?B)*m?(?:F?\(B\))?)"
+_NUMBER = "(?:N|(?:f?<[Ov:]?|<?f:?)?9)"
+_NAMED = f"T?[dFv]*{_KIND}[dFv]*"
+_ONE_KIND = (
+    rf"v*u?(?:{_NUMBER}x?{_NAMED}<?|{_NAMED}(?:[-:,O]?v*x?{_NUMBER}[dF]*<?|\(v*x?{_NUMBER}[dF]*<?\))?)"
+)
+_UNIFORM = r"(?:[,p&]?u|\(u\))?"
+_REQUIREMENT = re.compile(
+    rf"v*(?P<before>[ebT]?):?(?P<first>{_ONE_KIND}){_UNIFORM}"
+    rf"(?:(?P<joint>,?[o&p?]|[,/])(?P<second>{_ONE_KIND}))?"
+    rf"(?P<after>,?(?:[ST]|obT?)|\((?:[ST]|obT?)\))?{_UNIFORM}"
+)
+_LONGEST = 200
+_MODEL_SYNTAX = re.compile(
+    r"(?:(?:byzantine|crash) ?: ?\d+ ?[,;] ?)+(?:byzantine|crash) ?: ?\d+(?: ?, ?uniform)?"
+)
+
+
+_TERM = r"(?:byzantine|crash|outage):\d{1,6}(?:@[a-z0-9_.-]{1,64})?"
+_NETWORK_MODEL = re.compile(rf"{_TERM}(?:,{_TERM})*(?:,uniform)?")
+
+
+@lru_cache(maxsize=4096)
+def failure_kind(cell: str) -> Kind:
+    """Reads "crash:3", "Fail-stop", "2 compromised", "3 crashes or 2 liars" and the like."""
+    text = fold(cell)
+    require_result(text)
+    if "@" in text:
+        models = tuple(re.sub(r" ?([:,@]) ?", r"\1", one.replace(";", ",")) for one in text.split(" or "))
+        if not all(map(_NETWORK_MODEL.fullmatch, models)):
+            raise Unreadable("is not a fault model such as byzantine:1,outage:1@site")
+        return Kind((), models=models)
+    symbols, words = _tokens(text)
+    if not re.search("[BC]", symbols):
+        raise Unreadable("names no failure kind, such as crash or byzantine")
+    if not (parsed := _REQUIREMENT.fullmatch(symbols)):
+        raise Unreadable("is not one or two failure kinds, each with a definite, whole number")
+    terms = [slice(*parsed.span(name)) for name in ("first", "second") if parsed[name]]
+    counts = dict(_term(symbols[term], words[term]) for term in terms)
+    if len(counts) < len(terms) or len({count is None for count in counts.values()}) > 1:
+        raise Unreadable("does not give one number for each failure kind")
+    if not parsed["second"] and "b" in symbols:
+        raise Unreadable('says "both" of one failure kind')
+    both = "together" if _MODEL_SYNTAX.fullmatch(text) else _both(parsed) if parsed["second"] else None
+    return Kind(tuple(sorted(counts.items())), both, "u" in symbols)
+
+
+def _tokens(text: str) -> tuple[str, list[str]]:
+    """A symbol for each word or sign, and the words themselves."""
+    if len(text) > _LONGEST:
+        raise Unreadable("is too long for a failure kind")
+    rest = re.sub(r"(?<=\w)-(?=[a-z])|_", " ", re.sub("[\u2010-\u2014\u2212]", "-", text))
+    symbols, words = "", []
+    while rest := rest.lstrip():
+        if not (match := _TOKEN.match(rest)):
+            raise Unreadable(f'has a word that is not known as a failure kind, "{rest.split()[0]}"')
+        symbol, word = next(pair for pair in zip(_SYMBOLS, match.groups(), strict=True) if pair[1])
+        symbols, rest = symbols + symbol, rest[match.end() :]
+        words.append(word)
+    return symbols, words
+
+
+def _term(symbols: str, words: list[str]) -> tuple[str, int | None]:
+    if re.fullmatch(".*[9N].*&[^m]*", symbols):  # "2 crashes and power loss" may be three.
+        raise Unreadable("does not give one number for each failure kind")
+    number = re.search("[9N]", symbols)
+    return "crash" if "C" in symbols else "byzantine", fault_count(words[number.start()]) if number else None
+
+
+def _both(parsed: re.Match[str]) -> Both | None:
+    """How two kinds combine, if all that stands between and around them says the same."""
+    if "ob" in (after := parsed["after"] or ""):
+        return "together"
+    said = {*parsed["before"], *parsed["joint"], *after}
+    is_apart, is_together = bool(said & {*"oS"}), bool(said & {*"pT"})
+    return None if is_apart == is_together else "separately" if is_apart else "together"
+
+
+def fault_models(kind: Kind, default: Both | None) -> tuple[str, ...]:
+    """The fault models that a fully counted kind asks for, in the notation of `--fault`."""
+    parts = [f"{name}:{count}" for name, count in kind.counts if count]
+    if not parts:
+        raise Unreadable("asks for no failures at all")
+    both = kind.both or default
+    if len(parts) > 1 and both is None:
+        raise Unreadable("does not say whether both kinds strike at once")
+    models = parts if both == "separately" else [",".join(parts)]
+    if kind.uniform:
+        models[-1] += ",uniform"  # the one with the crashes, if there are any
+    return tuple(models)

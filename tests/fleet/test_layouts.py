@@ -1,0 +1,140 @@
+"""Rows of another width, groups in several parts, and totals are read rightly or asked about."""
+
+import pytest
+
+from rbfoundry.fleet.titles import sort_of
+from tests.fleet.inventories import keys, lines, read, sizes, with_sheet, workbook
+
+LISTED = "Group,Controller,Failure kind,Budget"
+COUNTS = "Group,Controllers,Budget,Max crashes,Max liars"
+MEMBERS = [
+    LISTED.split(","),
+    *([("Harbour", "Quarry")[k // 7], f"RTU-{k}", "2 crashes", 90] for k in range(14)),
+]
+
+
+@pytest.mark.parametrize("row", ["North,16,600,2", "North,16,600,0,2,"])
+def test_a_row_of_another_width(tmp_path, row):
+    text = lines(COUNTS, "Harbour,7,90,3,0", row)
+    found = read(tmp_path, text)
+    assert [bool(group.problem) for group in found.groups] == [False, True]
+    answers = dict.fromkeys(keys(found), "read")
+    assert sizes(read(tmp_path, text, answers=answers)) == {"Harbour": 7, "North": 16}
+    assert keys(read(tmp_path, text + "Moor,7,90,2", answers=answers)) == [("fields", "Moor | 7 | 90 | 2")]
+
+
+def test_one_question_for_a_program_that_leaves_out_the_last_empty_fields(tmp_path):
+    text = lines(COUNTS, "Harbour,7,90,3", "Quarry,7,90,3", "Moor,7,90,,2")
+    assert keys(read(tmp_path, text)) == [("rows", "fields")]
+    assert set(sizes(read(tmp_path, text, answers={("rows", "fields"): "any"})).values()) == {7}
+
+
+def rings(block, each, after=""):
+    return [f"Ring {g},RTU-{block}{g}{k},1 crash,300{after}" for g in range(1, 7) for k in range(each)]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["North region", LISTED, *rings(1, 7), "", "South region", LISTED, *rings(2, 7)],
+        [LISTED, "North region", *rings(1, 1), *rings(2, 1), "South region", *rings(3, 1), *rings(4, 1)],
+        [LISTED, *rings(1, 7), *rings(2, 7)],
+        [LISTED, *rings(1, 2), *rings(2, 2)],
+        [f"{LISTED},Location", *sorted(rings(1, 4, ",North substation") + rings(2, 4, ",South substation"))],
+    ],
+)
+def test_two_regions_that_number_their_groups_alike(tmp_path, rows):
+    found = read(tmp_path, lines(*rows))
+    assert all(group.problem for group in found.groups)
+    (key,) = keys(found)
+    assert not read(tmp_path, lines(*rows), answers={key: "any" if key[0] == "names" else "ignore"}).questions
+
+
+def test_a_blank_region_among_written_ones(tmp_path):
+    rows = ["North,A,4,1 crash,30", "North,B,4,1 crash,30", ",A,4,1 crash,30"]
+    found = read(tmp_path, lines("Region,Group,Size,Kind,Budget", *rows), columns={"region": "Region"})
+    assert keys(found) == [("blank", "Region")]
+
+
+@pytest.mark.parametrize(
+    ("title", "rows", "n"),
+    [
+        ("Substation", [f"Harbour {site},3,2 crashes,300" for site in ("North", "East", "West")], None),
+        ("Substation", ["Harbour North,3,2 crashes,300", "Harbour East,3,,"], None),
+        ("Rack", [f"R{k},3,2 crashes,300" for k in range(3)], None),
+        ("IP address", [f"10.0.0.{k},3,2 crashes,300" for k in range(1, 4)], 3),
+    ],
+)
+def test_as_many_rows_as_the_size_that_each_gives(tmp_path, title, rows, n):
+    text = lines(f"Group,{title},Controllers,Failure kind,Budget", *(f"Harbour,{row}" for row in rows))
+    (group,) = read(tmp_path, text).groups
+    assert (None if group.problem else group.n) == n
+
+
+def test_a_group_in_only_one_of_two_joined_tables(tmp_path):
+    needs = with_sheet("Requirements", [["Group", "Max steps", "Size"], ["Harbor", 2, 7], ["Quarry", 2, 7]])
+    found = read(tmp_path, path := workbook(tmp_path, MEMBERS, needs))
+    assert keys(found) == [("name", "Harbor"), ("absent", "Harbour", "Requirements")]
+    assert read(tmp_path, path, answers={("name", "Harbor"): "Harbor"}).groups[0].problem
+    found = read(tmp_path, path, answers={("name", "Harbor"): "Harbour"})
+    assert [(group.max_steps, group.problem) for group in found.groups] == [(2, None)] * 2
+    assert found.notes == ['the mapping file says name."Harbor" = "Harbour"']
+
+
+@pytest.mark.parametrize("total", ["Harbour total,10,3,2,300", "Total,,,2,", "Harbour total,10,,1,"])
+def test_a_requirement_that_only_a_total_gives(tmp_path, total):
+    harbour = [f"Harbour,RTU-1{k},3,,300" for k in range(10)]
+    quarry = [f"Quarry,RTU-2{k},3,2,300" for k in range(10)]
+    text = lines(
+        "Group,Controller,Max crashes,Max liars,Budget", *harbour, total, *quarry, "Quarry total,10,3,2,300"
+    )
+    assert [key[0] for key in keys(read(tmp_path, text, both="separately"))] == ["row"]
+
+
+def test_a_requirement_under_a_merged_name_is_no_total(tmp_path):
+    rows = [*(f"{name},4,1 liar,90" for name in "ABC"), "D,4,2 crashes,90", ",4,1 liar,90"]
+    assert keys(read(tmp_path, lines("Group,Size,Kind,Budget", *rows))) == [("row", "4 | 1 liar | 90")]
+
+
+def test_a_retired_requirement_sets_no_limit(tmp_path):
+    text = lines(
+        "Group,Size,Kind,Budget,Max steps,Status", "A,7,1 liar,60,2,Retired", "A,7,2 liars,90,,Active"
+    )
+    (group,) = read(tmp_path, text, inactive="skip", both="separately").groups
+    assert (group.fault, group.max_steps, group.problem) == ("byzantine:2", None, None)
+
+
+@pytest.mark.parametrize(("answer", "steps"), [("read", 2), ("ignore", None)])
+def test_a_limit_that_only_a_retired_controller_has(tmp_path, answer, steps):
+    rows = ["A,C0,1 crash,60,2,Retired", *(f"A,C{k},1 crash,60,,Active" for k in range(1, 5))]
+    text, key = lines(f"{LISTED},Max steps,Status", *rows), ("former", "A", "Max steps", "2")
+    assert keys(read(tmp_path, text, inactive="skip")) == [key]
+    (group,) = read(tmp_path, text, inactive="skip", answers={key: answer}).groups
+    assert (group.max_steps, group.problem) == (steps, None)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_group_that_another_sheet_retires(tmp_path, order):
+    needs = [["Group", "Max steps", "Status"], ["Harbour", 2, "Retired"], ["Quarry", 2, "Active"]]
+    first, second = [MEMBERS, needs][::order]
+    path = workbook(tmp_path, first, with_sheet("Sheet2", second))
+    assert keys(read(tmp_path, path, inactive="skip")) == [("retired", "Harbour")]
+    found = read(tmp_path, path, inactive="skip", answers={("retired", "Harbour"): "skip"})
+    assert sizes(found) == {"Quarry": 7}
+    assert 'groups with no row in service: "Harbour"' in found.notes
+
+
+@pytest.mark.parametrize(
+    ("title", "cells"),
+    [
+        ("Uniform", "3 crashes uniform,No"),
+        ("Max faults", "2 crashes or 1 liar,3"),
+        ("Max liars", "2 liars,0"),
+    ],
+)
+def test_a_column_that_contradicts_the_failure_kind(tmp_path, title, cells):
+    assert read(tmp_path, lines(f"Group,Size,Budget,Kind,{title}", f"A,9,99,{cells}")).groups[0].fault is None
+
+
+def test_a_long_row_of_one_titles_words_is_no_title():
+    assert sort_of("F " * 45 + "T") == "unknown"
