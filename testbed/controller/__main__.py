@@ -5,16 +5,18 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
 from multiprocessing import get_context
 
 import click
 
-from testbed.controller.fate import simulate
+from testbed.controller import fate, hardship
+from testbed.controller.judge import UNMET
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import MUTANTS, planted
 
 
-def attempt(seed):
+def attempt(simulate, seed):
     """Returns the seed, the states that it reached, and its failure or None."""
     try:
         return seed, simulate(seed), None
@@ -29,10 +31,10 @@ def attempt(seed):
         )
 
 
-def run(seeds, processes):
+def run(simulate, seeds, processes):
     began, states, failures = time.monotonic(), Counter(), Counter()
     with get_context("fork").Pool(processes) as pool:
-        for seed, reached, failure in pool.imap_unordered(attempt, seeds, chunksize=20):
+        for seed, reached, failure in pool.imap_unordered(partial(attempt, simulate), seeds, chunksize=20):
             states += reached
             if failure:
                 failures[failure[0]] += 1
@@ -56,11 +58,16 @@ def run(seeds, processes):
 @click.option("--show", type=int, metavar="SEED", help="Print this seed's transcript.")
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), metavar="NAME", help="Plant this first.")
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
-def main(first, seeds, processes, show, mutant, frames):
+@click.option("--hard", is_flag=True, help="Add the troubles of hardship.py, which tell other stories.")
+@click.option(
+    "--ask", multiple=True, type=click.Choice([*UNMET, "all"]), help="Add a check that is known to fail."
+)
+def main(first, seeds, processes, show, mutant, frames, hard, ask):
+    simulate = partial((hardship if hard else fate).simulate, asks=UNMET if "all" in ask else ask)
     if mutant:
         click.get_current_context().with_resource(planted(mutant))
     if show is None:
-        run(range(first, first + seeds), processes)
+        run(simulate, range(first, first + seeds), processes)
         return
     try:
         simulate(show, transcript=print, shows_frames=frames)

@@ -3,6 +3,7 @@
 from math import inf
 from typing import NamedTuple
 
+from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
@@ -26,7 +27,7 @@ class Member:
         self.limits, self.files = limits, files
         self.store, self.machine = MemoryStore(), None
         self.program = Program(label, world, self.clock)
-        self.clock_error = 0  # seconds
+        self._clock_error, self._is_empty = 0, True
         self.sync_seconds = 0
         self.crash_in = None  # commits, of which the last is cut short
         self.alarms = []
@@ -39,6 +40,16 @@ class Member:
 
     def clock(self):
         return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6)
+
+    @property
+    def clock_error(self):
+        """In seconds."""
+        return self._clock_error
+
+    @clock_error.setter
+    def clock_error(self, seconds):
+        self.program.facts.clock_went_back |= seconds < self._clock_error
+        self._clock_error = seconds
 
     @property
     def is_running(self):
@@ -55,6 +66,8 @@ class Member:
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
+        incarnation.empty, self._is_empty = self._is_empty, False
+        world.record.is_cramped |= self.limits.history_bytes < Limits().history_bytes
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, incarnation, gives_position)
         self._record_certificate(self.machine.epoch[0])
@@ -98,6 +111,7 @@ class Member:
             f"{self.label}'s folder is " + (f"put back to {backup.at:.3f}" if backup else "lost")
         )
         self.store = backup.store.copy() if backup else MemoryStore()
+        self._is_empty = backup is None
         self._kept_until = min(
             backup.at if backup else -1, inf if self._kept_until is None else self._kept_until
         )
@@ -109,9 +123,10 @@ class Member:
             self.machine.reconfigure(*files)
             self.wake()
 
-    def send(self, payload, urgent=False, lifetime=None, confirm=False):
+    def send(self, payload, urgent=False, lifetime=None, confirm=False, writer=None):
+        """Without a `writer`, each lane has one of its own, as with the client."""
         self._world.note(f"{self.label} is given {payload[:16]}, {len(payload)} bytes{', urgent' * urgent}")
-        self.program.send(payload, urgent, lifetime, confirm)
+        self.program.send(payload, urgent, lifetime, confirm, urgent if writer is None else writer)
         self.wake()
 
     def health(self):
@@ -285,9 +300,9 @@ class Member:
             self._network.redial()
             if machine.removed and not self._syncing:
                 self._world.note(f"{self.label} learns that it is removed")
+                self.program.facts.incarnations[-1].left = True
                 self._end(self.store.copy(), drains=True)
                 return
-        if self.program.is_waiting and self.program.offer():
-            self.wake()
+        self.program.sending.fill_room()
         if (deadline := machine.deadline) < inf:
             self.wake(max(deadline - self._uptime_offset + 1e-9, self._timeline.now))

@@ -1,8 +1,10 @@
 """The program beside one member. It sends, reads, saves its position, and writes all that in the record."""
 
-from collections import deque
+from collections import defaultdict
+from functools import partial
 
 from rbfoundry.controller import events
+from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.core.errors import InputError
 from testbed.controller.judge import record as facts
 
@@ -24,14 +26,13 @@ class Program:
         self.position = 0  # None once it has been refused
         self.paused = False
         self._label, self._world, self._clock = label, world, clock
-        self._machine = self._reader = self._read_in = None
-        self._waiting, self._tickets, self._accepted = deque(), {}, {}
+        self.sending = self._machine = self._reader = self._read_in = None
+        self._writers, self._accepted = defaultdict(lambda: partial(self._on_answer)), {}
 
     def attach(self, machine, incarnation, gives_position):
         self.facts.incarnations.append(incarnation)
         self._machine, self._read_in = machine, None
-        self._waiting.clear()
-        self._tickets.clear()
+        self.sending = Sending(machine)
         incarnation.after = self.position if gives_position and not incarnation.first_start else None
         try:
             self._reader = machine.open_reader(incarnation.after)
@@ -40,50 +41,32 @@ class Program:
             incarnation.after, incarnation.refused, self.position = None, True, None
             self._reader = machine.open_reader(None)
 
-    def send(self, payload, urgent, lifetime, confirm):
-        self._waiting.append((payload, urgent, lifetime, confirm))
-        self.offer()
-
-    @property
-    def is_waiting(self):
-        return bool(self._waiting)
-
-    def offer(self):
-        """Hand over what waits, in each lane that has room. Returns whether there was any."""
-        full, waiting, before = set(), self._waiting, len(self._waiting)
-        for _ in range(before):
-            line = waiting.popleft()
-            if line[1] in full or not self._machine.has_room(line[1]):
-                full.add(line[1])
-                waiting.append(line)
-            else:
-                self._broadcast(*line)
-        return len(waiting) < before
-
-    def _broadcast(self, payload, urgent, lifetime, confirm):
-        clock, machine = self._clock(), self._machine
+    def send(self, payload, urgent, lifetime, confirm, writer):
+        clock, sent = self._clock(), self.facts.sent
         expires = lifetime and clock + _microseconds(lifetime)
         incarnation = len(self.facts.incarnations) - 1
-        sent = facts.Sent(self._world.now, incarnation, payload, urgent, clock, expires, machine.epoch[0])
-        self.facts.sent.append(sent)
-        try:
-            machine.check(payload)
-        except InputError:
-            sent.refused = True
-            return
-        expires_ns = expires and expires * 1000
-        ticket = machine.broadcast(
-            payload, urgent, time_ns=clock * 1000, expires_ns=expires_ns, confirm=confirm
+        sent.append(
+            facts.Sent(self._world.now, incarnation, payload, urgent, clock, expires, self._machine.epoch[0])
         )
-        self._tickets[ticket] = sent
+        try:
+            self._machine.check(payload)
+        except InputError:
+            sent[-1].refused = True
+            return
+        times = clock * 1000, expires and expires * 1000
+        self.sending.offer(Broadcast(payload, urgent, *times, confirm, self._writers[writer], len(sent) - 1))
+
+    def _on_answer(self, broadcast, answer):
+        sent = self.facts.sent[broadcast.line]
+        if isinstance(answer, str):
+            sent.line, sent.accepted_at = line_of(answer), self._world.now
+            self._accepted[answer] = sent
+        else:
+            sent.refused = True
 
     def take_answers(self, effects):
         now = self._world.now
-        for ticket, id in effects.accepted:
-            sent = self._accepted[id] = self._tickets.pop(ticket)
-            sent.line, sent.accepted_at = line_of(id), now
-        for ticket, _ in effects.refused:
-            self._tickets.pop(ticket).refused = True
+        self.sending.answer(effects)
         for id in effects.confirmed:
             # A crash may have come between a line's sync and its `accepted`.
             if (sent := self._accepted.get(id)) and sent.confirmed_at is None:

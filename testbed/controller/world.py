@@ -35,12 +35,14 @@ class _Operator(Operator):
 
 
 class World:
-    def __init__(self, seed=0, share=DEFAULT_SHARE, limits=None, transcript=None, shows_frames=False):
+    def __init__(
+        self, seed=0, share=DEFAULT_SHARE, limits=None, transcript=None, shows_frames=False, asks=()
+    ):
         self.random, self.machine_random = Random(seed), Random(f"machines {seed}")
         self.limits = limits or Limits()
         self.timeline = Timeline(transcript)
         self.note = self.timeline.note
-        self.record = Record(share, self.limits.timing.overdue)
+        self.record = Record(share, self.limits.timing.overdue, asks=asks)
         self.tap = Tap(self.timeline, self.record)
         self.latencies = (0.001,)
         self.network = Network(
@@ -252,6 +254,7 @@ class World:
     def throttle(self, senders, receivers, throttle):
         """The routes share that one `Throttle`."""
         self.note(f"the links from {' '.join(senders)} to {' '.join(receivers or ['all'])} get {throttle}")
+        self.record.is_cramped = True
         for pair in self._pairs(senders, receivers):
             self.network.route(*pair).throttle = throttle
 
@@ -341,7 +344,9 @@ class World:
                 raise violation
         self.judge()
         self.record.rests.append(self.now)
-        self.unrecovered -= set(correct) if len(correct) == len(self.honest) else set()
+        if len(correct) == len(self.honest):
+            self.unrecovered -= set(correct)
+            self.record.reunions.append(self.now)
         self.level.update(correct)
         self.note("every promise holds")
         return self.now - began
@@ -351,8 +356,6 @@ class World:
             member = self[label]
             if not member.is_running or member.machine.epoch[0] != self.terms.number:
                 return Violation("change", f"{label} does not run certificate {self.terms.number}")
-            if member.program.is_waiting:
-                return Violation("answered", f"{label} has no room for its program's lines")
             member.health()
         try:
             judge_at_rest(self.record, correct)

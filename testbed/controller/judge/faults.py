@@ -26,6 +26,13 @@ class Faults(NamedTuple):
             return len(roster) > 2 * max(b + c for b, c in self.thresholds)
         return not any(self.is_quorum(roster, lying | crashing) for lying, crashing in self.placements)
 
+    def may_hide(self, roster, absent):
+        """Whether some are absent, and make a quorum together with members that may have failed."""
+        absent = set(absent) & set(roster)
+        if self.thresholds:
+            return bool(absent) and len(absent) + 2 * max(b + c for b, c in self.thresholds) >= len(roster)
+        return bool(absent) and any(self.is_quorum(roster, absent | b | c) for b, c in self.placements)
+
     @property
     def has_liars(self):
         return any(b for b, _ in self.thresholds) or any(lying for lying, _ in self.placements)

@@ -1,5 +1,6 @@
 """The promises about what health shows."""
 
+from testbed.controller.judge.answers import confirmation_awaits
 from testbed.controller.judge.record import MISSED, Violation
 
 UP, LIAR = "up", "liar"
@@ -43,11 +44,11 @@ def up_means_level(record):
 def all_is_well(record, correct):
     """At rest, correct members are `up` and have nothing unconfirmed, and stopped ones are not `up`."""
     for member in correct:
-        health = next(each for each in reversed(record.healths) if each.member == member)
+        health = record.last_health(member)
         for peer, state in health.states.items():
             if peer not in record.liars and (state == UP) != (peer in correct):
                 raise Violation("health", f"at rest, {member} shows {peer} as {state}")
-        if health.unconfirmed:
+        if health.unconfirmed and not confirmation_awaits(record, member, correct):
             raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
 
 

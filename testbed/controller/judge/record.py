@@ -69,6 +69,7 @@ class Sent:
     line: Line | None = None  # set by `accepted`
     accepted_at: float | None = None
     confirmed_at: float | None = None
+    failed_at: float | None = None  # when its origin said that it will never be confirmed
 
 
 class Event(NamedTuple):
@@ -96,6 +97,8 @@ class Incarnation:
     after: int | None = None
     first_start: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
+    empty: bool = False  # it began on an empty folder
+    left: bool = False  # it ended by itself, since it had been removed
     refused: bool = False  # its `after` was refused, and it went on without
     ended_at: float | None = None
     shown: dict[tuple, tuple] = field(
@@ -112,6 +115,16 @@ class Program:
     events: list[Event] = field(default_factory=list)
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
     ran: list[tuple[float, int]] = field(default_factory=list)  # certificates, each with since when
+    clock_went_back: bool = False
+
+    @property
+    def is_down(self):
+        """Whether it has never started, or was last stopped by force."""
+        last = self.incarnations[-1] if self.incarnations else None
+        return last is None or (last.ended_at is not None and not last.left)
+
+    def sent_by_this_run(self):
+        return [each for each in self.sent if each.incarnation == len(self.incarnations) - 1]
 
     def losses(self):
         return [incarnation for incarnation in self.incarnations if incarnation.kept_until is not None]
@@ -155,6 +168,15 @@ class Record:
     vouches: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each member first did
     healths: list[Health] = field(default_factory=list)
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
+    reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
+    is_cramped: bool = False  # some history may be full, or some link has been slow
+    asks: tuple[str, ...] = ()  # of the judge's `UNMET`
+
+    def certificates_from(self, number):
+        return [terms for terms in self.certificates.values() if terms.number >= number]
+
+    def last_health(self, member):
+        return next(each for each in reversed(self.healths) if each.member == member)
 
     def honest(self):
         """The programs of the members that never lie."""
@@ -190,6 +212,16 @@ class Record:
             if size >= self.share:
                 break
         return window
+
+    def old_before(self, batches):
+        """For each lane, the place before which these batches make everything old."""
+        places, batches = {}, list(batches)
+        parents = {batch.parent for batch in batches}
+        for batch in (each for each in batches if each.hash not in parents):
+            first = self.window(batch)[-1]
+            if first.parent is not None:
+                places[batch.lane] = max(first.place, places.get(batch.lane, first.place))
+        return places
 
     def lane(self, lane):
         return [batch for batch in self.batches.values() if batch.lane == lane]

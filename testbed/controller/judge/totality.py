@@ -42,17 +42,6 @@ def _survives(record, line, at):
     return alike and first.faults.quorums_survive(first.roster) and not record.is_overrun(first)
 
 
-def _old_before(record, batches):
-    """For each lane, the place before which these batches make everything old."""
-    places, batches = {}, list(batches)
-    parents = {batch.parent for batch in batches}
-    for batch in (each for each in batches if each.hash not in parents):
-        first = record.window(batch)[-1]
-        if first.parent is not None:
-            places[batch.lane] = max(first.place, places.get(batch.lane, first.place))
-    return places
-
-
 def _is_flooded(record, lane):
     """Whether its forks reach four shares: the heads' windows, and all that is not on every branch."""
     heads = record.heads(lane)
@@ -81,8 +70,8 @@ class _Account:
         events = record.programs[member].events
         self.got = {event.line for event in events if event.kind != MISSED}
         self.missed = list({event.position: event for event in events if event.kind == MISSED}.values())
-        self._old_before = _old_before(
-            record, (record.batches[each] for each in {line.batch for line in self.got})
+        self._old_before = record.old_before(
+            record.batches[each] for each in {line.batch for line in self.got}
         )
 
     def reports(self, origin):
@@ -165,39 +154,6 @@ def _is_misled(record, program, event):
     return any(terms.closed_before and record.is_overrun(terms) for terms in entered)
 
 
-def _was_lost_already(record, member, sent):
-    """Whether a lost folder had it sign at a place that was old or closed by then, and it has said so."""
-    program, account, batch = (
-        record.programs[member],
-        _Account(record, member),
-        record.batches[sent.line.batch],
-    )
-    if not program.losses() or sent.line in account.got or not account.reports(member):
-        return False
-    lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
-    closings = (terms.closed_before for terms in record.certificates.values() if terms.at <= batch.at)
-    return batch.place < _old_before(record, lost).get(batch.lane, ()) or batch.place[0] < max(closings)
-
-
-def all_are_answered(record, correct):
-    """What a correct member was given since it last started is refused, or accepted and confirmed.
-
-    After a lost folder, a line that it has accepted at a place that was old already may be `missed` instead.
-    """
-    for member in correct:
-        program = record.programs[member]
-        for each in program.sent:
-            if (
-                each.incarnation == len(program.incarnations) - 1
-                and not each.refused
-                and each.confirmed_at is None
-            ):
-                if each.line and _was_lost_already(record, member, each):
-                    continue
-                lacking = "confirmed" if each.line else "accepted"
-                raise Violation("answered", f"{member} has not {lacking} {each.payload[:30]}")
-
-
 def missed_has_a_cause(record):
     """At any moment: a `missed` takes a lane that has outgrown its share, a flood, or a closed epoch."""
     for member, program in record.honest():
@@ -209,9 +165,9 @@ def missed_has_a_cause(record):
                 if batch.at <= event.at and event.origin in (record.programs[batch.origin].name, None)
             ]
             flooded = any(_is_flooded(record, lane) for lane in {batch.lane for batch in signed})
-            if not (flooded or any(map(record.is_closed, signed)) or _old_before(record, signed)):
+            if not (flooded or any(map(record.is_closed, signed)) or record.old_before(signed)):
                 raise Violation("needless miss", f"{member} missed lines of {event.origin} with no cause")
 
 
 CHECKS = (missed_has_a_cause,)
-CHECKS_AT_REST = (all_arrive, counts_are_true, all_are_answered)
+CHECKS_AT_REST = (all_arrive, counts_are_true)
