@@ -14,6 +14,12 @@ class Hardship(Fate):
         troubles = TROUBLES | (TROUBLES_WITH_LOSSES if self._troubles.keys() & LOSSES else {})
         self._troubles |= {step: weight for step, weight in troubles.items() if self.random.random() < 0.5}
 
+    def run(self):
+        """In the end everyone returns, so that nothing has a reason to wait."""
+        states = super().run()
+        self.world.rest()
+        return states
+
     def _write(self, label, size=0):
         world, random = self.world, self.random
         if world[label].is_running:

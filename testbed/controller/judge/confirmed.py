@@ -82,7 +82,9 @@ def _lacking(record, correct):
     down = [member for member, program in record.programs.items() if program.is_down]
     for origin, sent, batch in _confirmed(record):
         members = [member for member in correct if sent.line not in got[member]]
-        if members and _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
+        if not members or record.awaits_a_holder(batch.lane, correct):
+            continue
+        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 

@@ -239,6 +239,23 @@ class Record:
         later = (terms for terms in self.certificates.values() if terms.number > self.joined(member))
         return next((terms for terms in later if member not in terms.roster), None)
 
+    def awaits_a_holder(self, lane, correct):
+        """Whether an old batch of the lane may be left only at absent members.
+
+        To go on would be to skip that batch for good, so the lane must wait for them.
+        """
+        passed = self.certificates_from(self.certificates[max(self.certificates)].closed_before)
+        absent = [member for member, program in self.programs.items() if program.is_down]
+        if not any(terms.faults.may_hide(terms.roster, absent) for terms in passed):
+            return False
+        held = {
+            event.line.batch
+            for each, event, _ in self.lines()
+            if each in correct and self.programs[each].still_has(event.at)
+        }
+        old_before = self.old_before(self.lane(lane)).get(lane, ())
+        return any(each.hash not in held for each in self.lane(lane) if each.place < old_before)
+
     def is_closed(self, batch):
         return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())
 

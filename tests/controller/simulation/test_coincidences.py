@@ -150,10 +150,8 @@ def test_lines_that_were_overtaken_keep_their_versions_and_their_epoch_stays_ope
     world = short("liar-4")
     world.cut("a")
     lines = world.send("a", 1, SHARE)
-    for _ in range(3):  # as the runtime does when a writer changes lanes
-        lines.append(world.payload(SHARE))
-        world["a"].program._broadcast(lines[-1], False, None, False)
-    lines += world.send("a", urgent=True)
+    lines += world.send("a", 3, SHARE, gap=0, writer=0)
+    lines += world.send("a", urgent=True, writer=0)
     for _ in range(changes):
         world.change(via="b")
     world.mend()

@@ -139,7 +139,11 @@ def test_a_position_of_a_lost_folder_stays_refused_after_the_refill(copy):
 
 def test_versions_follow_the_order_of_the_calls_across_both_lanes():
     world = World.running("liar-4", share=4096)
-    lines = [line for turn in range(12) for line in world.send("a", size=1000, gap=0, urgent=turn % 4 == 3)]
+    lines = [
+        line
+        for turn in range(12)
+        for line in world.send("a", size=1000, gap=0, urgent=turn % 4 == 3, writer=0)
+    ]
     world.rest()
     program = world.record.programs
     assert world.got("b") != lines
