@@ -195,6 +195,19 @@ def test_a_batch_is_served_as_its_requests_would_be_one_by_one(bench):
         assert completed(record, saved.views[number]) == bench.request(record.id)
 
 
+def test_requests_that_are_repeated_in_one_batch_each_keep_their_own_offers(bench):
+    bench.offer(BRACHA)
+    question = api.Question(7, ("byzantine:1",), 99, seconds=0, offered=(api.OfferedProtocol("text"),))
+    batch = tuple(c.Submit(outcome, "ada", question, None) for outcome in ("proven", "failed"))
+    for one in batch:
+        bench.do(one)
+        bench.do(c.SaveOffers(bench.stamp, one.id, (api.OfferResult("mine", one.id, ""),)))
+        bench.time_up(one.id)
+    saved = bench.do(c.SubmitAll(batch))
+    for record, number in saved.results:
+        assert record.closed and completed(record, saved.views[number]) == bench.request(record.id)
+
+
 def test_requests_are_found_by_label_id_size_and_outcome(bench):
     bench.offer(BRACHA)
     bench.submit("abc", seconds=0, label="North Substation")

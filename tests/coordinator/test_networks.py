@@ -437,3 +437,19 @@ def test_the_ledger_takes_no_worker_at_its_word(why):
 def test_bad_input(fields, why):
     with pytest.raises(InputError, match=why):
         submission("r", "ada", api.Question(faults=FAULTS, network=PAIR, **fields))
+
+
+@pytest.mark.parametrize("others", [(), ("crash:1",), ("crash:0,uniform",)])
+def test_uniform_against_liars_is_refused_unless_some_placement_is_uniform(others):
+    question = api.Question(faults=("byzantine:1,uniform", *others), network=PAIR)
+    with pytest.raises(InputError, match="ask for both byzantine:1 and crash:1,uniform"):
+        submission("r", "ada", question)
+    assert submission("r", "ada", replace(question, faults=(*question.faults, "crash:1,uniform"))).origins
+
+
+def test_the_milder_faults_of_an_impossible_request_can_be_asked_for():
+    four = 'lan = { price = 1, delay = 1 }\n[sites]\nhall = ["a", "b", "c", "d"]\n'
+    reason = submission(
+        "r", "ada", api.Question(faults=("crash:1,byzantine:1,uniform",), network=four)
+    ).impossible
+    assert "milder faults" in reason and "milder faults, byzantine:1,uniform" not in reason

@@ -7,7 +7,7 @@ import pytest
 from rbfoundry import api
 from rbfoundry.cli.training import read_training
 from rbfoundry.core.errors import InputError
-from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table
+from rbfoundry.search.policy.weights import UNTRAINED, Policy, Table, shipped
 from testbed.networks.known import problem_of
 from tests.launch.test_local_cluster import site, until  # noqa: F401
 
@@ -71,3 +71,8 @@ def test_a_file_that_holds_no_policy_is_refused(tmp_path, content, complaint):
         (tmp_path / "policy").write_bytes(content)
     with pytest.raises(InputError, match=f"expected shipped, tuned, none, or a learner's file .*{complaint}"):
         read_training(str(tmp_path / "policy"))
+
+
+def test_a_policy_from_a_file_stays_off_where_the_file_has_it_off(tmp_path):
+    (tmp_path / "policy").write_bytes(shipped().to_bytes())
+    assert read_training(str(tmp_path / "policy")).first_policy().switched_off == shipped().switched_off != ()

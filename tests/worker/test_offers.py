@@ -69,3 +69,21 @@ def test_any_damaged_file_gets_a_reason_or_honest_ways_that_the_search_can_start
 def test_offers_past_a_limit_are_refused(offered):
     with pytest.raises(InputError, match="offered protocol"):
         asking(7, *offered).require_askable()
+
+
+NODES = tuple("abcd")
+HALL = f"lan = {{ price = 1, delay = 1 }}\n[sites]\nhall = {list(NODES)}\n"
+
+
+def ranks_tried(text):
+    tries, _ = prepare(api.Question(faults=("crash:1",), network=HALL, offered=(api.OfferedProtocol(text),)))
+    return {way.ranks for _, way, _ in tries}
+
+
+def test_a_file_is_tried_on_a_network_in_every_rotation():
+    assert ranks_tried(source("eager")) >= {NODES[at:] + NODES[:at] for at in range(4)}
+
+
+@pytest.mark.parametrize("said", ["b,a,c,d --json", '"b,a,c,d"', "b, a, c, d"])
+def test_the_ranks_in_a_comment_are_read_as_a_shell_would_give_them(said):
+    assert ranks_tried(f"# --ranks {said}\n{source('eager')}") == {tuple("bacd")}

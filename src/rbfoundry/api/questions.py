@@ -8,6 +8,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from rbfoundry.api.errors import require_within
+from rbfoundry.core.adversary import Kind
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network import MAX_NETWORK_NODES
@@ -170,12 +171,29 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         uniform = [model for model in self.models() if model.uniform]
         for model in uniform if not any(model.crashes for model in uniform) else ():
             if model.liars:
-                same, more = Model(self.n, model.liars), f"byzantine:{model.liars},crash:1,uniform"
-                raise InputError(
-                    f"{model.fault} has no node that crashes, so a node could still deliver alone and then "
-                    f"crash. To rule that out, ask for both {same.fault} and crash:{model.liars},uniform, or "
-                    f"for {more} if a node may crash while the others lie. Otherwise ask for {same.fault}"
-                )
+                lying, crashing = Model(self.n, model.liars).fault, f"crash:{model.liars}"
+                raise _not_uniform(model.fault, lying, crashing)
+
+    def askable_problem(self) -> Problem:
+        """That of a new question, with the tests that need its network. Raises InputError."""
+        self.require_askable()
+        problem = self.problem()
+        if self.is_on_network and (model := problem.adversary.idle_uniform):
+            terms = [term for term in model.terms if term.kind is Kind.BYZANTINE]
+            lying, crashing = (
+                ",".join(term._replace(kind=kind).fault for term in terms)
+                for kind in (Kind.BYZANTINE, Kind.CRASH)
+            )
+            raise _not_uniform(model.fault, lying, crashing)
+        return problem
+
+
+def _not_uniform(fault: str, lying: str, crashing: str) -> InputError:
+    return InputError(
+        f"{fault} has no node that crashes, so a node could still deliver alone and then "
+        f"crash. To rule that out, ask for both {lying} and {crashing},uniform, or "
+        f"for {lying},crash:1,uniform if a node may crash while the others lie. Otherwise ask for {lying}"
+    )
 
 
 @lru_cache(maxsize=4096, typed=True)

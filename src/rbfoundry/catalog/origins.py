@@ -28,8 +28,7 @@ def origins_of(question: api.Question, problem: Problem) -> list[Problem]:
 
 def submission(request_id: str, engineer: str, question: api.Question) -> Submit:
     """Raises InputError."""
-    question.require_askable()
-    problem, limits = question.problem(), question.limits
+    problem, limits = question.askable_problem(), question.limits
     origins, warnings = origins_of(question, problem), problem.warnings
     installed = _fitting(question, problem, warnings)
     alike = [_first_alike(_Shaped(_shape(one), one)) for one in origins]

@@ -17,6 +17,8 @@ from rbfoundry.language.theorems import lower_bound
 
 MOST_SCANNED = 1000
 PAGE_BYTES = 1 << 20
+_OWN = "id", "engineer", "question", "state", "submitted", "finished"
+_OWN_IF_CLOSED = "effort", "failures"
 _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
 
 
@@ -50,7 +52,11 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
         failures = tuple(key for key in search.failures if tables.keys.get(key))
         return replace(request, front=best_so_far(), effort=effort, failures=failures)
 
-    named = {text: shown(text) for text in (*record.texts, record.simplest, record.nearest) if text}
+    named = {
+        text: shown(text) if text == record.nearest or _fits(fronts, record, text) else None
+        for text in (*record.texts, record.simplest, record.nearest)
+        if text
+    }
     retracted = tuple(
         next(proof.key for proof in tables.texts[text].proofs if proof.model == models[0])
         for text, protocol in named.items()
@@ -105,17 +111,7 @@ def _why_none(record: RequestRecord, least: int | None, nearest: api.Found | Non
 
 def completed(record: RequestRecord, like: api.Request) -> api.Request:
     """A request's view, given that of one with the same protocols."""
-    return replace(
-        like,
-        id=record.id,
-        engineer=record.engineer,
-        question=record.question,
-        state=record.state,
-        submitted=record.submitted,
-        finished=record.finished,
-        effort=record.effort if record.closed else like.effort,
-        failures=record.failures if record.closed else like.failures,
-    )
+    return replace(like, **{name: getattr(record, name) for name in _OWN + _OWN_IF_CLOSED * record.closed})
 
 
 def submitted(tables: Tables, fronts: Fronts, results: Sequence[RequestRecord | str]) -> Submitted:
@@ -125,15 +121,27 @@ def submitted(tables: Tables, fronts: Fronts, results: Sequence[RequestRecord | 
         if isinstance(record, str):
             batch.results.append(record)
             continue
-        question = record.question
-        asked = question.n, question.faults, question.max_steps, question.seconds == 0, question.prefer
-        answer = record.outcome, record.reason, record.texts, record.nearest, record.simplest, record.searched
-        alike = (asked, record.state, answer) if record.closed and not record.origins else record.id
+        alike = (
+            _shared(fronts, record) if record.outcome and record.closed and not record.origins else record.id
+        )
         if alike not in numbers:
             numbers[alike] = len(batch.views)
             batch.views.append(view(tables, fronts, record))
         batch.results.append((record, numbers[alike]))
     return batch
+
+
+def _shared(fronts: Fronts, record: RequestRecord) -> bytes:
+    """The whole record, less what `completed` puts back. A budget shows only in which texts it admits."""
+    question = replace(record.question, label="", seed=None, budget=None)
+    fitting = [_fits(fronts, record, text) for text in (*record.texts, record.simplest) if text]
+    return encode((replace(record, number=0, **dict.fromkeys(_OWN + _OWN_IF_CLOSED)), question, fitting))
+
+
+def _fits(fronts: Fronts, record: RequestRecord, text: str) -> bool:
+    """A new proof may give a text other costs than the withdrawn one by which it was chosen."""
+    found = fronts.found(text, record.question.models())
+    return found is not None and record.question.admits(found.messages, found.steps)
 
 
 def listed(tables: Tables, query: ListRequests) -> Listing:

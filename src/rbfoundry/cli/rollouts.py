@@ -10,17 +10,19 @@ from typing import NoReturn
 
 import click
 
-from rbfoundry.api import InstalledPlan, KeyReport, NotFound
+from rbfoundry import check, recheck
+from rbfoundry.api import InstalledPlan, KeyReport, NotFound, Unavailable
 from rbfoundry.cli.inventories import MOST_SHOWN, all_of, digest_of
 from rbfoundry.cli.options import file_option
 from rbfoundry.cli.proofs import prove_plans, prove_text
 from rbfoundry.cli.terminal import paragraph, print_json, printable, table
 from rbfoundry.client import Client
+from rbfoundry.controller.bundle import Bundle
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
-from rbfoundry.fleet.differences import Provers, trust_in
+from rbfoundry.fleet.differences import Provers, Trust, trust_in
 from rbfoundry.fleet.early_survey import Ask
 from rbfoundry.fleet.epochs import Signer
 from rbfoundry.fleet.installed import as_nodes
@@ -83,6 +85,14 @@ def key_report(client: Client, key: str) -> KeyReport | None:
         return None
 
 
+def withdrawn_here(client: Client) -> list[str]:
+    """Those of this process's two checkers that the ledger has withdrawn. What they prove does not count."""
+    if (status := client.status()).counts is None:
+        raise Unavailable("the ledger did not say which builds are withdrawn: try again")
+    own = check.build_id(), recheck.build_id()
+    return [build.id for build in status.builds if build.withdrawn and build.id in own]
+
+
 def make_rollout(
     client: Client,
     folder: Path,
@@ -91,11 +101,22 @@ def make_rollout(
     on_progress: Callable[[str], None],
     ask: Ask = objections,
 ) -> Rollout:
+    withdrawn = cache(partial(withdrawn_here, client))
+
+    def unless_withdrawn(prove: Callable[..., Bundle], *subject: object) -> Bundle:
+        if builds := withdrawn():
+            raise InputError(f"this installation's {' and '.join(builds)} was withdrawn: upgrade it")
+        return prove(*subject)
+
+    def trust(key: str) -> Trust:
+        said = trust_in(key_report(client, key))
+        return "doubted" if said == "unknown" and withdrawn() else said
+
     return Rollout(
         folder,
         signer,
-        Provers(cache(prove_text), prove_plans),
-        lambda key: trust_in(key_report(client, key)),
+        Provers(partial(unless_withdrawn, cache(prove_text)), partial(unless_withdrawn, prove_plans)),
+        trust,
         lambda groups, key, all_up: {} if offline else ask(groups, key, all_up, _note_silence),
         on_progress,
     )

@@ -35,12 +35,12 @@ def read_training(policy: str, library: bool = True) -> Training:
     expected = f"--policy is {policy!r}: expected {', '.join(_NAMED)}, or a learner's file `policy`"
     try:
         with Path(policy).open("rb") as file:
-            tables = Policy.from_bytes(file.read(_MOST_BYTES)).tables
+            start = Policy.from_bytes(file.read(_MOST_BYTES))
     except OSError as error:
         raise InputError(f"{expected} ({error.strerror})") from error
     except InputError as error:
         raise InputError(f"{expected} ({error})") from error
     sizes = {head.name: head.contexts * head.features for head in HEADS}
-    if any(len(table.weights) != sizes.get(name) for name, table in tables.items()):
+    if any(len(table.weights) != sizes.get(name) for name, table in start.tables.items()):
         raise InputError(f"{expected} (its tables are those of another release)")
-    return Training("file", Policy(tables).to_bytes(), library)
+    return Training("file", start.to_bytes(), library)

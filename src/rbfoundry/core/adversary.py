@@ -101,6 +101,13 @@ class Adversary(NamedTuple):
         """Their sets of liars that lie within no other."""
         return _listed(self).liar_sets
 
+    @property
+    def idle_uniform(self) -> FaultModel | None:
+        """A model that asks for `uniform` against liars, if no placement at all is uniform."""
+        lying = (one for one in self.models if any(t.kind is Kind.BYZANTINE and t.most for t in one.terms))
+        model = next((one for one in lying if one.uniform), None)
+        return model if model and not any(one.uniform for one in self.placements) else None
+
     def placement(self, liars: int, crashers: int) -> Placement | None:
         """The one with exactly these nodes. If it is there with both flags, the uniform one promises more."""
         both = (Placement(liars, crashers, uniform) for uniform in (True, False))
@@ -192,6 +199,8 @@ def parse_models(network: Network, faults: Sequence[str]) -> tuple[FaultModel, .
 def warnings_of(adversary: Adversary, network: Network) -> list[str]:
     """Where the models promise less than an engineer might take them to."""
     found = []
+    if idle := adversary.idle_uniform:
+        found.append(f"uniform adds nothing to {idle._replace(uniform=False).fault}, which has no crashes.")
     for term in (term for model in adversary.models for term in model.terms):
         if term.kind is Kind.OUTAGE and any(unit.bit_count() >= 3 for unit in term.units):
             found.append(

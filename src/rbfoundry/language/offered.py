@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.language.cost import floodable
@@ -18,7 +19,7 @@ from rbfoundry.language.tariff import charges
 from rbfoundry.language.theorems import lower_bound
 
 _SIZE = re.compile(r"--n[ =]([0-9]{1,2})\b|\bprotocol n([0-9]{1,2})-")
-_RANKS = re.compile(r"--ranks[ =](\S+)")
+_RANKS = re.compile(r"""--ranks[ =]["']?([^\s,"']+(?: *, *[^\s,"']+)*)""")
 _STUCK = "some correct nodes never deliver if the faulty ones stay silent"
 _FLOODABLE = "liars alone can trigger one of its relay rules, and so make correct nodes send without limit"
 
@@ -94,7 +95,10 @@ def plans_from(source: str, origins: Sequence[Problem]) -> list[Way]:
     """In the ranks that a comment gives as `--ranks`, or else from each origin. Raises UselessError."""
     said, names = _RANKS.search(source), [one.ranks[0] for one in origins]
     ways, why = [], UselessError("unfit", "the request does not ask for a plan from its origin")
-    for ranks in [tuple(said[1].split(","))] if said else [one.ranks for one in origins]:
+    nodes = parse_network(origins[0].network_text).nodes
+    rotated = (nodes[at:] + nodes[:at] for at in map(nodes.index, names))
+    unstated = dict.fromkeys([*rotated, *(one.ranks for one in origins)])
+    for ranks in [tuple(map(str.strip, said[1].split(",")))] if said else unstated:
         try:
             ways += [_plan(source, ranks, origins[0])] if ranks[0] in names else []
         except UselessError as error:

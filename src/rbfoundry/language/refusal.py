@@ -167,7 +167,9 @@ def _milder_faults(origins: Sequence[Problem]) -> Iterator[str]:
         faults = tuple(dict.fromkeys(model.fault for model in models))
         with suppress(InputError):  # Dropping a term may leave some node in no unit.
             milder = (Problem.on_network(each.network_text, faults, each.ranks) for each in origins)
-            if not any(obstacle_to(each.adversary, each.network) for each in milder):
+            if not any(
+                each.adversary.idle_uniform or obstacle_to(each.adversary, each.network) for each in milder
+            ):
                 yield f"milder faults, {' or '.join(faults)}"
         for index, model in enumerate(models):
             changed = ((*models[:index], less, *models[index + 1 :]) for less in _one_step_milder(model))

@@ -25,11 +25,10 @@ def command(client: Client, name: str, as_json: bool) -> None:
 
     What has been proven stays saved.
     """
-    try:
-        request = client.cancel(name)
-    except api.NotFound:
-        _report(client.cancel_task(name), as_json)
+    if (ended := client.cancel_task(name)).kind != "request":
+        _report(ended, as_json)
         return
+    request = client.request(name)
     if as_json:
         print_json(request)
         return

@@ -101,6 +101,8 @@ def command(
     elif n is None and not (faults or network or ranks) and names_a_key:
         with consulted(cluster, data, small=True) as client:
             request, key = client.request(request_id) if request_id else None, (what or "").lower()
+            if request and not key and (why := _lack_of(request)):
+                _refuse("inconclusive", why, as_json)
             saved = _saved(client, key, request)
         for _, report, _ in saved:
             if report.standing != "verified":
@@ -191,6 +193,13 @@ def _plan_evidence(
     return result.verdict, Evidence(
         text, problem.adversary.fault, fields, words, msgspec.to_builtins(report), plan
     )
+
+
+def _lack_of(request: Request) -> str | None:
+    """Why the evidence that is left would not be for the whole of a request's answer."""
+    answer = request.answer
+    is_partial = answer and answer.outcome != "found" and (request.plans or answer.retracted)
+    return answer.reason if answer and is_partial else None
 
 
 def _saved(client: Client, key: str, request: Request | None) -> list[tuple[str, KeyReport, Problem | None]]:
