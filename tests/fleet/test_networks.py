@@ -199,3 +199,28 @@ def test_a_change_of_the_network_is_a_new_epoch(old, new, why):
     Path("net.toml").write_text(NETWORK.replace(old, new))
     done = run(text)
     assert done["state"] == "changed" and why in done["why"]
+
+
+@pytest.mark.parametrize("title", ["Site", "Location", "Building", "Standort"])
+@pytest.mark.parametrize(
+    ("sites", "is_asked"),
+    [
+        (SITES, False),
+        (["Central", "", "", "", "East", "West"], False),
+        (["Central", "", "", "East", "", "West"], True),
+        (["Centre"] * 5 + ["West"], True),
+        ([*SITES[:4], "West", "East"], True),
+    ],
+)
+def test_any_column_that_names_sites_is_compared_even_if_ignored(tmp_path, title, sites, is_asked):
+    text = inventory(sites=sites).replace("Site", title)
+    found = read(tmp_path, text, answers={("column", title): "ignore"})
+    assert [one.key for one in found.questions] == [("sites", title)] * is_asked
+
+
+@pytest.mark.parametrize("title", ["Substation", "Location"])
+def test_a_site_of_the_network_file_is_no_question(tmp_path, title):
+    Path("net.toml").write_text(NETWORK.replace("centre", "great_chilham").replace("east", "brook"))
+    text = inventory(sites=["Great Chilham"] * 4 + ["Brook", "West"]).replace("Site", title)
+    assert not read(tmp_path, text).groups[0].problem
+    assert read(tmp_path, text.replace("West", "Scrapyard")).groups[0].problem

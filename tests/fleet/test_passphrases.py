@@ -4,6 +4,13 @@ import os
 import subprocess
 import sys
 
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
+
+from rbfoundry.controller.signing_keys import PASSPHRASE, signing_key
+from rbfoundry.core.errors import InputError
+
 
 def test_a_key_keeps_its_passphrase_in_every_copy_until_it_is_changed(tmp_path):
     def run(*arguments, secret="", typed=""):
@@ -19,3 +26,17 @@ def test_a_key_keeps_its_passphrase_in_every_copy_until_it_is_changed(tmp_path):
     assert [run(*change, "--remove", secret=secret) for secret in ("old", "neü")] == [2, 0]
     assert run("keys", "three", "--after", "two/group.json") == 0
     assert (tmp_path / "two/operator.key").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("stored", ["gr\xfcn", "gru\u0308n", "\ufeffgr\xfcn"])
+@pytest.mark.parametrize("typed", ["gr\xfcn", "gru\u0308n"])
+def test_a_passphrase_opens_its_key_however_it_was_spelled(tmp_path, monkeypatch, stored, typed):
+    key, lock = Ed25519PrivateKey.generate(), BestAvailableEncryption(stored.encode())
+    (path := tmp_path / "key").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, lock))
+    monkeypatch.setenv(PASSPHRASE, typed)
+    assert signing_key(path).public_key() == key.public_key()
+
+
+def test_a_passphrase_that_is_too_long(tmp_path):
+    with pytest.raises(InputError, match="1,023 bytes"):
+        signing_key(tmp_path / "key", "x" * 1024)

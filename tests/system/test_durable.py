@@ -50,3 +50,14 @@ def test_a_folder_is_synced_before_and_after_it_gets_its_name(tmp_path: Path, sy
         (draft / "file").write_bytes(b"content")
         assert not folder.exists()
     assert synced == [each.stat().st_ino for each in (folder / "file", folder, tmp_path)]
+
+
+def test_a_new_file_on_a_disk_without_hard_links(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse(*_: Path) -> None:
+        raise OSError(errno.EPERM, "Operation not permitted")
+
+    monkeypatch.setattr(os, "link", refuse)
+    write_file(tmp_path / "key", b"first", replace=False)
+    with pytest.raises(FileExistsError):
+        write_file(tmp_path / "key", b"second", replace=False)
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"first"]

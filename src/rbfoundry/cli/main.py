@@ -1,5 +1,6 @@
 """Lists the commands, loads only the one that runs, and reports bad input."""
 
+import io
 import sys
 from contextlib import suppress
 from importlib import import_module
@@ -123,3 +124,5 @@ class _Commands(click.Group):
 @click.version_option(package_name="rbfoundry")
 def cli() -> None:
     """Discover reliable broadcast protocols, prove them, and confirm them on real nodes."""
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
+        sys.stdout.reconfigure(errors="backslashreplace")  # The terminal may lack a letter of a name.

@@ -2,9 +2,11 @@
 
 import os
 import sys
+from codecs import BOM_UTF8
 from contextlib import suppress
 from getpass import getpass
 from pathlib import Path
+from unicodedata import normalize
 
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
@@ -15,6 +17,7 @@ from rbfoundry.controller.keys import key_from_hex, public_key
 from rbfoundry.core.errors import InputError
 
 PASSPHRASE = "RBFOUNDRY_PASSPHRASE"
+_LONGEST_PASSPHRASE = 1023
 
 _unlocked: dict[bytes, Ed25519PrivateKey] = {}
 """By their encrypted files, so that a command asks for a passphrase once, and copies no key without it."""
@@ -48,7 +51,10 @@ def to_pem(key: Ed25519PrivateKey, passphrase: str | None = None) -> bytes:
             if known is key:
                 return pem
         passphrase = os.environ.get(PASSPHRASE)
-    lock = serialization.BestAvailableEncryption(os.fsencode(passphrase)) if passphrase else None
+    password = _spellings(passphrase)[0] if passphrase else b""
+    if passphrase and not 0 < len(password) <= _LONGEST_PASSPHRASE:
+        raise InputError(f"a passphrase has 1 to {_LONGEST_PASSPHRASE:,} bytes")
+    lock = serialization.BestAvailableEncryption(password) if password else None
     encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     return key.private_bytes(encoding, layout, lock or serialization.NoEncryption())
 
@@ -57,18 +63,25 @@ def read_signing_key(path: Path) -> Ed25519PrivateKey:
     pem = read_text(path, "a signing key").encode()
     if pem in _unlocked:
         return _unlocked[pem]
-    password = os.fsencode(_passphrase_of(path)) if b"ENCRYPTED PRIVATE KEY" in pem else None
-    try:
-        key = serialization.load_pem_private_key(pem, password)
-    except (ValueError, TypeError, UnsupportedAlgorithm):
-        if password is not None:
-            raise InputError(f"{path}: the passphrase is wrong, or the file is damaged") from None
-        key = None
+    is_locked, key = b"ENCRYPTED PRIVATE KEY" in pem, None
+    for password in _spellings(_passphrase_of(path)) if is_locked else (None,):
+        with suppress(ValueError, TypeError, UnsupportedAlgorithm):
+            key = key or serialization.load_pem_private_key(pem, password)
+    if is_locked and key is None:
+        raise InputError(f"{path}: the passphrase is wrong, or the file is damaged")
     if not isinstance(key, Ed25519PrivateKey):
         raise InputError(f"{path}: expected an Ed25519 private key in PEM form")
-    if password:
+    if is_locked:
         _unlocked[pem] = key
     return key
+
+
+def _spellings(passphrase: str) -> list[bytes]:
+    """Keys are locked with the first. Those of 0.6.0 kept loose accents and a file's byte order mark."""
+    bare = passphrase.removeprefix("\ufeff")
+    normal = (normalize(form, bare).encode(errors="surrogateescape") for form in ("NFC", "NFD"))
+    forms = dict.fromkeys((*normal, os.fsencode(bare)))
+    return [mark + form for mark in (b"", BOM_UTF8) for form in forms]
 
 
 def _passphrase_of(path: Path) -> str:

@@ -3,10 +3,12 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 from rbfoundry.fleet import shapes
 from rbfoundry.fleet.grid import Look, fold, quoted
 from rbfoundry.fleet.headers import VALUES, numbers_the_rows
+from rbfoundry.fleet.networks import site_key
 from rbfoundry.fleet.reading import Entry, Reading, Table, examples
 from rbfoundry.fleet.shapes import NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, unknown_words, unnumbered
 from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, ROLES, title_words
@@ -54,10 +56,10 @@ def _check_read(table: Table, column: int, role: str, reading: Reading) -> None:
 def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None:
     """One question for a column that gives no value, unless all of its cells are harmless."""
     title, values = table.title(column), table.columns[column]
-    odd = _odd_cells(table, column, sort)
+    is_place = sort in PLACES or (sort == "describing" and column in table.locations)
+    odd = _odd_cells(_without_sites(table, column, reading) if is_place else table, column, sort)
     meant = {value for value in odd if _is_meant(table, fold(value), reading)}
     odd = [value for value in odd if value not in meant]
-    is_place = sort in PLACES or (sort == "describing" and column in table.locations)
     choices = _CHOICES | dict.fromkeys(ROLES if sort in ("unknown", "group") else (), "the column gives that")
     choices |= {"region": "each place has its own groups"} if is_place else {}
     answer, key = None, ("column", title)
@@ -86,6 +88,16 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
             reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
 
 
+def _without_sites(table: Table, column: int, reading: Reading) -> Table:
+    """The table without the rows whose cell is a site of their network file, and so is known."""
+    rest = [
+        entry
+        for entry in table.entries
+        if not ((sites := reading.on_networks.get(entry.group)) and site_key(entry.row.cell(column)) in sites)
+    ]
+    return table if len(rest) == len(table.entries) else replace(table, entries=rest)
+
+
 def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
     """Whether `--meaning` can only speak of this column. A code may be one that another lacks just now."""
     own = reading.holders.get(remark, set())
@@ -95,6 +107,8 @@ def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
 
 def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
     """The different cells that have no shape that is harmless in a column of this sort."""
+    if column >= len(table.columns):
+        return []
     values = table.columns[column]
     if sort == "group" and ("group" in table.chosen or _is_alias(table, values)):
         sort = "site"
@@ -128,6 +142,8 @@ def _odd_texts(table: Table, column: int, sort: str) -> list[str]:
     blank = {form for form in forms if NO_NAME.fullmatch(fold(form))}
     given = [value for value, form in form_of.items() if form not in blank]
     misshapen = _misshapen(forms - blank, sort, len(given) == 1)
+    if sort in ("describing", "product"):
+        misshapen |= _rare([form for value in table.columns[column] if (form := form_of[value]) not in blank])
     unexplained = _unexplained(table, column, sort, {form: _own_words(form, sort) for form in forms})
     return [value for value in given if value in unexplained or form_of[value] in misshapen]
 
@@ -141,6 +157,14 @@ def _misshapen(forms: set[str], sort: str, is_constant: bool) -> set[str]:
     }
     fewest = 0 if sort == "ip" or len(parts) < len(forms) else min(parts.values(), default=0)
     return {one for one, count in parts.items() if count > fewest or not _IDENTIFIER.fullmatch(one)}
+
+
+def _rare(forms: list[str]) -> set[str]:
+    """Where nearly all codes have the same letters, another sets its row apart: "Z9" among "R12"."""
+    letters = {form: shapes.code_letters(form) for form in set(forms)}
+    counts = Counter(letters[form] for form in forms)
+    usual = [its for its, count in counts.items() if 4 * count >= 3 * len(forms)]
+    return {form for form, its in letters.items() if usual and its - usual[0]}
 
 
 def _is_address(form: str) -> bool:

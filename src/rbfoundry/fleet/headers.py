@@ -172,6 +172,7 @@ def _exceeds(count: str, kind: str) -> bool:
     own = failure_kind(kind).counts if cells.reads(failure_kind, kind) else ()
     return (
         count.isdecimal()
+        and cells.reads(cells.whole_number, count)
         and all(number for _, number in own)
         and 0 < sum(n or 0 for _, n in own) < int(count)
     )

@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
+from functools import cache
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,7 +30,7 @@ from rbfoundry.fleet.headers import Headers
 from rbfoundry.fleet.joins import check_joins, retire_groups
 from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
-from rbfoundry.fleet.networks import read_problem
+from rbfoundry.fleet.networks import read_problem, sites_in
 from rbfoundry.fleet.outside import Outside
 from rbfoundry.fleet.questions import Interview, Question
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
@@ -112,10 +113,11 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
     reading = Reading(options, interview, Claims(sheets))
     tables = _read_tables(path, sheets, headers, reading)
     entries: dict[str, list[Entry]] = defaultdict(list)
+    sites = cache(lambda cell: sites_in(path.parent / cell.replace("\\", "/")))
     for entry in (entry for table in tables for entry in table.entries):
         entries[entry.group].append(entry)
         if entry["network"] and not PLACEHOLDER.fullmatch(fold(entry["network"])):
-            reading.on_networks.add(entry.group)
+            reading.on_networks[entry.group] = sites(entry["network"])
     for table in tables:
         table.titles_elsewhere = {cell for one in tables if one is not table for cell in one.header.cells}
         read_statuses(table, set(entries), reading)

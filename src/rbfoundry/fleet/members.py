@@ -69,8 +69,24 @@ def _shape(name: str, group: str) -> tuple[Words, int] | None:
     return (shapes.words(name) - shapes.DEVICES).union(domain), len(re.findall("0+", name))
 
 
+def _lettered(names: dict[Entry, list[str]]) -> set[Entry]:
+    """The rows of each group whose names are short codes that count in letters, as "sa" to "sd" do."""
+    groups: dict[str, list[Entry]] = defaultdict(list)
+    for entry in names:
+        groups[entry.group].append(entry)
+    lettered = set()
+    for entries in groups.values():
+        own = {fold(entry["controller"]) for entry in entries}
+        are_codes = all(re.fullmatch("[a-z]{2,3}", name) for name in own)
+        if are_codes and len({one[:-1] for one in own}) == 1 < sum(not NO_NAME.fullmatch(one) for one in own):
+            lettered.update(entries)
+    return lettered
+
+
 def _odd_names(names: dict[Entry, list[str]]) -> Iterator[Entry]:
     """A plain name has only words for a controller, words of its group or place, and words that all have."""
+    lettered = _lettered(names)
+    names = {entry: its for entry, its in names.items() if entry not in lettered}
     found = {entry: _shape(unnumbered(its[0]), unnumbered(entry.name)) for entry, its in names.items()}
     formed = {entry: shape for entry, shape in found.items() if shape}
     left = shapes.unexplained([its for its, _ in formed.values()], [entry.owner for entry in formed])
@@ -115,7 +131,7 @@ def _ask_odd_names(names: dict[Entry, list[str]], reading: Reading) -> None:
     for pattern, entry in (*((key, one) for one, key in answered.items()), *(odd if is_by_name else ())):
         text = f"The name {quoted(entry['controller'])} may not be one controller."
         choices = _HOW_MANY if pattern == entry["controller"] else _ONE_OR_NONE
-        if not (reading.interview.known("controller", pattern) or "0").isdecimal():
+        if not re.fullmatch(r"\d{1,6}", known("controller", pattern) or "0"):
             reading.interview.reopen("controller", pattern)
         answer = reading.ask(("controller", pattern), entry.place(entry.table.naming), text, choices)
         entry.controllers, entry.is_in_question = int(answer or entry.controllers), answer is None
@@ -170,7 +186,7 @@ def _check_repeats(counted: Collection[Entry], marks: dict[Entry, list[Mark]], r
         if len(rows) > 1 and title not in restarting
         for first, *others in [rows.values()]
         for entry in others
-        if not {entry.group, first.group} <= reading.on_networks
+        if not {entry.group, first.group} <= reading.on_networks.keys()
     ]
     text, meaning = (
         "Some controllers may be in two groups",

@@ -13,6 +13,8 @@ from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.grid import fold, quoted
 from rbfoundry.fleet.members import names_in
 from rbfoundry.fleet.reading import Entry, Reading, examples
+from rbfoundry.fleet.shapes import NO_NAME, named_in
+from rbfoundry.fleet.titles import sort_of
 
 
 def read_problem(
@@ -31,6 +33,19 @@ def read_problem(
         raise InputError(f"{path} has domains whose names differ only in letter case: rename one")
     faults = [re.sub(r"(?<=@)[^,]+", lambda name: domains.get(name[0], name[0]), one) for one in faults]
     return api.Question(faults=tuple(faults), network=text).problem()
+
+
+def sites_in(path: Path) -> frozenset[str]:
+    """The keys of a network file's sites. What is wrong with the file is left for `read_problem` to say."""
+    try:
+        return frozenset(map(site_key, parse_network(read_network(path)).sites if _is_file(path) else ()))
+    except InputError:
+        return frozenset()
+
+
+def site_key(name: str) -> str:
+    """The same for "Mill Lane" and "mill_lane"."""
+    return " ".join(re.split(r"[ _.-]+", fold(name)))
 
 
 def _is_file(path: Path) -> bool:
@@ -62,17 +77,32 @@ def _check_nodes(path: Path, network: Network, n: int, listed: list[Entry]) -> N
 def _check_sites(path: Path, network: Network, listed: list[Entry], reading: Reading) -> None:
     """Controllers of one substation fail together, so a proof that parts them would promise too much."""
     site = {file_name(node): name for name, nodes in network.sites.items() for node in network.names(nodes)}
-    first: dict[tuple[str, str], Entry] = {}
-    for entry in (one for one in listed if file_name(one["controller"]) in site):
-        for column in (
-            one for one, sort in entry.table.sorts.items() if sort == "site" and entry.row.cell(one)
-        ):
-            title = entry.table.title(column)
-            other = first.setdefault((title, fold(entry.row.cell(column))), entry)
-            if site[file_name(other["controller"])] != site[file_name(entry["controller"])]:
-                text = (
-                    f"{quoted(other['controller'])} and {quoted(entry['controller'])} have the same "
-                    f"{quoted(title)}, but {path.name} puts them in different sites."
-                )
-                choices = {"network": "the network files say which controllers fail together"}
-                reading.ask(("sites", title), entry.place(column), text, choices, [entry.group])
+    names = set(map(site_key, network.sites))
+    for table in dict.fromkeys(entry.table for entry in listed):
+        for column, sort in table.sorts.items():
+            places = {one: _place(one, column) for one in listed if one.table is table}
+            named = {name for place in places.values() for name in named_in(place, names) | {place} & names}
+            is_titled = "site" in (sort, sort_of(table.header.cell(column)))  # even if it is ignored
+            if not is_titled and len(named) < (1 if column in table.locations else 2):
+                continue
+            title, first = table.title(column), dict[str, str]()
+            for entry, place in places.items():
+                for name in names_in(entry["controller"], len(listed) == 1) if place else ():
+                    other, own = first.setdefault(place, name), site.get(file_name(name), "")
+                    if site.get(file_name(other), "") != own:
+                        text = f"{quoted(other)} and {quoted(name)} have the same {quoted(title)}, but "
+                        text += f"{path.name} puts them in different sites."
+                    elif place in names and place != site_key(own):
+                        text = f"{path.name} does not put {quoted(name)} in the site under {quoted(title)}."
+                    else:
+                        continue
+                    choices = {"network": "the network files say which controllers fail together"}
+                    reading.ask(("sites", title), entry.place(column), text, choices, [entry.group])
+
+
+def _place(entry: Entry, column: int) -> str:
+    """A blank repeats the place above it, as when merged cells are saved as CSV."""
+    above = entry if entry.row.cell(column) else entry.table.filled_above(entry, column)
+    is_own = above and (above.group == entry.group or entry.table.is_merged)
+    cell = above.row.cell(column) if above and is_own else ""
+    return "" if NO_NAME.fullmatch(fold(cell)) else site_key(cell)

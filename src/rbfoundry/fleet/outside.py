@@ -27,7 +27,7 @@ from rbfoundry.fleet.titles import REQUIREMENTS, sort_of
 _IGNORE = {"ignore": "it changes no group"}
 _PICK_LISTS = re.compile(r"(pick ?|drop ?down |validation )?lists?|look ?ups?|validation|drop ?downs?")
 _BANDING = re.compile(r"MOD\(ROW\(\),[23]\)(=[01]|<>0)?|IS(EVEN|ODD)\(ROW\(\)\)|(\$[A-Z]+)\d+<>\3\d+")
-_NUMBER = re.compile(r"(?<![\w./:-])\d+(?:,\d{3})*(?![\w./:-])")
+_NUMBER = re.compile(r"(?<![\w./:-])\d{1,18}(?:,\d{3}){0,5}(?![\w./:-])")
 _TALLY_WORDS = re.compile(
     r"(?i)showing 1 to|\b(grand|sub-? ?totals?|totals?|count|sum|number of|rows?|records?"
     r"|labels|entries|items|affected|selected)\b"

@@ -5,8 +5,10 @@ next export too.
 """
 
 import json
+import re
 import tomllib
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from textwrap import wrap
@@ -19,6 +21,8 @@ Key = tuple[str, ...]
 """A kind of question, and then the texts that it is about."""
 
 MOST_QUESTIONS = 1000
+_STRING = r""""(?:[^"\\]|\\.)*+"|'[^']*+'"""
+_LINE = re.compile(rf"((?:{_STRING}|[^=])*+=\s*)(?:{_STRING}|[^\s#])*+(.*)")  # around the value
 _PREFACE = """\
 # Answers about an inventory, for `rbfoundry fleet`. Write each between the quotation marks.
 # If what a question shows changes a group, correct the inventory instead.
@@ -129,19 +133,27 @@ def save_questions(path: Path, questions: Iterable[Question], answers: Mapping[K
             comment = "".join(f"\n# {part}" for line in lines for part in wrap(_string(line)[1:-1], 108))
             text += comment.replace('\\"', '"') + start + _string(answer) + "\n"
         elif answer:
-            text = text.replace(start + _string(expected[key]), start + _string(answer))
+            text = "\n".join(_answered(line, key, answer, path) for line in text.split("\n"))
         expected[key] = answer or expected.get(key, "")
-    if text != before:
+    if text != before or answers:
         if _parse(path, text) != expected:
             raise InputError(
                 f'cannot add to {path}: expected lines such as column."Owner" = "ignore", and no tables'
             )
         try:
-            write_file(path, text.encode())
+            write_file(path.resolve(), text.encode())
         except OSError as error:
             raise InputError(
                 f"cannot write {path}: {error.strerror}; choose a file with --mapping"
             ) from error
+
+
+def _answered(line: str, key: Key, answer: str, path: Path) -> str:
+    """The line with its new answer, if it is the one for `key`, however that is spelled."""
+    with suppress(InputError):
+        if any(key[-len(own) :] == own for own in _parse(path, line)) and (parts := _LINE.fullmatch(line)):
+            return f"{parts[1]}{_string(answer)}{parts[2]}"
+    return line
 
 
 def _read(path: Path) -> str:

@@ -142,8 +142,8 @@ class Reading:
         self.holders: dict[str, set[tuple[str, bool]]] = defaultdict(set)
         """For the words of each meaning, the titles over them, and whether each is that of a status."""
         self.ask = interview.ask
-        self.on_networks: set[str] = set()
-        """The groups that name a network file. It must list just their controllers, and so confirms them."""
+        self.on_networks: dict[str, frozenset[str]] = {}
+        """The sites of each group with a network file. That lists just its controllers, so confirms them."""
 
     def find_meanings(self, table: Table) -> None:
         read = {column: role for role, columns in table.roles.items() for column in columns}

@@ -128,6 +128,11 @@ def unknown_words(text: str) -> Words:
     return Words(_WORD.findall(_CODE.sub(" ", _spelt(text)))) - _KNOWN
 
 
+def code_letters(text: str) -> Words:
+    """Those that `unknown_words` passes over."""
+    return Words() if has_fixed_form(text) else Words(_CODE.findall(_spelt(text))) - _KNOWN
+
+
 def has_fixed_form(text: str) -> bool:
     """Whether it is a date, an amount, an address or an id, and nothing else."""
     return bool(_FIXED_FORM.fullmatch(fold(unnumbered(text))))

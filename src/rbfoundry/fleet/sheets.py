@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE, BOM_UTF32_LE
 from collections.abc import Callable
 from itertools import islice
@@ -41,13 +42,17 @@ def read_sheets(path: Path, score: Callable[[Sheet], int]) -> list[Sheet]:
         raise InputError(f'{path} is UTF-32 text; save it as "CSV UTF-8" or .xlsx')
     if not text.strip():
         raise InputError(f"{path} is empty")
+    if re.match(r"(?i)\s*<(\?xml|!doctype|html|table|meta)\b", text):
+        raise InputError(f"{path} is HTML or XML; open it in a spreadsheet program and save it as .xlsx")
     top = "".join(islice(io.StringIO(text, newline=""), _LINES_TRIED))
     return [_split(text, max(_SEPARATORS, key=lambda one: score(_split(top, one))))]
 
 
 def _split(text: str, separator: str) -> Sheet:
     sheet, number = Sheet("", separator=separator), 0
-    lines = io.StringIO(text, newline="")
+    between = re.escape(separator)  # Spaces after a quoted field mean as little as those before it.
+    spaced = rf'((?<![^{between}\r\n]) *"(?:[^"]|"")*+")(?: +(?![^{between}\r\n]))?'
+    lines = io.StringIO(re.sub(spaced, r"\1", text) if '" ' in text else text, newline="")
     try:
         for cells in csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True):
             row = Row(number := number + 1, tuple(map(tidy, cells)))
@@ -67,7 +72,12 @@ def _split(text: str, separator: str) -> Sheet:
             if any(row.cells):
                 sheet.rows.append(row)
     except csv.Error as error:
-        sheet.damage = f"row {number + 1} has a quotation mark out of place ({error})"
+        cause = f"a quotation mark out of place ({error})"
+        if "limit" in str(error):
+            cause = (
+                f"a cell of over {csv.field_size_limit():,} characters, or a quotation mark that is left open"
+            )
+        sheet.damage = f"row {number + 1} has {cause}"
     return sheet
 
 

@@ -22,6 +22,7 @@ from rbfoundry.fleet.formats import Styles, number_text
 from rbfoundry.fleet.grid import MAX_COLUMNS, MAX_ROWS, UNCALCULATED, Look, Note, Row, Sheet, tidy
 
 MAX_UNPACKED_BYTES = 128 << 20
+MAX_CELLS = 10_000_000  # in the rectangle from A1 to the last row and column that have a value
 
 Grid = dict[int, list[object]]
 Runs = list[tuple[str, Look | None]]
@@ -48,6 +49,7 @@ _SILENT_ELEMENTS = re.compile(
 _CELLS = re.compile(rb"<(\w+:)?sheetData>.*</(\w+:)?sheetData>", re.DOTALL)
 _VALUE = rb"<v>[^<]*</v>|<is><t>[^<]*</t></is>"
 _BARE_CELL = rb'<c r="\w+"(?: s="(?!(?:%b)")\d+")?(?: t="\w+")?><v>[^<]+</v></c>(?=<c r=|</row>)'
+_FILLED_CELL = re.compile(rb' r="([A-Z]{1,3})(\d{1,9})"[^>/]*>(?!\s*</)')
 _PRINT_CODE = re.compile(r'(Page )?&P( of &N)?|&"[^"]*"|&K\w{6}|&\d+|&[A-Z]')
 
 
@@ -56,6 +58,8 @@ def read_workbook(path: Path, data: bytes) -> list[Sheet]:
         archive = ZipFile(io.BytesIO(data))
         if sum(member.file_size for member in archive.infolist()) > MAX_UNPACKED_BYTES:
             raise InputError(f"{path} unpacks to more than the limit of {MAX_UNPACKED_BYTES >> 20} MiB")
+        if "content.xml" in archive.namelist():
+            raise InputError(f"{path} is an OpenDocument file, such as .ods; save it as .xlsx")
         return _Workbook(archive).sheets()
     except InputError:
         raise
@@ -93,9 +97,10 @@ class _Workbook:
             if path := paths.get(next((value for key, value in one.items() if key.endswith("}id")), "")):
                 sheet = Sheet(one.attrib["name"], is_hidden=one.get("state", "visible") != "visible")
                 around = fromstring(_CELLS.sub(b"", self._read(path)))
-                self._read_cells(
-                    sheet, path, around, values.get_sheet_by_name(sheet.name, load_merged_cells=True)
-                )
+                sheet.damage = _past_limits(sheet, *_extent(self._read(path)))
+                if not sheet.damage:
+                    cells = values.get_sheet_by_name(sheet.name, load_merged_cells=True)
+                    self._read_cells(sheet, path, around, cells)
                 sheet.hidden_columns = _hidden_columns(around)
                 sheet.notes += [*self._around_cells(around), *self._attached(path)]
                 sheets.append(sheet)
@@ -109,11 +114,8 @@ class _Workbook:
 
     def _read_cells(self, sheet: Sheet, path: str, around: Element, values: CalamineSheet) -> None:
         last_row, last_column = values.end or (0, 0)
-        if last_row >= MAX_ROWS or last_column >= MAX_COLUMNS:
-            sheet.damage = (
-                f'sheet "{sheet.name}" reaches row {last_row + 1:,} and column {last_column + 1:,}, '
-                f"past the limit of {MAX_ROWS:,} and {MAX_COLUMNS}"
-            )
+        sheet.damage = _past_limits(sheet, last_row + 1, last_column + 1)
+        if sheet.damage:
             return
         table = values.to_python(skip_empty_area=False, preserve_errors=True)
         grid = dict(enumerate(cast(list[list[object]], table), 1))
@@ -298,6 +300,24 @@ class _Workbook:
     def _read(self, part: str) -> bytes:
         self._unread.discard(part)
         return self._archive.read(self._names[part])
+
+
+def _extent(xml: bytes) -> tuple[int, int]:
+    """The last row and column of the cells that say where they are. Calamine holds all between."""
+    rows, columns = 0, {b"A"}
+    for cell in _FILLED_CELL.finditer(xml):
+        rows = max(rows, int(cell[2]))
+        columns.add(cell[1])
+    return rows, max(_column(letters.decode()) for letters in columns) + 1
+
+
+def _past_limits(sheet: Sheet, rows: int, columns: int) -> str | None:
+    if rows <= MAX_ROWS and columns <= MAX_COLUMNS and rows * columns <= MAX_CELLS:
+        return None
+    return (
+        f'sheet "{sheet.name}" reaches row {rows:,} and column {columns:,}, past the limit of '
+        f"{MAX_ROWS:,} rows, {MAX_COLUMNS} columns and {MAX_CELLS:,} cells; delete any stray cell there"
+    )
 
 
 def _marked(value: object, own: Look, runs: Runs) -> tuple[object, Look]:

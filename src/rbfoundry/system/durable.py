@@ -5,6 +5,7 @@ error, so a second sync succeeds without writing them. Each function here writes
 draft on any error. An `OSError` means that nothing may count as saved, and that the caller must write anew.
 """
 
+import errno
 import fcntl
 import os
 import shutil
@@ -39,6 +40,8 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, replace: bool =
     A `secret` file is never readable by another user. Without `replace`, an existing file is left as it is
     and `FileExistsError` is raised.
     """
+    if replace and path.exists() and not (path.is_file() or path.is_dir()):
+        raise OSError(errno.EINVAL, "it is a pipe, a socket or a device, and not a file", str(path))
     make_folder(path.parent)
     draft = path.with_name(f".{path.name}.{os.urandom(4).hex()}.tmp")
     descriptor = os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if secret else 0o666)
@@ -47,10 +50,18 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, replace: bool =
             file.write(data)
             file.flush()
             os.fsync(descriptor)
-        (os.replace if replace else os.link)(draft, path)
+        (os.replace if replace else _publish_new)(draft, path)
     finally:
         draft.unlink(missing_ok=True)
     sync_path(path.parent)
+
+
+def _publish_new(draft: Path, path: Path) -> None:
+    try:
+        os.link(draft, path)
+    except PermissionError:  # FAT has no hard links. There, a crash may leave an empty file.
+        path.touch(0o600, exist_ok=False)
+        os.replace(draft, path)
 
 
 def sync_tree(folder: Path) -> None:
