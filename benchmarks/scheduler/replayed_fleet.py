@@ -33,13 +33,13 @@ from benchmarks.scheduler.stand_ins import seconds_until
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import Evidence, PlanJob, PlansLiveJob, PriceJob, decode, plan_digest
-from rbfoundry.core.problem import family_of
 from rbfoundry.net.clients import CatalogClient, CoordinatorClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.messages import Find, JobOrder, JobReport, Lead, Policy, Work
 from rbfoundry.worker import jobs, plans, process
 from rbfoundry.worker.offload import Offload
+from rbfoundry.worker.plans import starts_for
 from rbfoundry.worker.searching import WorkerPlanSearch
 from rbfoundry.worker.session import Session
 
@@ -82,7 +82,7 @@ class ReplayedSearch(WorkerPlanSearch):
 async def replay(order: JobOrder, session: Session, *_: object) -> JobReport:
     match job := order.job:
         case PriceJob():
-            await session.query(c.GetStarts(family_of(job.problem_id), job.problem.n))
+            await session.query(starts_for(job))
             await asyncio.sleep(PRICE_SECONDS)
         case PlanJob():
             one = _proofs[job.problem_id, job.source, job.order]

@@ -1,7 +1,7 @@
 """An earlier release's entry does today what it did then, since its answer may have been acknowledged.
 
-testbed/ledger/record_logs.py recorded the logs from 0.4.0 (4f8a40f) and 0.5.0 (b61f0fd). They are never
-recorded again.
+testbed/ledger/record_logs.py recorded the logs from 0.4.0 (4f8a40f), 0.5.0 (b61f0fd) and 0.6.0 (e3a7204a).
+They are never recorded again.
 """
 
 import lzma
@@ -52,7 +52,7 @@ def table_of(key: bytes) -> bytes:
     return key.partition(b"/")[0]
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [4, 5, 6])
 def test_the_logs_of_an_earlier_format_replay_to_the_same_outcomes_and_rows(version):
     packed = (DATA / f"catalog-logs-format-{version}.xz").read_bytes()
     logs = msgspec.msgpack.decode(lzma.decompress(packed), type=list[Log])

@@ -68,7 +68,7 @@ class Networked(World):
         self.run(0)
 
     def plan_offer(self, text, listed, job=None):
-        piece = None
+        piece, listed = None, replace(listed, builds=(self.build,)) if self.build else listed
         if not self.ask(c.IsProven(plan_digest(listed.key, text))):
             piece = evidence(text, plans._ranked(listed.problem, listed.order))
             piece, self.proofs = rebuilt(piece, self.build), self.proofs + 1
@@ -82,7 +82,7 @@ class Networked(World):
             return super().report(name, order)
         if order not in self.done:
             if isinstance(job, PriceJob):
-                finds = plans.cheapest(job, [self.ask(c.GetStarts(job.problem.family, job.problem.n))])
+                finds = plans.best_start(job, self.starts(job))
             elif isinstance(job, PlansLiveJob):
                 version = self.save_run(job).version
             elif isinstance(job, PlanJob):
@@ -90,9 +90,15 @@ class Networked(World):
                     self.plan_offer(job.source, plans.listing(job.source, job.problem, job.order))
                 ).version
             else:
-                self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan), job.id))
+                self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan, job.order), job.id))
             self.done[order] = JobReport(order.handed, True, None, version, finds)
         return self.done[order]
+
+    def starts(self, job):
+        pages = [self.ask(query := plans.starts_for(job))]
+        while start := pages[-1].next:
+            pages.append(self.ask(replace(query, start=start)))
+        return pages
 
     def save_run(self, job, outcome="confirmed", broken=()):
         run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1})

@@ -20,6 +20,7 @@ from rbfoundry.catalog import (
     problems,
     requests,
     runs,
+    starts,
     tasks,
     views,
     withdrawals,
@@ -193,7 +194,8 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
             return c.Receipt(proven=_offer(tables, command), version=tables.next_version)
         case c.OfferPlan():
             proven = plans.offer(tables, command)
-            _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
+            if proven or command.evidence:
+                _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
             return c.Receipt(proven=proven, version=tables.next_version)
         case c.SaveOffers():
             requests.save_offers(tables, command)
@@ -266,8 +268,9 @@ def _report(tables: Tables, command: c.Report) -> int:
         page = runs.next_reviewed(tables)
         page = [with_answer(tables, proven, record) for record in page] if command.all_answers else page
         runs.order_for_winners(tables, page)
-        for answer in (one for one in page if one.origins and one.closed):
-            plan_runs.order(tables, answer)
+        for answer in page:
+            if answer.origins and answer.closed:
+                plan_requests.review(tables, answer, answer.origins)
         go_on(tables)
     return tables.next_version
 
@@ -285,7 +288,7 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
         case c.IsProven():
             return plans.proof_of(tables, query.digest) is not None
         case c.GetStarts():
-            return plans.starts(tables, query)
+            return starts.read(tables, query)
         case c.FindTask():
             return tasks.find(tables, query)
         case c.GetAtlas():
@@ -300,7 +303,9 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             report = standing.report(tables, query.prefix)
             home = tables.plan_homes.get(report.key) if report.problem else None
             return (
-                replace(report, front=plans.shown_front(tables, plans.front_of(tables, home[0]), home[1]))
+                replace(
+                    report, front=plans.shown_front(tables, home[0], plans.front_of(tables, home[0]), home[1])
+                )
                 if home
                 else report
             )

@@ -24,7 +24,7 @@ from rbfoundry.ledger.application import Context, Reader, Store
 from rbfoundry.ledger.state import Transaction
 
 PAGE = 500
-_FORMAT_5 = "5"
+_FORMAT_5, _FORMAT_7 = "5", "7"
 
 
 def tables_for_command(store: Store, context: Context) -> Tables:
@@ -35,6 +35,11 @@ def tables_for_command(store: Store, context: Context) -> Tables:
     if context.format >= 5 and tables.converted.get(_FORMAT_5) is None:
         _close_the_impossible(tables)
         _to_format_5(tables)
+    if context.format >= 7 and tables.converted.get(_FORMAT_7) is None:
+        tables.converted.put(_FORMAT_7, Conversion(tables.meta.revision, None))
+        tables.meta.winners_reviewed = (
+            None  # The review of answers notes their ranks, and mends their prices.
+        )
     return tables
 
 

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from functools import cache
 from itertools import combinations
 
+from msgspec.structs import replace
+
 from rbfoundry import api
 from rbfoundry.catalog.commands import Offer
 from rbfoundry.catalog.records import (
@@ -46,15 +48,23 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
     return ProofRecord(record.key, record.model, *costs, record.build, recheck.build, b"", era, problem)
 
 
+def as_first_saved(tables: Tables, evidence: Evidence) -> Evidence:
+    """A text of the atlas that is proved again does not become the search's own by that."""
+    entries = tables.keys.get(evidence.verdict.key)
+    if tables.format >= 7 and entries and not any(entry.discovered for entry in entries):
+        return replace(evidence, verdict=replace(evidence.verdict, note=None))
+    return evidence
+
+
 def offer(tables: Tables, command: Offer) -> None:
     """Save admitted evidence on a discovered text."""
     worker, evidence = command.stamp.worker, command.evidence
-    source = evidence[0].verdict.source
+    digest = text_digest(source := evidence[0].verdict.source)
+    if (earlier := tables.texts.get(digest)) or command.job:
+        evidence = tuple(as_first_saved(tables, piece) for piece in evidence)
     proofs = [proof for piece in evidence if (proof := save_evidence(tables, worker, piece))]
     if not proofs:
         return
-    digest = text_digest(source)
-    earlier = tables.texts.get(digest)
     tables.counts.proven += earlier is None
     kept = earlier.proofs if earlier else ()
     is_offered = earlier.offered if earlier else command.offered
@@ -183,7 +193,11 @@ class Fronts:
 
     def stands(self, entry: Indexed, problem: Problem) -> bool:
         """Until something has been doubted, all do. What is handed out goes through `found` in any case."""
-        return not self._tables.meta.generation or self.found(entry.digest, problem.thresholds) is not None
+        if not self._tables.meta.generation:
+            return True
+        if (text := self.found(entry.digest, problem.thresholds)) is None:
+            return False
+        return self._tables.format < 7 or (text.messages, text.steps) == (entry.messages, entry.steps)
 
     def is_disputed(self, digest: str, problem: Problem) -> bool:
         tables, models = self._tables, problem.thresholds

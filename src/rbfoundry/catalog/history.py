@@ -11,6 +11,7 @@ from typing import NamedTuple
 from rbfoundry import api
 from rbfoundry.catalog import plans
 from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.preferences import rank_of
 from rbfoundry.catalog.records import Origins, RequestRecord
 from rbfoundry.catalog.tables import Tables
 
@@ -73,9 +74,7 @@ def _gains(record: RequestRecord, entries: Iterator[_Entry], origins: int) -> tu
         return ()
 
     def rank(one: _Entry) -> tuple[int, ...]:
-        return (
-            (0, *record.question.rank(one.cost, one.time, one.lines)) if one.fits else (1, one.cost, one.time)
-        )
+        return rank_of(record.question, one.fits, one.cost, one.time, one.lines)
 
     best, gains = dict[str, _Entry](), list[api.Gain]()
     for seconds, new in groupby(sorted(entries, key=lambda one: one.seconds), key=lambda one: one.seconds):

@@ -6,9 +6,20 @@ from itertools import islice
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts, history, plan_runs, plans, problems
-from rbfoundry.catalog.records import IndexedPlan, Origin, Origins, RequestRecord, text_digest
+from rbfoundry.catalog import fronts, history, plan_runs, plans, problems, starts
+from rbfoundry.catalog.jobs import enqueue
+from rbfoundry.catalog.records import (
+    IndexedPlan,
+    Origin,
+    Origins,
+    ReproveJob,
+    RequestRecord,
+    task_id,
+    text_digest,
+)
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.core.problem import Problem
 
 WORTH_A_CHANGE = 5
 """The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
@@ -56,8 +67,40 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
             if one.installed and not plans.proof_of(tables, one.installed[0])
         )
         origins = replace(origins, warnings=(*origins.warnings, *unproven))
-        record = replace(record, origins=origins, history=gains)
+        given_up = (why for name in origins.by_problem() for why in problems.load(tables, name).given_up)
+        record = replace(record, origins=origins, history=gains, given_up=tuple(dict.fromkeys(given_up)))
+        starts.note_shown(tables, origins, is_new=True)
     return with_fronts(tables, record)
+
+
+def reopened(tables: Tables, origins: Origins) -> Origins:
+    """Without the plans that were fixed. If one is gone for good, the search gets all its time again."""
+    keys = (tables.texts[one.plan.digest].proofs[0].key for one in origins.each if one.plan)
+    if tables.format >= 7 and any(is_ruled_out(tables, key) for key in keys):
+        origins = begun(tables, origins)
+    return replace(origins, each=tuple(replace(one, plan=None) for one in origins.each), run=None)
+
+
+def review(tables: Tables, record: RequestRecord, origins: Origins) -> None:
+    """Queue what an ended request's plans lack: their live run, or new prices once their proofs are back.
+
+    Only a request holds the network under which its plans were priced.
+    """
+    plan_runs.order(tables, record)
+    starts.note_shown(tables, origins, is_new=False)
+    question = record.question
+    for problem_id, alike in origins.by_problem().items() if tables.meta.generation else ():
+        for copy in dict.fromkeys(
+            [*(one.plan for one in alike if one.plan), *record.fronts.get(problem_id, ())]
+        ):
+            name = plans.name_of(problem_id, copy.digest, copy.order)
+            if plans.stands(tables, tables.plans[name]) or not plans.proof_of(tables, copy.digest):
+                continue
+            if not (tables.jobs.get(job_id := f"reprove/{name}") or tables.cancelled.get(task_id(job_id))):
+                ranks = replace(alike[0], plan=copy).ranks
+                ranked = Problem(question.n, question.faults, question.network or "", ranks)
+                enqueue(tables, ReproveJob(job_id, tables.texts[copy.digest].source, (), ranked, copy.order))
+                tables.meta.winners_reviewed = tables.meta.generation, True  # Its end starts another review.
 
 
 def with_fronts(tables: Tables, record: RequestRecord) -> RequestRecord:
@@ -86,12 +129,12 @@ def _chosen(entries: list[IndexedPlan], question: api.Question, origin: Origin) 
 def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request:
     record = as_it_stands(tables, record)
     origins, proof_of = record.origins or origins, cache(partial(plans.proof_of, tables))
-    proven = [one for one in origins.each if one.plan and proof_of(one.plan.digest)]
+    proven = plan_runs.standing(tables, record)
     live = next(reversed(fronts.live_runs(tables, plan_runs.run_key(proven))), None)
     text_of, shown, retracted = cache(tables.texts.__getitem__), list[api.Plan](), dict[str, None]()
     for origin, entry in ((one, one.plan) for one in origins.each if one.plan):
         text = text_of(entry.digest)
-        if (proof := proof_of(entry.digest)) is None:
+        if origin not in proven or (proof := proof_of(entry.digest)) is None:
             retracted[text.proofs[0].key] = None
             continue
         price, delay, most_sends = entry.charges
@@ -136,7 +179,8 @@ def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> t
     alike = record.origins.by_problem() if record.origins else {}
     held = record.fronts if as_closed else {name: plans.front_of(tables, name) for name in alike}
     return tuple(
-        plans.shown_front(tables, held.get(name, []), *(one.name for one in alike[name])) for name in alike
+        plans.shown_front(tables, name, held.get(name, []), *(one.name for one in alike[name]))
+        for name in alike
     )
 
 

@@ -5,7 +5,6 @@ under a key of its own, made of all its plans with their problems and ranks. A r
 """
 
 from collections.abc import Sequence
-from functools import cache, partial
 
 from rbfoundry.catalog import plans, runs
 from rbfoundry.catalog.commands import SavePlansLive
@@ -20,10 +19,9 @@ LISTED_RUNS = 8
 
 
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
-    """The origins of an answer that have a plan whose proof stands."""
-    proof_of = cache(partial(plans.proof_of, tables))
+    """The origins of an answer that have a plan that stands."""
     each = record.origins.each if record.origins else ()
-    return [one for one in each if one.plan and proof_of(one.plan.digest)]
+    return [one for one in each if one.plan and plans.still_stands(tables, one.problem_id, one.plan)]
 
 
 def run_key(origins: Sequence[Origin]) -> str:

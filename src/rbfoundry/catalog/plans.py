@@ -1,53 +1,78 @@
 """Proven plans, and each problem's index of them with their prices. Nothing here reads a network.
 
 A proof is kept under its text and key, so it holds for every tariff. An index entry adds the order of the
-nodes and what the plan costs in one problem. Whether its proof still stands is asked at every read.
+nodes and what the plan costs in one problem. Whether its proof and its price still stand is asked at
+every read.
 """
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from rbfoundry import api
 from rbfoundry.catalog import fronts, problems, repeats
-from rbfoundry.catalog.commands import GetStarts, OfferPlan, PlanState, Starts
-from rbfoundry.catalog.records import IndexedPlan, ProofRecord, Text, plan_digest
+from rbfoundry.catalog.commands import OfferPlan, PlanState
+from rbfoundry.catalog.records import IndexedPlan, Order, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.batches import credit
+from rbfoundry.catalog.verdicts.disputes import tie
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
 
 LATEST_PLANS = 128
 """Of a family, that are tried under a new tariff."""
-PAGE_FAMILIES = 32
 
 
 def offer(tables: Tables, command: OfferPlan) -> bool:
     """Save an admitted plan. Returns whether it is proven."""
-    digest = plan_digest(command.key, command.source)
+    digest, builds = plan_digest(command.key, command.source), set(command.builds)
     if command.evidence:
-        if (proof := fronts.save_evidence(tables, command.stamp.worker, command.evidence)) is None:
-            return False
         earlier = tables.texts.get(digest)
+        evidence = fronts.as_first_saved(tables, command.evidence) if earlier else command.evidence
+        if (proof := fronts.save_evidence(tables, command.stamp.worker, evidence)) is None:
+            return False
         tables.counts.proven += earlier is None
+        if tables.format >= 7:
+            proof = replace(proof, order=command.order)
+            builds |= {proof.checker_build, proof.rechecker_build}
         if proof_of(tables, digest) is None:
             text = earlier or Text(command.source, (), command.offered)
             tables.texts.put(digest, Text(text.source, (*text.proofs, proof), text.offered))
-    if proof_of(tables, digest) is None:
+    for twin in command.twins if proof_of(tables, digest) else ():
+        if any(entry.outcome == "verified" for entry in tables.keys.get(twin.key) or ()):
+            tie(tables, twin.key, command.key)
+            if twin.covers:
+                tie(tables, command.key, twin.key)
+    if proof_of(tables, digest) is None or not builds.isdisjoint(tables.meta.withdrawn):
         return False
-    name = f"{command.problem_id}/{digest}/{bytes(command.order).hex()}"
-    if tables.plans.get(name) is None:
-        marks = (
-            tables.meta.version,
-            len(command.source.splitlines()),
-            fronts.arrival(tables, command.problem_id),
-        )
-        tables.plans.put(name, IndexedPlan(digest, command.order, command.charges, *marks))
-        family, latest = family_of(command.problem_id), (digest, command.bearings)
-        others = (other for other in tables.latest_plans.get(family) or () if other != latest)
-        tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
-        repeats.note_plan(tables, command.problem_id)
+    _index(tables, command, digest, tuple(sorted(builds)))
     if tables.plan_homes.get(command.key) is None:
         tables.plan_homes.put(command.key, (command.problem_id, command.problem.ranks[0]))
     tables.touch("plans", command.problem_id)
     return True
+
+
+def name_of(problem_id: ProblemId, digest: str, order: Order) -> str:
+    return f"{problem_id}/{digest}/{bytes(order).hex()}"
+
+
+def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, ...]) -> None:
+    """An entry that no longer stands keeps its age, and gets the new charges."""
+    entry = tables.plans.get(name := name_of(command.problem_id, digest, command.order))
+    if entry is None:
+        lines, came = len(command.source.splitlines()), fronts.arrival(tables, command.problem_id)
+        entry = IndexedPlan(digest, command.order, command.charges, tables.meta.version, lines, came)
+        family, latest = family_of(command.problem_id), (digest, command.bearings)
+        others = (other for other in tables.latest_plans.get(family) or () if other != latest)
+        tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
+        repeats.note_plan(tables, command.problem_id)
+    elif stands(tables, entry):
+        return
+    if builds:
+        entry = replace(entry, charges=command.charges, builds=builds, era=tables.meta.restored_at)
+    for build in builds:  # One that has only priced can be withdrawn too.
+        credit(tables, build)
+    tables.plans.put(name, entry)
 
 
 def proof_of(tables: Tables, digest: str) -> ProofRecord | None:
@@ -57,10 +82,32 @@ def proof_of(tables: Tables, digest: str) -> ProofRecord | None:
     )
 
 
+def stands(tables: Tables, entry: IndexedPlan) -> bool:
+    """Whether an entry of an index may be served. Until something has been doubted, all may."""
+    meta = tables.meta
+    if not meta.generation:
+        return True
+    if proof_of(tables, entry.digest) is None:
+        return False
+    builds, era = set(entry.builds), entry.era
+    if not builds:  # It is from before format 7, so any build that had proved it by then may have priced it.
+        for proof in (proof for proof in tables.texts[entry.digest].proofs if not proof.order):
+            builds, era = builds | {proof.checker_build, proof.rechecker_build}, proof.era
+    return tables.format < 7 or (builds.isdisjoint(meta.withdrawn) and era == meta.restored_at)
+
+
+def still_stands(tables: Tables, problem_id: ProblemId, copy: IndexedPlan) -> bool:
+    """Whether an answer's copy of an entry may be served. The entry may have been priced again since."""
+    if not tables.meta.generation:
+        return True
+    entry = tables.plans[name_of(problem_id, copy.digest, copy.order)]
+    return entry.charges == copy.charges and stands(tables, entry)
+
+
 def standing(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
-    """Cheapest first, and then by delay and age. Until something has been doubted, all stand."""
+    """Cheapest first, and then by delay and age."""
     entries = tables.plans.values(f"{problem_id}/")
-    trusted = (entry for entry in entries if not tables.meta.generation or proof_of(tables, entry.digest))
+    trusted = (entry for entry in entries if stands(tables, entry))
     return sorted(trusted, key=lambda entry: (*rank(entry.charges), entry.number))
 
 
@@ -82,13 +129,15 @@ def front_of(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
     return front
 
 
-def shown_front(tables: Tables, entries: list[IndexedPlan], *origins: str) -> api.PlanFront:
+def shown_front(
+    tables: Tables, problem_id: ProblemId, entries: list[IndexedPlan], *origins: str
+) -> api.PlanFront:
     points = (
         api.PlanPoint(
             tables.texts[entry.digest].proofs[0].key, *rank(entry.charges), entry.charges.most_sends
         )
         for entry in entries
-        if proof_of(tables, entry.digest)
+        if still_stands(tables, problem_id, entry)
     )
     return api.PlanFront(origins, tuple(points))
 
@@ -96,20 +145,3 @@ def shown_front(tables: Tables, entries: list[IndexedPlan], *origins: str) -> ap
 def state(tables: Tables, problem_id: ProblemId) -> PlanState:
     texts = tuple((entry, tables.texts[entry.digest].source) for entry in front_of(tables, problem_id))
     return PlanState(problems.load(tables, problem_id), texts)
-
-
-def starts(tables: Tables, query: GetStarts) -> Starts:
-    """Every threshold protocol of that size counts, since one with more messages may have a lower price."""
-    latest = () if query.after else tables.latest_plans.get(query.family) or ()
-    proofs = ((digest, proof_of(tables, digest), bearings) for digest, bearings in latest)
-    page = Starts([(tables.texts[one].source, proof.key, to) for one, proof, to in proofs if proof], [], None)
-    after, proven = query.after, fronts.Fronts(tables)
-    for _ in range(PAGE_FAMILIES):
-        if (some := next(fronts.problems_after(tables, "", after), None)) is None:
-            return page
-        after = some.family
-        if problem := proven.sizes(some.family).get(query.n):
-            models = problem.thresholds
-            texts = (proven.found(entry.digest, models) for entry in proven.indexed(problem))
-            page.protocols.extend((text.source, models) for text in texts if text)
-    return Starts(page.plans, page.protocols, after)

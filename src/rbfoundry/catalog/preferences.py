@@ -18,6 +18,11 @@ def winner_of(question: Question, entries: Iterable[Entry]) -> Entry | None:
     return min(admitted, key=lambda one: question.rank(one.messages, one.steps, one.lines), default=None)
 
 
+def rank_of(question: Question, fits: bool, cost: int, time: int, lines: int) -> tuple[int, ...]:
+    """The least is the best. Of those that do not fit the limits, that is the cheapest."""
+    return (0, *question.rank(cost, time, lines)) if fits else (1, cost, time)
+
+
 def goals(question: Question, costs: Iterable[tuple[int, int]]) -> tuple[Question, ...]:
     """What to search for, given the messages and steps that have been reached.
 

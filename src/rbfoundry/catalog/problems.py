@@ -38,7 +38,9 @@ def current(record: SearchRecord, generation: int) -> SearchRecord:
 def _anew(record: SearchRecord, generation: int) -> SearchRecord:
     """The aims stay, with no effort, so that idle workers go on with what was asked for."""
     aims = dict.fromkeys(record.aims, Aim())
-    return replace(record, generation=generation, aims=aims, resized=(), gained_at=record.effort.seconds)
+    return replace(
+        record, generation=generation, aims=aims, resized=(), given_up=(), gained_at=record.effort.seconds
+    )
 
 
 def note_wanted(tables: Tables, family: FamilyId) -> None:

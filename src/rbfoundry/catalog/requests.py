@@ -187,8 +187,7 @@ class Requests:
         if not origins or record.state != "confirming":
             return
         if plan_runs.standing(tables, record) != [one for one in origins.each if one.plan]:
-            each = tuple(replace(one, plan=None) for one in origins.each)
-            origins = replace(origins, each=each, run=None)
+            origins = plan_requests.reopened(tables, origins)
             self._change(replace(record, state="searching", outcome=None, origins=origins))
         elif needs_live_run(record.question) and (run := plan_runs.order(tables, record)):
             self._resume(run)
@@ -276,6 +275,7 @@ class Requests:
             record = replace(
                 record, outcome="none-found", texts=(), nearest=nearest[0].digest if nearest else None
             )
+            record = replace(record, given_up=self._search(question.problem()).given_up)
         winner = self._winner(question)
         for text in dict.fromkeys(filter(None, (*record.texts, record.simplest, record.nearest))):
             if protocol := self._fronts.found(text, models):

@@ -117,6 +117,11 @@ class Tables:
     latest_plans = _Declared[list[tuple[str, Bearings]]](
         "latest-plan"
     )  # family: plans' digests, newest first
+    shown_plans = _Declared[list[tuple[str, tuple[str, ...]]]](
+        "shown-plan"
+    )  # family/origin/a digest of the nodes' names: the digests and ranks in its answers, newest first
+    planned = _Declared[int]("planned")  # family: how many plans were indexed, from format 7 on
+    falls_with = _Declared[str]("falls-with")  # key/other: a key that is disputed when the first is
     plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
     plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its first problem and origin
     designs = _Declared[str]("design")  # a digest of a request's problems: the latest such request

@@ -13,18 +13,38 @@ from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import winner_of
 from rbfoundry.catalog.records import RequestRecord, encode
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
+from rbfoundry.catalog.verdicts.standing import is_retracted
 from rbfoundry.language.theorems import lower_bound
 
 MOST_SCANNED = 1000
 PAGE_BYTES = 1 << 20
+_RETRACTED_OFFER = "its verdict has since been disputed or withdrawn, or awaits a new proof"
 _OWN = "id", "engineer", "question", "state", "submitted", "finished"
 _OWN_IF_CLOSED = "effort", "failures"
 _RETRACTED = "what was found has since been disputed or withdrawn, or awaits a new proof: ask again"
 
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
-    if record.origins:
-        return plan_requests.view(tables, record, record.origins)
+    origins = record.origins
+    request = plan_requests.view(tables, record, origins) if origins else _of_size(tables, fronts, record)
+    if record.offers:
+        request = replace(request, offers=tuple(_offer_today(tables, one) for one in record.offers))
+    if record.given_up and (answer := request.answer):
+        if record.outcome == "none-found":
+            answer = replace(answer, reason=f"{answer.reason}. But {'; and '.join(record.given_up)}")
+        warnings = (f"This answer may lack something better, since {why}." for why in record.given_up)
+        request = replace(request, answer=answer, warnings=(*request.warnings, *warnings))
+    return request
+
+
+def _offer_today(tables: Tables, result: api.OfferResult) -> api.OfferResult:
+    said = {"proven": "verified", "failed": "failed"}.get(result.outcome)
+    if said and result.key and is_retracted(tables, result.key, said):
+        return replace(result, outcome="undecided", detail=_RETRACTED_OFFER)
+    return result
+
+
+def _of_size(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     record = conversion.with_answer(tables, fronts, record)
     question, models = record.question, record.question.models()
     least, problem = lower_bound(models, question.max_steps), question.problem()

@@ -62,7 +62,9 @@ def review(tables: Tables) -> None:
             continue
         if plan := record.proofs[0].problem:
             if not (plans.proof_of(tables, name) or is_disputed(tables, record.proofs[0].key)):
-                jobs.enqueue(tables, ReproveJob(f"reprove/{name}", record.source, (), plan))
+                jobs.enqueue(
+                    tables, ReproveJob(f"reprove/{name}", record.source, (), plan, record.proofs[0].order)
+                )
             continue
         standing = {proof.model for proof in record.proofs if proof_stands(tables, proof)}
         doubted = {proof.model for proof in record.proofs if not is_disputed(tables, proof.key)}

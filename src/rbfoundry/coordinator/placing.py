@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, count, islice
 
-from rbfoundry.catalog.records import AnyJob, CheckJob, ProblemJob, is_background
+from rbfoundry.catalog.records import AnyJob, ProblemJob, is_background, may_be_given_up
 from rbfoundry.coordinator.backlog import Backlog, Kind, Lane
 from rbfoundry.coordinator.retries import Retries
 from rbfoundry.coordinator.workers import SLOW_JOB_SECONDS, Load, WorkerRecord, Workers
@@ -256,6 +256,4 @@ class Placing:
         self._workers.changed(worker)
 
     def _fault(self, job: AnyJob) -> str:
-        """Live runs, audits and whatever is redone have no result that could say so, and stay queued."""
-        may_end = not job.redone if isinstance(job, CheckJob) else isinstance(job, ProblemJob)
-        return self.retries.fault(job.id, self._workers.fit) if may_end else ""
+        return self.retries.fault(job.id, self._workers.fit) if may_be_given_up(job) else ""

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort
@@ -29,6 +30,7 @@ from rbfoundry.catalog.records import (
     text_digest,
 )
 from rbfoundry.coordinator import time_limits
+from rbfoundry.coordinator.lost_finds import Costs, LostFinds
 from rbfoundry.coordinator.search import ADVICE_A_SECOND, Moment, Phase, Request, Search, Waiter
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
@@ -72,6 +74,10 @@ class PlanWaiter(Waiter):
     limits: Limits
     pricing: PriceJob | None
     installed: list[Candidate] = field(default_factory=list)
+    """These are put in the index whatever beats them, and so is the simplest start if that is preferred."""
+    start: Spelling | None = None
+    passed_over: tuple[str, ...] = ()
+    """What its pricing chose, and the digests of the earlier choices, which got no proof."""
     finds_until: float | None = None
     """Once its search is over, the time of the last find that it waits for."""
     computed: float = 0.0
@@ -90,6 +96,9 @@ class PlanWaiter(Waiter):
     @property
     def wants_speed(self) -> bool:
         return self.record.question.prefer == "fastest"
+
+    def fits(self, *costs: int) -> bool:
+        return self.limits.admit(Charges(*costs))
 
     def rank(self, charges: Charges | None) -> tuple[bool, int, int]:
         """Whether a plan is outside the limits, then the cost to lower, then the other."""
@@ -162,17 +171,29 @@ class PlanSearch(Search[PlanWaiter]):
             tuple(map(origin.nodes.index, nodes[(at := nodes.index(origin.name)) :] + nodes[:at]))
             for origin in origins
         )
-        return PriceJob(f"price/{record.id}/{self.id[-16:]}{again}", self.id, own, question.limits, rotations)
+        names = tuple(origin.name for origin in origins)
+        bare = replace(question, origins=names, network="", installed=UNSET, offered=UNSET)
+        return PriceJob(f"price/{record.id}/{self.id[-16:]}{again}", self.id, own, bare, rotations)
+
+    def _price_again(self, waiter: PlanWaiter, generation: int, passed_over: tuple[str, ...]) -> None:
+        job = self._pricing(waiter.record, waiter.origins, f"/{generation}/{len(passed_over)}")
+        waiter.pricing, waiter.start, waiter.passed_over = (
+            replace(job, rejected=passed_over),
+            None,
+            passed_over,
+        )
 
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
         if self._is_known and generation != self.record.generation:  # The cheapest start may have gone.
             for waiter in self.waiters.values():
-                waiter.pricing = self._pricing(waiter.record, waiter.origins, f"/{generation}")
+                self._price_again(waiter, generation, ())
         self.record = current(self.record if self._is_known else state.record, generation)
         if not self._is_known:  # If all that a search had found was lost unproven, it starts again.
             aims = {name: aim for name, aim in self.record.aims.items() if self.front or aim.found_at is None}
-            self.record = replace(self.record, aims=aims)
+            goes_on = any(waiter.request.inherited for waiter in self.waiters.values())
+            self.record = replace(self.record, aims=aims, given_up=self.record.given_up if goes_on else ())
+            self._lost = LostFinds(self.record)
         self._was_begun |= not self._is_known and state.record.effort.cpu_seconds > 0
         self._is_known = True
 
@@ -198,7 +219,10 @@ class PlanSearch(Search[PlanWaiter]):
 
     def heard(self, worker: str, work: Work, clock: float) -> bool:
         self.spend(work.effort)
-        return sum(self._add(find, clock) for find in work.finds) > 0
+        new = [_costs(find.charges) for find in work.finds if self._add(find, clock) and find.charges]
+        if new and self.front is not None and self.waiters:  # The effort may be saved before the next review.
+            self._save_unproven([*self.record.unproven, *new], ())
+        return bool(new)
 
     def _add(self, find: Find, now: float) -> bool:
         spelling = find.source, find.order
@@ -230,9 +254,17 @@ class PlanSearch(Search[PlanWaiter]):
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
             waiter.pricing = None
             for find in report.finds:
-                self._add(find, -math.inf)
+                waiter.start = find.source, find.order
+                if waiter.record.question.prefer == "simplest" and waiter.start not in self.rejected:
+                    waiter.installed.append(Candidate(*waiter.start, find.charges, checked=True))
+                else:
+                    self._add(find, -math.inf)
+        is_cut_short = report.undecided and not report.why and isinstance(job, PlanJob) and job.local
         for one in (one for one in self._all_candidates() if one.job == job):
-            one.saved_at = report.version
+            if is_cut_short and one.checked and not all(map(self._has_plan, self.waiters.values())):
+                one.job, one.checked = None, False  # It may be somebody's only plan, and so gets shards.
+            else:
+                one.saved_at = report.version
 
     # What comes out
 
@@ -244,24 +276,35 @@ class PlanSearch(Search[PlanWaiter]):
         self._prune(moment.version)
         self._has_begun |= self.running
         groups = sum(waiter.share for waiter in self.waiters.values())
+        proven, awaited = [_costs(charges) for charges, _ in self.front], set[Costs]()
+        self._forget_lost(
+            [*proven, *(_costs(one.charges) for one in self._candidates.values() if one.charges)],
+            timing.LONG_TIME_LIMIT if all(map(self._has_plan, self.waiters.values())) else timing.PATIENCE,
+        )
         for waiter in self.waiters.values():
+            if waiter.start and waiter.start in self.rejected:  # It hid the next best.
+                passed_over = *waiter.passed_over, text_digest(waiter.start[0])
+                self._price_again(waiter, self.record.generation, passed_over)
             if self._needs_search(waiter, moment, groups):
                 waiter.phase, waiter.searched, waiter.finds_until = Phase.SEARCHING, True, None
             elif waiter.finds_until is None:
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
                 waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
-            is_owed = self._prove_for(waiter, moment)
+            owed = self._prove_for(waiter, moment)
+            awaited.update(_costs(one.charges) for one in owed if one.charges)
             if waiter.finds_until is not None:
-                waits = is_owed or waiter.pricing or waiter.installed or now < waiter.finds_until
+                waits = owed or waiter.pricing or waiter.installed or now < waiter.finds_until
                 waiter.phase = Phase.PROVING if waits else Phase.READY
+        if self.waiters:
+            self._save_unproven(awaited, proven)
         searching = self.searching()
         is_timed = self.running and any(waiter.record.question.seconds for waiter in searching)
         self.running = bool(searching and (self.workers or is_timed))
         ends = ((waiter.finds_until or 0.0) - now for waiter in self.waiters.values())
         return min((left for left in ends if left > 0), default=math.inf)
 
-    def _prove_for(self, waiter: PlanWaiter, moment: Moment) -> bool:
-        """Returns whether a candidate might yet improve its answer.
+    def _prove_for(self, waiter: PlanWaiter, moment: Moment) -> list[Candidate]:
+        """Returns the candidates that might yet improve its answer.
 
         A find that was too large for the search's own check may take days to prove. So the best checked one
         is proved beside it, and it gets shards, and is waited for on them, only while there is no other plan.
@@ -296,8 +339,11 @@ class PlanSearch(Search[PlanWaiter]):
                 self._proved_at = self.record.effort
                 self._start(best, local=any(waiter.limits.admit(charges) for charges, _ in self.best))
         for one in (one for one in waiter.installed if not one.job):
-            self._start(one, local=False)
-        return bool(hopeful)
+            self._start(one, local=one.checked)
+        return hopeful
+
+    def _has_plan(self, waiter: PlanWaiter) -> bool:
+        return any(waiter.limits.admit(charges) for charges, _ in self.front or ())
 
     def jobs(self, moment: Moment) -> Iterator[tuple[AnyJob, bool]]:
         """A search that waits in line is priced when its turn comes. The atlas has more to offer by then.
@@ -388,6 +434,8 @@ class PlanSearch(Search[PlanWaiter]):
             aim = replace(aim, spent=aim.spent or time_limits.is_spent(aim, lacking, moment.workers))
         if aim != earlier:
             self.change(aims=self.record.aims | {name: aim})
+        if self._lost.seconds_left(question, waiter.fits, met, self.record.effort.seconds):
+            return True
         if question.seconds is not None:
             return self._time_left(waiter, question.seconds) > 0
         return not (aim.spent or (met and aim.ripe))
@@ -419,7 +467,7 @@ class PlanSearch(Search[PlanWaiter]):
 
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
-            name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}')[:32]}"
+            name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}{local}')[:32]}"
             one.job = PlanJob(
                 name, self.id, self.problem, one.source, one.order, local, bool(one.charges), one.note
             )
@@ -431,11 +479,14 @@ class PlanSearch(Search[PlanWaiter]):
                 del self._candidates[spelling]
             elif one.saved_at is not None and one.saved_at <= version:
                 del self._candidates[spelling]
-                self.rejected = [*self.rejected, spelling][-MOST_REJECTED:]
+                self._reject(one)
         for waiter in self.waiters.values():
-            waiter.installed = [
-                one for one in waiter.installed if one.saved_at is None or one.saved_at > version
-            ]
+            for one in [
+                one for one in waiter.installed if one.saved_at is not None and one.saved_at <= version
+            ]:
+                waiter.installed.remove(one)
+                if one.charges and not is_beaten(one.charges, proven):
+                    self._reject(one)
         checked = [
             (one.charges, name) for name, one in self._candidates.items() if one.checked and one.charges
         ]
@@ -443,6 +494,9 @@ class PlanSearch(Search[PlanWaiter]):
         for charges, spelling in sorted([*(self.front or ()), *checked], key=lambda plan: rank(plan[0])):
             if not is_beaten(charges, (other for other, _ in self.best)):
                 self.best.append((charges, spelling))
+
+    def _reject(self, one: Candidate) -> None:
+        self.rejected = [*self.rejected, (one.source, one.order)][-MOST_REJECTED:]
 
     def _all_candidates(self) -> list[Candidate]:
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
@@ -452,6 +506,10 @@ def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, cost: int) -> bo
     """For a request that has a proven plan at that price, or with that delay if it wants speed."""
     gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(unchecked.charges)[1] / max(1, cost)
     return (unchecked.job is None or unchecked.job.local) and waiter.computed < time_limits.for_proofs(gain)
+
+
+def _costs(charges: Charges) -> Costs:
+    return *rank(charges), charges.most_sends
 
 
 def _rank(candidate: Candidate) -> tuple[int, int]:

@@ -7,7 +7,7 @@ for each distinct problem among its origins, and has a phase in each. Its own ph
 import hashlib
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -15,7 +15,19 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from rbfoundry.api import Effort
-from rbfoundry.catalog.records import AnyJob, ProblemJob, RequestRecord, SearchRecord, aim_of, encode
+from rbfoundry.catalog.records import (
+    AnyJob,
+    PlanJob,
+    PriceJob,
+    ProblemJob,
+    ProveJob,
+    RequestRecord,
+    ResizeJob,
+    SearchRecord,
+    aim_of,
+    encode,
+)
+from rbfoundry.coordinator.lost_finds import Costs, LostFinds
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
@@ -23,6 +35,8 @@ from rbfoundry.net.messages import Advice, JobReport, PlanAdvice, SearchOrder, W
 
 SUSPECT_LOSSES = 8
 """A search that has lost this many workers in a row, or failed on them, may be the cause."""
+MOST_GIVEN_UP = 3
+"""Of the jobs that ended without a result, an answer tells of so many."""
 ADVICE_A_SECOND = 1000
 """How many workers of one problem are told of its new finds, at most."""
 
@@ -95,6 +109,7 @@ class Search(ABC, Generic[W]):
     def __init__(self, problem_id: ProblemId) -> None:
         self.id = problem_id
         self.record, self.unsaved = SearchRecord(), False
+        self._lost = LostFinds(self.record)
         self.waiters: dict[str, W] = {}
         self.workers = self.streams = self.losses = 0
         self.error, self.failed_at = "", -math.inf
@@ -167,6 +182,31 @@ class Search(ABC, Generic[W]):
 
     def change(self, **fields: object) -> None:
         self.record, self.unsaved = replace(self.record, **fields), True
+
+    def note_unfinished(self, job: ProblemJob, why: str) -> None:
+        """A job has met a limit, or was given up for a reason `why`. Answers say what they may lack by it."""
+        match job:
+            case PriceJob():
+                what = "the pricing of the atlas's plans"
+            case ResizeJob():
+                what = "the resizing of the atlas's protocols"
+            case ProveJob() | PlanJob() if why or not job.local:
+                what = "the proof of a find"
+            case _:
+                return
+        if not self.is_loading:
+            notes = dict.fromkeys(
+                [*self.record.given_up, f"{what} did not finish: {why or 'it was too large'}"]
+            )
+            self.change(given_up=tuple(notes)[-MOST_GIVEN_UP:])
+
+    def _forget_lost(self, known: Collection[Costs], patience: float) -> None:
+        longest = max([patience, *(waiter.record.question.seconds or 0 for waiter in self.waiters.values())])
+        self._lost.forget(known, self.record.effort.seconds, longest)
+
+    def _save_unproven(self, finds: Iterable[Costs], proven: Collection[Costs]) -> None:
+        if (unproven := self._lost.unproven(finds, proven)) != self.record.unproven:
+            self.change(unproven=unproven)
 
     def settle(self, clock: float) -> None:
         """Count the time since this was last called. That must be done before `running` changes."""

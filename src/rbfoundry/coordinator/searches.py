@@ -190,6 +190,8 @@ class Searches:
     def reported(self, job: ProblemJob, report: JobReport) -> None:
         if search := self.active.get(job.problem_id if isinstance(job, NetworkJob) else job.problem.id):
             search.reported(job, report)
+            if report.undecided:
+                search.note_unfinished(job, report.why)
             if report.done and isinstance(job, ResizeJob):  # More may be waiting than one job takes.
                 self.atlas.survey_soon(job.problem.family)
             if report.done:

@@ -41,6 +41,7 @@ from rbfoundry.catalog.resizing import Resize, bounds, is_beaten
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator import time_limits
 from rbfoundry.coordinator.candidates import SLOW_SECONDS, Candidate, Candidates
+from rbfoundry.coordinator.lost_finds import LostFinds
 from rbfoundry.coordinator.search import Moment, Phase, Search, Waiter
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.net import timing
@@ -116,8 +117,6 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         self.reserve: tuple[Indexed, ...] = ()
         self.brief: tuple[Proven, ...] = ()
         self.candidates = Candidates()
-        self._lost: dict[tuple[int, int], float] = {}
-        """The costs of finds that an earlier coordinator had, each with the seconds of search then."""
         self.needs = Needs()
         self.resizing: list[Resizing] = []
         self.deferred: set[str] = set()
@@ -144,7 +143,7 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         self.record = current(record or self.record, generation)
         if record is not None:
             self._best = self.best()
-            self._lost = dict.fromkeys(record.unproven, record.effort.seconds)
+            self._lost = LostFinds(record)
 
     def spend(self, effort: Effort, failure: str = "") -> None:
         """Idle workers search for the whole front, so their effort counts for every aim."""
@@ -218,7 +217,10 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             question = waiter.record.question
             winner = self._winner(question)
             lefts = [(self._search_left(waiter, goal), goal) for goal in goals(question, self._best)]
-            lefts.append((again := self._search_again(question, winner), question))
+            again = self._lost.seconds_left(
+                question, question.admits, bool(winner), self.record.effort.seconds
+            )
+            lefts.append((again, question))
             resizes = [resize for resize in untried if question.admits(resize.messages, resize.steps)]
             if (left := max(seconds for seconds, _ in lefts)) > 0:
                 wanted = [goal for seconds, goal in lefts if seconds > 0]
@@ -247,28 +249,10 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 needs.closing_since = min(needs.closing_since, waiter.decided_at)
 
     def _note_unproven(self) -> None:
-        """The effort that led to a find is saved, so the find's cost is too, in case the text is lost."""
-        known = [*self.entries, *(one.entry for one in self.candidates)]
-        longest = max([timing.PATIENCE, *(w.record.question.seconds or 0 for w in self.waiters.values())])
-        self._lost = {
-            cost: lost_at
-            for cost, lost_at in self._lost.items()
-            if self.record.effort.seconds < lost_at + longest and not is_beaten(*cost, known)
-        }
-        costs = {*self._lost, *((one.entry.messages, one.entry.steps) for one in self.candidates)}
-        unproven = tuple(cost for cost in sorted(costs) if not is_beaten(*cost, self.entries))
-        if unproven != self.record.unproven:
-            self.change(unproven=unproven)
-
-    def _search_again(self, question: Question, winner: Proven | None) -> float:
-        """The seconds left in which to find again what was lost with a coordinator and a worker."""
-        if question.seconds == 0 or not any(question.admits(*cost) for cost in self._lost):
-            return 0.0
-        if winner is None:
-            return math.inf
-        lost_at = max(at for cost, at in self._lost.items() if question.admits(*cost))
-        again = 0.0 if question.first else question.seconds or timing.LONG_TIME_LIMIT
-        return max(0.0, lost_at + again - self.record.effort.seconds)
+        proven = [(entry.messages, entry.steps) for entry in self.entries]
+        finds = [(one.entry.messages, one.entry.steps) for one in self.candidates]
+        self._forget_lost([*proven, *finds], timing.PATIENCE)
+        self._save_unproven(finds, proven)
 
     def _keep_searching(
         self, waiter: ThresholdWaiter, wanted: list[Question], left: float, lead: ProblemId | None

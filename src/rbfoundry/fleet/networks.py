@@ -30,7 +30,7 @@ def read_problem(
     if len(domains) < len(network.domains):
         raise InputError(f"{path} has domains whose names differ only in letter case: rename one")
     faults = [re.sub(r"(?<=@)[^,]+", lambda name: domains.get(name[0], name[0]), one) for one in faults]
-    return api.Question(faults=tuple(faults), network=text).problem()
+    return api.Question(faults=tuple(faults), network=text).askable_problem()
 
 
 def _is_file(path: Path) -> bool:

@@ -103,8 +103,9 @@ class JobOrder(Struct, array_like=True, frozen=True):
 class JobReport(Struct, array_like=True, frozen=True):
     """How the try that was called `handed` stands. One that is handed back has a `setback` and a `why`.
 
-    A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. A
-    resizing or polish ends with `finds`. Until then, it has `computed` for so many seconds, and has stood
+    A proof ends with the `version` of the catalog that holds it, and is `undecided` if it met a limit. So
+    is any job that was given up, and it says `why`.
+    A resizing or polish ends with `finds`. Until then, it has `computed` for so many seconds, and has stood
     `still` for so many. A check that is on shards, or waits for them, has their `progress`. One on the worker
     itself has its `states`, and says when it is `rechecking`.
     """

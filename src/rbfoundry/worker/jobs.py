@@ -80,7 +80,7 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
             case OffersJob():
                 await offers.examine(job, order.give_up, session, prover)
             case _ if order.give_up:
-                return structs.replace(done, undecided=True)
+                return structs.replace(done, undecided=True, why=order.give_up)
             case ProveJob():
                 version, decided = await _prove(job, nice, session, prover)
                 return structs.replace(done, version=version, undecided=not decided)
@@ -147,14 +147,16 @@ async def _prove(job: ProveJob, nice: int, session: Session, prover: Prover) -> 
 
 async def _reprove(job: ReproveJob, session: Session, prover: Prover) -> None:
     """Answers wait for it, and it was decided once, so it has no limit on time and ends only in a result."""
+    if job.plan:
+        work = partial(plans.relisting, job.source, job.plan, job.order)
+        listed = await prover.offload.in_child("pricing", work, plans.Listing)
+        if await plans.save_if_proven(session, job.source, listed, job.id):
+            return
     under: tuple[Model | Problem, ...] = (job.plan,) if job.plan else job.models
     evidence = [await prover.evidence(job.source, one, b"", recheck_seconds=None) for one in under]
     if open_piece := next((piece for piece in evidence if not is_decided(piece)), None):
         raise Unable(f"it was not decided: {_why_open(open_piece)}")
     if job.plan:
-        listed = await prover.offload.in_child(
-            "pricing", partial(plans.relisting, job.source, job.plan), plans.Listing
-        )
         await session.write(plans.offer_of(session, job.source, listed, evidence[0], job.id))
     else:
         await session.write(c.Offer(session.stamp, tuple(evidence), job.id))

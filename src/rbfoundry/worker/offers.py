@@ -17,6 +17,7 @@ from rbfoundry.language.offered import UselessError, Way, plans_from, protocols_
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import savings
 from rbfoundry.worker import plans
+from rbfoundry.worker.offload import ChildFailed, Refusal
 from rbfoundry.worker.proving import Prover, is_decided
 from rbfoundry.worker.session import Session
 
@@ -32,14 +33,16 @@ _Prepared = tuple[list[_Try], dict[int, api.OfferResult]]
 async def examine(job: OffersJob, give_up: str, session: Session, prover: Prover) -> None:
     question = (await session.query(c.GetRequest(job.request))).question
     results = {} if give_up else await _results(question, session, prover)
-    rest = api.OfferResult("", "undecided", give_up) if give_up else _BEATEN
+    given_up = api.OfferResult("", "undecided", give_up)
     named = (
-        replace(results.get(number, rest), name=one.name or f"protocol {number + 1}")
-        for number, one in enumerate(question.offered or ())
+        replace(results.get(number, given_up), name=_name(question, number))
+        for number in range(len(question.offered or ()))
     )
     await session.write(c.SaveOffers(session.stamp, job.request, tuple(named)))
 
 
+_BEST = "proven", "beaten", "undecided", "failed", "unfit"
+"""A file has failed only if every way to use it has."""
 _BEATEN = api.OfferResult("", "beaten", "it was not checked, since another that you offered is as good")
 _UNTRIED = api.OfferResult(
     "", "undecided", f"it was not checked, since {MOST_UNDECIDED} others were undecided"
@@ -48,21 +51,32 @@ _UNTRIED = api.OfferResult(
 
 async def _results(question: api.Question, session: Session, prover: Prover) -> dict[int, api.OfferResult]:
     tries, results = await prover.offload.in_child("rewriting", partial(prepare, question), _Prepared)
-    proven, undecided = list[Way](), 0
-    for number, way, plan in tries:
-        if any(_beats(other, way, question) for other in proven):
+    proven, undecided, crashes = list[Way](), 0, dict[int, ChildFailed]()
+    for number, way, plan in (one for one in tries if one[0] not in crashes):
+        try:
+            if any(_beats(other, way, question) for other in proven):
+                result = _BEATEN
+            elif undecided >= MOST_UNDECIDED:
+                result = _UNTRIED
+            elif plan:
+                result = _result(way, question, *await plans.save(plan, 0, session, prover))
+            else:
+                result = _result(way, question, *await _save(way, question, session, prover))
+        except Refusal as error:
+            result = api.OfferResult("", "unfit", str(error)[:LONGEST_DETAIL])
+        except ChildFailed as error:  # The other files' proofs are saved all the same.
+            crashes[number] = error
             continue
-        if undecided >= MOST_UNDECIDED:
-            result = _UNTRIED
-        elif plan:
-            result = _result(way, question, *await plans.save(plan, 0, session, prover))
-        else:
-            result = _result(way, question, *await _save(way, question, session, prover))
         undecided += result.outcome == "undecided"
         proven += [way] * (result.outcome == "proven")
-        if number not in results or result.outcome == "proven" != results[number].outcome:
-            results[number] = result
+        results[number] = min(results.get(number, result), result, key=lambda one: _BEST.index(one.outcome))
+    for number, crash in crashes.items():
+        raise type(crash)(f"{_name(question, number)}: {crash}")
     return results
+
+
+def _name(question: api.Question, number: int) -> str:
+    return (question.offered or ())[number].name or f"protocol {number + 1}"
 
 
 def prepare(question: api.Question) -> _Prepared:
@@ -96,7 +110,7 @@ def _beats(one: Way, other: Way, question: api.Question) -> bool:
 
 async def _save(
     way: Way, question: api.Question, session: Session, prover: Prover
-) -> tuple[c.Receipt, Evidence]:
+) -> tuple[c.Receipt, str, Evidence]:
     """Returns the evidence under the first model, or under one that it did not pass."""
     evidence, models = list[Evidence](), question.models()
     for model in models:
@@ -106,13 +120,13 @@ async def _save(
             break
     saved = savings(parse(way.source, models[0]))
     offer = c.Offer(session.stamp, tuple(evidence), savings=saved, offered=True)
-    return await session.write(offer), evidence[0]
+    return await session.write(offer), evidence[0].verdict.key, evidence[0]
 
 
 def _result(
-    way: Way, question: api.Question, receipt: c.Receipt, evidence: Evidence | None
+    way: Way, question: api.Question, receipt: c.Receipt, key: str, evidence: Evidence | None
 ) -> api.OfferResult:
-    key, (cost, time, *_) = evidence.verdict.key if evidence else None, way.costs
+    cost, time, *_ = way.costs
     place = f"from {way.ranks[0]}" if way.ranks else f"at n={way.n}"
     place = place if way.n == question.n else f"resized from n={way.n}"
     if receipt.proven or evidence is None:

@@ -30,6 +30,10 @@ class Unable(ChildFailed):
     """The trouble is this machine's, such as a full disk, and says nothing of the computation."""
 
 
+class Refusal(ChildFailed):
+    """The computation raised InputError, as it would on any machine."""
+
+
 class OutOfTime(ChildFailed):
     """It used up its CPU time, and would only do so again."""
 
@@ -38,6 +42,7 @@ class Killed(ChildFailed):
     """A signal from outside ended it, as the kernel's does when the machine is out of memory."""
 
 
+_FAILURES = ChildFailed, Unable, Refusal
 _SHORTAGES = Unable, OSError, MemoryError, ImportError
 """A library that cannot be loaded, for lack of files or memory, raises the last."""
 
@@ -97,7 +102,9 @@ class Offload:
             os.kill(pid, signal.SIGKILL)
             reaped = asyncio.ensure_future(_reap(pid))
         try:
-            problem, local, result = msgspec.msgpack.decode(output, type=tuple[str | None, bool, msgspec.Raw])
+            problem, failure, result = msgspec.msgpack.decode(
+                output, type=tuple[str | None, int, msgspec.Raw]
+            )
         except msgspec.DecodeError:
             if (code := await reaped) == -signal.SIGPROF:
                 raise OutOfTime(f"the {name} used up its {cpu_seconds:g} s of CPU time") from None
@@ -107,7 +114,7 @@ class Offload:
                 raise Unable(f"the {name} ended without a result: it may lack files or memory") from None
             raise ChildFailed(f"the {name} crashed, and ended without a result") from None
         if problem is not None:
-            raise Unable(problem) if local else ChildFailed(problem)
+            raise _FAILURES[failure](problem)
         return msgspec.msgpack.decode(result, type=kind)
 
 
@@ -124,13 +131,14 @@ def _start(name: str, compute: Callable[[], object], nice: int, cpu_seconds: flo
         os.nice(nice)
         if cpu_seconds is not None:
             signal.setitimer(signal.ITIMER_PROF, cpu_seconds)  # Its signal ends the process.
-        answer: tuple[str | None, bool, object]
+        answer: tuple[str | None, int, object]
         try:
-            answer = None, False, compute()
+            answer = None, 0, compute()
         except Exception as error:
-            if not (local := setback_of(error) != "crashed") and not isinstance(error, InputError):
+            own = Refusal if isinstance(error, InputError) else ChildFailed
+            if (failure := own if setback_of(error) == "crashed" else Unable) is ChildFailed:
                 _log.exception("the process failed")
-            answer = str(error) or repr(error), local, None
+            answer = str(error) or repr(error), _FAILURES.index(failure), None
         with open(writing, "wb") as pipe:
             pipe.write(msgspec.msgpack.encode(answer))
 

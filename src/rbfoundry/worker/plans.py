@@ -4,19 +4,32 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from itertools import groupby
+from itertools import product
+from operator import ge
 
-from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec import Struct, structs
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.plans import rank
-from rbfoundry.catalog.records import Bearings, Evidence, Order, PlanJob, PriceJob, plan_digest
+from rbfoundry.catalog.preferences import rank_of
+from rbfoundry.catalog.records import (
+    Bearings,
+    Evidence,
+    Order,
+    PlanJob,
+    PriceJob,
+    Twin,
+    plan_digest,
+    text_digest,
+)
+from rbfoundry.check import build_id
+from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
+from rbfoundry.core.model import Model
 from rbfoundry.core.network import Link
-from rbfoundry.core.problem import Problem, ProblemId, family_of
+from rbfoundry.core.problem import Problem, ProblemId
+from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.shapes import canonical_order
-from rbfoundry.language.canonical import key_of
+from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
 from rbfoundry.language.cost import cost, floodable
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
@@ -29,56 +42,75 @@ from rbfoundry.worker.session import Session
 
 
 async def price(job: PriceJob, nice: int, session: Session, prover: Prover) -> tuple[Find, ...]:
-    family, pages = family_of(job.problem_id), list[c.Starts]()
-    while not pages or pages[-1].next:
-        pages.append(
-            await session.query(c.GetStarts(family, job.problem.n, pages[-1].next or "" if pages else ""))
-        )
+    pages = [await session.query(query := starts_for(job))]
+    while start := pages[-1].next:
+        pages.append(await session.query(structs.replace(query, start=start)))
     if not any(page.plans or page.protocols for page in pages):
         return ()
-    return await prover.offload.in_child("pricing", partial(cheapest, job, pages), tuple[Find, ...], nice)
+    return await prover.offload.in_child("pricing", partial(best_start, job, pages), tuple[Find, ...], nice)
 
 
-def cheapest(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
-    """At most one. A price is quick to work out and a delay is not, so they are tried in order of price."""
-    problem, priced = job.problem, []
+def starts_for(job: PriceJob) -> c.GetStarts:
+    return c.GetStarts(job.problem_id, job.problem.ranks, job.question.origins or ())
+
+
+def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
+    """The one that the question prefers, or else the cheapest that is only over its budget.
+
+    A price is quick to work out and a delay is not, so each is first ranked as if it had no delay.
+    """
+    question, limits, priced = job.question, job.question.limits, []
+
+    def rank(charged: Charges, source: str) -> tuple[int, ...]:
+        costs = charged.price, charged.delay or 0, len(source.splitlines())
+        return rank_of(question, limits.admit(charged), *costs)
+
     for source, order, key in dict.fromkeys(_starts(job, pages)):
         with suppress(InputError):  # It needs a link that this network lacks.
-            ranked = _ranked(problem, order)
+            ranked = _ranked(job.problem, order)
             protocol = parse(source, ranked.adversary)
-            priced.append((undelayed(protocol, ranked.network).price, source, order, key, ranked, protocol))
-    for _, equals in groupby(sorted(priced, key=lambda one: one[0]), key=lambda one: one[0]):
-        admitted = []
-        for _, source, order, key, ranked, protocol in equals:
-            if key and key_of(protocol, ranked.adversary) != key:  # Its proof is not for these ranks.
-                continue
-            charged = charges(protocol, ranked.adversary, ranked.network)
-            if job.limits._replace(budget=None).admit(charged) and not floodable(protocol, ranked.adversary):
+            at_best = Charges(undelayed(protocol, ranked.network).price, 0, 0)
+            if text_digest(source) not in job.rejected:
+                priced.append((rank(at_best, source), source, order, key, ranked, protocol))
+    best: tuple[tuple[int, ...], Find] | None = None
+    for least, source, order, key, ranked, protocol in sorted(priced, key=lambda one: one[0]):
+        if best and least >= best[0]:
+            break
+        charged = charges(protocol, ranked.adversary, ranked.network)
+        if not limits._replace(budget=None).admit(charged) or (best and rank(charged, source) >= best[0]):
+            continue
+        with suppress(KeyTooHard):  # Then it can have no proof here.
+            if key in (key_of(protocol, ranked.adversary), None) and not floodable(
+                protocol, ranked.adversary
+            ):
                 messages, steps = cost(protocol, ranked.adversary)
-                admitted.append(
-                    (rank(charged), Find(source, messages, steps or 0, True, False, order, charged))
-                )
-        if admitted:
-            return (min(admitted, key=lambda one: one[0])[1],)
-    return ()
+                best = rank(charged, source), Find(source, messages, steps or 0, True, False, order, charged)
+    return (best[1],) if best else ()
 
 
 def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[str, Order, str | None]]:
     """A plan comes with the key that its proof holds for. A covering protocol is right in any ranks."""
     problem, orders = job.problem, _orders(job.problem)
     for page in pages:
-        for source, key, (names, *places) in ((s, k, astuple(bearings)) for s, k, bearings in page.plans):
-            for nodes, order in zip(orders, places, strict=True):
-                if sorted(order) == list(range(problem.n)) and order[0] == 0:
-                    yield source, tuple(problem.ranks.index(nodes[place]) for place in order), key
-            if sorted(names) == sorted(problem.ranks):
-                alike = problem.from_origin(names[0]).identity
-                if alike.digest == problem.digest:
-                    yield source, tuple(map(alike.ranks.index, names)), key
+        for plan in page.plans:
+            yield from ((plan.source, order, plan.key) for order in _hinted(plan, problem, orders))
         for source, models in page.protocols:
             if problem.adversary.is_covered_by(*models):
                 without_f = render(parse(source, models[0]))
                 yield from ((without_f, order, None) for order in job.rotations)
+
+
+def _hinted(plan: c.PlanStart, problem: Problem, orders: tuple[tuple[str, ...], ...]) -> Iterator[Order]:
+    yield from plan.orders
+    for bearings in plan.bearings:
+        for nodes, order in zip(orders, (bearings.by_placements, bearings.by_prices), strict=True):
+            if sorted(order) == list(range(problem.n)) and order[0] == 0:
+                yield tuple(problem.ranks.index(nodes[place]) for place in order)
+    for names in (*(bearings.names for bearings in plan.bearings), *plan.names):
+        if sorted(names) == sorted(problem.ranks):
+            alike = problem.from_origin(names[0]).identity
+            if alike.digest == problem.digest:
+                yield tuple(map(alike.ranks.index, names))
 
 
 def _orders(problem: Problem) -> tuple[tuple[str, ...], tuple[str, ...]]:
@@ -107,6 +139,8 @@ class Listing(Struct, array_like=True, frozen=True):
     key: str
     charges: Charges
     agreed: bool
+    builds: tuple[str, ...]
+    twins: tuple[Twin, ...]
 
 
 def listing(source: str, problem: Problem, order: Order) -> Listing:
@@ -117,7 +151,27 @@ def listing(source: str, problem: Problem, order: Order) -> Listing:
     second = recheck_plan(source, ranked.network_text, ranked.faults, ranked.ranks, None, costs_only=True)
     bearings = Bearings(ranked.ranks, *(tuple(map(nodes.index, ranked.ranks)) for nodes in _orders(problem)))
     key = key_of(protocol, ranked.adversary)
-    return Listing(problem.id, problem, order, bearings, key, charged, charges_in(second) == charged)
+    agreed, builds = charges_in(second) == charged, (build_id(), second.build)
+    twins = _twins(protocol, ranked.adversary)
+    return Listing(problem.id, problem, order, bearings, key, charged, agreed, builds, twins)
+
+
+def _twins(protocol: Protocol, adversary: Adversary) -> tuple[Twin, ...]:
+    try:
+        form, n = canonical(protocol), adversary.n
+    except KeyTooHard:  # It has no key under any threshold model.
+        return ()
+
+    def allows(one: tuple[int, ...], other: tuple[int, ...]) -> bool:
+        return all(map(ge, one, other))
+
+    sizes = {(one.liars.bit_count(), one.crashers.bit_count(), one.uniform) for one in adversary.placements}
+    worst = [one for one in sizes if not any(allows(other, one) for other in sizes - {one})]
+    twins = []
+    for counts in product(range(n), range(n), (False, True)):
+        if counts[0] + counts[1] <= n and any(allowed := [allows(counts, one) for one in worst]):
+            twins.append(Twin(form.key(Model(n, *counts)), all(allowed)))
+    return tuple(twins)
 
 
 def offer_of(
@@ -129,34 +183,44 @@ def offer_of(
     offered: bool = False,
 ) -> c.OfferPlan:
     place = listed.problem_id, listed.problem, source, listed.order, listed.bearings
-    return c.OfferPlan(session.stamp, *place, listed.key, listed.charges, evidence, job, offered)
+    return c.OfferPlan(
+        session.stamp, *place, listed.key, listed.charges, evidence, job, offered, listed.builds, listed.twins
+    )
 
 
 async def index(job: PlanJob, nice: int, session: Session, prover: Prover) -> tuple[int, bool]:
     """Returns the version of the catalog that holds the result, and whether that decides the plan."""
-    receipt, evidence = await save(job, nice, session, prover)
+    receipt, _, evidence = await save(job, nice, session, prover)
     return receipt.version, evidence is None or is_decided(evidence)
 
 
 async def save(
     job: PlanJob, nice: int, session: Session, prover: Prover
-) -> tuple[c.Receipt, Evidence | None]:
-    """There is no new evidence if the ledger has a proof that stands."""
+) -> tuple[c.Receipt, str, Evidence | None]:
+    """Also returns the plan's key. There is no new evidence if the ledger has a proof that stands."""
     work = partial(listing, job.source, job.problem, job.order)
     listed = await prover.offload.in_child("pricing", work, Listing, nice)
-    if listed.agreed and await session.query(c.IsProven(plan_digest(listed.key, job.source))):
-        receipt = await session.write(offer_of(session, job.source, listed, None))
-        if receipt.proven:
-            return receipt, None
+    if receipt := await save_if_proven(session, job.source, listed):
+        return receipt, listed.key, None
     ranked = _ranked(job.problem, job.order)
     evidence = await prover.evidence(
         job.source, ranked, job.note if job.discovered else None, nice=nice, local=job.local
     )
     offer = offer_of(session, job.source, listed, evidence, offered=not job.discovered)
-    return await session.write(offer), evidence
+    return await session.write(offer), listed.key, evidence
 
 
-def relisting(source: str, ranked: Problem) -> Listing:
-    """Of a plan that is to be proved again, in the ranks of its first proof."""
-    nodes = ranked.identity.ranks
-    return listing(source, ranked.ranked(nodes), tuple(map(nodes.index, ranked.ranks)))
+async def save_if_proven(
+    session: Session, source: str, listed: Listing, job: str | None = None
+) -> c.Receipt | None:
+    if listed.agreed and await session.query(c.IsProven(plan_digest(listed.key, source))):
+        receipt = await session.write(offer_of(session, source, listed, None, job))
+        return receipt if receipt.proven else None
+    return None
+
+
+def relisting(source: str, ranked: Problem, order: Order = ()) -> Listing:
+    """Of a plan in these ranks. Where nodes are alike, only its `order` says which entry it had."""
+    order = order or tuple(map(ranked.identity.ranks.index, ranked.ranks))
+    nodes = [node for _, node in sorted(zip(order, ranked.ranks, strict=True))]
+    return listing(source, ranked.ranked(nodes), order)

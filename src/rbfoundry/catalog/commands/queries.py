@@ -12,6 +12,7 @@ from rbfoundry.catalog.records import (
     Indexed,
     IndexedPlan,
     Leader,
+    Order,
     Record,
     RequestRecord,
     SearchRecord,
@@ -54,20 +55,34 @@ class IsProven(Query[bool], frozen=True):
     digest: str
 
 
-class Starts(Record, frozen=True):
-    """Proven texts: plans, each with its key and bearings, and protocols, each with its model."""
+class PlanStart(Record, frozen=True):
+    """A plan with its key, and hints at its ranks: its `bearings`, and the `names` that answers gave it.
 
-    plans: list[tuple[str, str, Bearings]]
+    `orders` are its ranks in this very problem, where it awaits a new proof or price.
+    """
+
+    source: str
+    key: str
+    bearings: list[Bearings]
+    names: list[tuple[str, ...]]
+    orders: list[Order]
+
+
+class Starts(Record, frozen=True):
+    """Texts that are proven, or await a new proof: plans, and protocols, each with its models."""
+
+    plans: list[PlanStart]
     protocols: list[tuple[str, tuple[Model, ...]]]
-    next: str | None
+    next: tuple[str | None, str] | None
 
 
 class GetStarts(Query[Starts], frozen=True):
-    """A page of what may serve a problem on a network of `n` nodes. `after` is the last page's `next`."""
+    """A page of what may serve some alike `origins` on a network. `start` is the last page's `next`."""
 
-    family: FamilyId
-    n: int
-    after: str = ""
+    problem_id: ProblemId
+    nodes: tuple[str, ...]
+    origins: tuple[str, ...]
+    start: tuple[str | None, str] = None, ""
 
 
 class TaskPage(Record, frozen=True):

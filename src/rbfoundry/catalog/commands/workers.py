@@ -9,6 +9,7 @@ from rbfoundry.catalog.records import (
     RecheckRecord,
     Record,
     Stamp,
+    Twin,
     VerdictRecord,
 )
 from rbfoundry.core.problem import Problem, ProblemId
@@ -65,6 +66,7 @@ class OfferPlan(Write, frozen=True):
     """Put a plan in the index of `problem`, whose nodes are in canonical order, with what it costs there.
 
     Without `evidence` it rests on a proof that the ledger has, as it does under a new tariff.
+    `builds` are those that worked out its charges.
     """
 
     problem_id: ProblemId
@@ -77,6 +79,8 @@ class OfferPlan(Write, frozen=True):
     evidence: Evidence | None
     job: str | None = None
     offered: bool = False
+    builds: tuple[str, ...] = ()
+    twins: tuple[Twin, ...] = ()
 
 
 class SaveOffers(Write, frozen=True):

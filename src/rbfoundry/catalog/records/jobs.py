@@ -1,14 +1,14 @@
 """Work for one worker that is no search, and the records of engineers' checks."""
 
 from functools import lru_cache
-from typing import Literal
+from typing import Literal, assert_never
 
-from rbfoundry.api import CheckQuestion, TaskKind
+from rbfoundry.api import CheckQuestion, Question, TaskKind
 from rbfoundry.catalog.records.encoding import Record, text_digest
 from rbfoundry.catalog.records.proofs import Order
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
-from rbfoundry.language.tariff import Charges, Limits
+from rbfoundry.language.tariff import Charges
 
 BACKGROUND_AUDIT = "background"
 TASK_PREFIX = "task-"
@@ -64,7 +64,8 @@ class ReproveJob(Job, frozen=True):
     source: str
     models: tuple[Model, ...]
     plan: Problem | None = None
-    """A plan has its network and ranks, and no models."""
+    order: Order = ()
+    """A plan has its network and ranks, and no models. If its proof stands, it is only priced again."""
 
 
 class OffersJob(Job, frozen=True):
@@ -113,15 +114,18 @@ class PolishJob(Job, frozen=True):
 
 
 class PriceJob(Job, frozen=True):
-    """Find the cheapest plan within the limits, of those that the atlas has for other tariffs or thresholds.
+    """Find the best plan for a question, of those that the atlas has for other tariffs or thresholds.
 
     `problem` has its nodes in canonical order. A threshold protocol is tried in each of the `rotations`.
+    The `question` comes without its texts, and has only the origins of this problem. `rejected` are the
+    digests of texts that were chosen before, and got no proof.
     """
 
     problem_id: ProblemId
     problem: Problem
-    limits: Limits
+    question: Question
     rotations: tuple[Order, ...]
+    rejected: tuple[str, ...] = ()
 
 
 class PlanJob(Job, frozen=True):
@@ -141,6 +145,19 @@ NetworkJob = PriceJob | PlanJob
 ProblemJob = ThresholdJob | NetworkJob
 AnyLiveJob = LiveJob | PlansLiveJob
 AnyJob = AnyLiveJob | CheckJob | ReproveJob | OffersJob | AuditJob | ProblemJob
+
+
+def may_be_given_up(job: AnyJob) -> bool:
+    """Live runs, audits and whatever is redone have no result that could say so, and stay queued."""
+    match job:
+        case CheckJob():
+            return not job.redone
+        case OffersJob() | ProveJob() | ResizeJob() | PolishJob() | PriceJob() | PlanJob():
+            return True
+        case LiveJob() | PlansLiveJob() | ReproveJob() | AuditJob():
+            return False
+        case _:
+            assert_never(job)
 
 
 def is_background(job: AnyJob | None) -> bool:

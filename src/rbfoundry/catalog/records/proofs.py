@@ -10,6 +10,8 @@ from rbfoundry.core.verdict import Verdict
 from rbfoundry.language.tariff import Charges
 
 Models = tuple[Model, ...]
+Order = tuple[int, ...]
+"""A plan's ranks, as places in the canonical order of its problem's nodes. No name is in it."""
 
 
 class Placed(Record, frozen=True):
@@ -89,6 +91,8 @@ class ProofRecord(Record, frozen=True):
     era: float = 0.0
     problem: Problem | None = None
     """For a plan, the network and the ranks in which it was proved."""
+    order: Order = ()
+    """Those ranks as its index has them, from format 7 on."""
 
 
 class Text(Record, frozen=True):
@@ -118,10 +122,6 @@ class Indexed(Record, frozen=True):
     """The seconds for which its problem had been searched by then."""
 
 
-Order = tuple[int, ...]
-"""A plan's ranks, as places in the canonical order of its problem's nodes. No name is in it."""
-
-
 class IndexedPlan(Record, frozen=True):
     """A proven plan in a problem's index, with what it costs there. `digest` is its `plan_digest`."""
 
@@ -132,6 +132,19 @@ class IndexedPlan(Record, frozen=True):
     lines: int = 0
     arrival: float = 0.0
     """The seconds for which its problem had been searched by then."""
+    builds: tuple[str, ...] = ()
+    era: float = 0.0
+    """Who worked its charges out, and when, from format 7 on."""
+
+
+class Twin(Record, frozen=True):
+    """The key of a plan's rules under a threshold model that allows some of its worst placements.
+
+    A model that `covers` the plan allows all of them.
+    """
+
+    key: str
+    covers: bool
 
 
 class Bearings(Record, frozen=True):

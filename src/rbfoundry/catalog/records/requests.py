@@ -83,8 +83,8 @@ class SearchRecord(Record, frozen=True):
 
     `aims` are by `aim_of`, and `resized` names the protocols of other sizes that have been tried here. Both
     hold only in their `generation`. `gained_at` is `effort.seconds` when the front last improved.
-    `unproven` are the messages and steps of finds that await their proofs. `format` is the ledger's
-    when it was saved.
+    `unproven` are the costs of finds that await their proofs: messages and steps, or a plan's charges.
+    `format` is the ledger's when it was saved. `given_up` tells of jobs that ended without a result.
     """
 
     effort: Effort = Effort()
@@ -93,8 +93,9 @@ class SearchRecord(Record, frozen=True):
     generation: int = 0
     aims: dict[int, Aim] = field(default_factory=dict)
     resized: tuple[str, ...] = ()
-    unproven: tuple[tuple[int, int], ...] = ()
+    unproven: tuple[tuple[int, ...], ...] = ()
     format: int = 4
+    given_up: tuple[str, ...] = ()
 
 
 class RequestRecord(Record, frozen=True):
@@ -124,7 +125,8 @@ class RequestRecord(Record, frozen=True):
     """Up to format 5, nothing said when a protocol arrived."""
     history: tuple[Gain, ...] = ()
     fronts: dict[ProblemId, list[IndexedPlan]] = field(default_factory=dict)
-    """These two are fixed as it closes. Only a request on a network has `fronts`."""
+    given_up: tuple[str, ...] = ()
+    """These three are fixed as it closes. Only a request on a network has `fronts`."""
 
     @property
     def offers_job(self) -> str | None:

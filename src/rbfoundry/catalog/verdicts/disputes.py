@@ -49,3 +49,20 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
     handed = tuple(handed_after(tables, key))
     tables.counts.disputes += not numbers
     tables.disputes.put(key, [*numbers, raise_alarm(tables, kind, message, key, handed, evidence)])
+    for other in list(tables.falls_with.values(f"{key}/")):
+        _pass_on(tables, key, other)
+
+
+def tie(tables: Tables, key: str, other: str) -> None:
+    """Let any dispute of `key`, past or future, be one of `other` too."""
+    tables.falls_with.put(f"{key}/{other}", other)
+    _pass_on(tables, key, other)
+
+
+def _pass_on(tables: Tables, key: str, other: str) -> None:
+    if is_disputed(tables, key) and not is_disputed(tables, other):
+        first = tables.alarms[place(tables.disputes[key][0])]
+        message = (
+            f"it has the same rules as {key[:16]}, under some of the same faults: see alarm {first.number}"
+        )
+        dispute(tables, other, first.kind, message, {"twin": key})

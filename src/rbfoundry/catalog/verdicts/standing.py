@@ -70,6 +70,24 @@ def _is_news(recheck: RecheckRecord, earlier: list[RecheckRecord]) -> bool:
     return all(replace(one, **spelling) != recheck for one in earlier)
 
 
+def is_ruled_out(tables: Tables, key: str) -> bool:
+    """Whether a key that was once proven can get no new proof."""
+    return bool(tables.meta.generation) and (is_disputed(tables, key) or _has(tables, key, "failed"))
+
+
+def is_retracted(tables: Tables, key: str, outcome: str) -> bool:
+    """Whether the ledger no longer vouches for an outcome that a key once had."""
+    if not tables.meta.generation:
+        return False
+    lacks_recheck = outcome == "verified" and not _agreeing(tables, tables.rechecks.get(key) or [])
+    return is_disputed(tables, key) or lacks_recheck or not _has(tables, key, outcome)
+
+
+def _has(tables: Tables, key: str, outcome: str) -> bool:
+    entries = tables.keys.get(key) or ()
+    return any(one.outcome == outcome and one.build not in tables.meta.withdrawn for one in entries)
+
+
 def live_name(tables: Tables, key: str) -> str:
     """Where the runs of a key are that count. Those from before a restore do not."""
     return f"{key}/{tables.meta.restored_at!r}" if tables.meta.restored_at else key
@@ -117,11 +135,16 @@ def _standing(
         return verdict, "withdrawn"
     if verdict.outcome != "verified":
         return verdict, verdict.outcome
+    recheck = _agreeing(tables, rechecks)
+    return (recheck, "verified") if recheck else (verdict, "unconfirmed")
+
+
+def _agreeing(tables: Tables, rechecks: list[RecheckRecord]) -> RecheckRecord | None:
     for recheck in rechecks:
         trusted = {recheck.build, recheck.checker}.isdisjoint(tables.meta.withdrawn)
         if recheck.outcome == "verified" and trusted and recheck.era == tables.meta.restored_at:
-            return recheck, "verified"
-    return verdict, "unconfirmed"
+            return recheck
+    return None
 
 
 def _find(tables: Tables, prefix: str) -> tuple[str, list[KeyEntry]]:

@@ -1,0 +1,87 @@
+"""What the atlas holds that may serve a problem on a network, for a worker to price.
+
+A text that awaits a new proof is among it. A request then has it proved in its own turn, so a restore or a
+withdrawal costs that request time, and not its answer.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from rbfoundry.catalog import fronts, plans
+from rbfoundry.catalog.commands import GetStarts, PlanStart, Starts
+from rbfoundry.catalog.records import Bearings, Models, Order, Origins, encode, text_digest
+from rbfoundry.catalog.tables import Tables
+from rbfoundry.catalog.verdicts.standing import is_ruled_out
+from rbfoundry.core.problem import ProblemId, family_of
+
+SHOWN_PLANS = 16
+"""Of one origin, that are tried under a new tariff."""
+PAGE_BYTES, PAGE_FAMILIES = 2 << 20, 32
+
+_Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models] | None]
+"""The `start` that asks for it, and a plan, a protocol, or nothing at the start of a family."""
+
+
+def note_shown(tables: Tables, origins: Origins, *, is_new: bool) -> None:
+    """Alike origins share one entry of an index, and under another tariff each needs its own ranks.
+
+    An answer that is not new takes no other's place.
+    """
+    for origin in origins.each if tables.format >= 7 else ():
+        shown = tables.shown_plans.get(name := _name(origin.problem_id, origin.nodes, origin.name)) or []
+        has_room = is_new or len(shown) < SHOWN_PLANS
+        if origin.plan and has_room and (hint := (origin.plan.digest, origin.ranks)) not in shown:
+            tables.shown_plans.put(name, [hint, *shown][:SHOWN_PLANS])
+
+
+def _name(problem_id: ProblemId, nodes: Iterable[str], origin: str) -> str:
+    return f"{family_of(problem_id)}/{origin}/{text_digest(' '.join(sorted(nodes)))}"
+
+
+def read(tables: Tables, query: GetStarts) -> Starts:
+    page, size = Starts([], [], None), 0
+    for start, item in _items(tables, query):
+        if size >= PAGE_BYTES:
+            return Starts(page.plans, page.protocols, start)
+        size += len(encode(item)) if item else PAGE_BYTES // PAGE_FAMILIES
+        if isinstance(item, PlanStart):
+            page.plans.append(item)
+        elif item:
+            page.protocols.append(item)
+    return page
+
+
+def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
+    """Texts come in the order of their digests, which no write between two pages can change."""
+    after, first = query.start
+    if after is None:
+        yield from _plans(tables, query, first)
+        after = first = ""
+    proven = fronts.Fronts(tables)
+    while some := next(fronts.problems_after(tables, "", after), None):
+        yield (after, first), None
+        # Every protocol of that size counts, since one with more messages may have a lower price.
+        if problem := proven.sizes(some.family).get(len(query.nodes)):
+            models = problem.thresholds
+            for digest in sorted({one.digest for one in proven.indexed(problem) if one.digest >= first}):
+                text = tables.texts[digest]
+                if not any(is_ruled_out(tables, one.key) for one in text.proofs if one.model in models):
+                    yield (after, digest), (text.source, models)
+        after, first = some.family, ""
+
+
+def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
+    bearings, orders = defaultdict[str, list[Bearings]](list), defaultdict[str, list[Order]](list)
+    names = defaultdict[str, list[tuple[str, ...]]](list)
+    for digest, hints in tables.latest_plans.get(family_of(query.problem_id)) or ():
+        bearings[digest].append(hints)
+    for origin in query.origins:
+        for digest, ranks in tables.shown_plans.get(_name(query.problem_id, query.nodes, origin)) or ():
+            names[digest].append(ranks)
+    for entry in tables.plans.values(f"{query.problem_id}/"):
+        if not plans.stands(tables, entry):
+            orders[entry.digest].append(entry.order)
+    for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
+        text = tables.texts[digest]
+        if not is_ruled_out(tables, key := text.proofs[0].key):
+            yield (None, digest), PlanStart(text.source, key, bearings[digest], names[digest], orders[digest])

@@ -1,0 +1,216 @@
+"""A failover, a restore, a new tariff or a failed job may cost a request time, but not its answer."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import submission
+from rbfoundry.catalog.records import OffersJob, PlanJob, PlansLiveJob, PriceJob, ResizeJob, encode
+from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
+from rbfoundry.net.messages import JobReport
+from rbfoundry.worker.plans import relisting
+from tests.catalog.bench import LIAR, committee, proved
+from tests.coordinator.test_networks import (
+    DEAR,
+    FAULTS,
+    GOOD,
+    LOCAL,
+    LONG,
+    PAIR,
+    SPREAD,
+    Networked,
+    everywhere,
+    price,
+)
+
+BUT_REPEATED_PROOFS = PlanJob, PlansLiveJob, PriceJob
+
+
+def tariff(price):
+    return PAIR.replace("price = 20", f"price = {price}")
+
+
+def hold(world, text, network=PAIR, ranks=LOCAL, faults=FAULTS):
+    world.do(world.plan_offer(text, relisting(text, Problem.on_network(network, faults, ranks))))
+
+
+class Failing(Networked):
+    """The jobs that it `fails` crash until they are given up."""
+
+    def __init__(self, fails):
+        self.fails = fails
+        super().__init__()
+
+    def report(self, name, order):
+        if not self.fails(order.job):
+            return super().report(name, order)
+        if not order.give_up:
+            return JobReport(order.handed, True, "crashed", why="it went wrong")
+        if isinstance(job := order.job, OffersJob):
+            self.do(c.SaveOffers(self.stamp, job.request, (api.OfferResult("", "undecided", order.give_up),)))
+        return JobReport(order.handed, True, undecided=True, why=order.give_up)
+
+
+@pytest.mark.parametrize("has_dearer", [False, True])
+def test_a_plan_that_is_lost_before_its_proof_is_searched_for_again(has_dearer):
+    world = Networked()
+    if has_dearer:
+        hold(world, DEAR)
+    world.quick = (PriceJob,)
+    world.search("r", seconds=2, budget=price(GOOD))
+    world.find_plan(GOOD)
+    world.run(5)
+    assert not world.sizes()
+    world.fail_over()
+    world.run(3)
+    assert world.sizes() and not world.request("r").closed
+    world.quick = BUT_REPEATED_PROOFS
+    world.find_plan(GOOD)
+    world.run(2)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+def test_the_search_for_a_lost_plan_ends():
+    world = Networked()
+    world.quick = (PriceJob,)
+    world.search("r", seconds=2)
+    world.find_plan(GOOD)
+    world.run(5)
+    world.fail_over()
+    world.run(LONG)
+    assert world.request("r").closed and world.request("r").effort.seconds > LONG - 5
+
+
+@pytest.mark.parametrize("network", [PAIR, tariff(30)], ids=["same", "new tariff"])
+@pytest.mark.parametrize("held", ["plan", "protocol"])
+def test_after_a_restore_a_request_has_what_the_atlas_held_proved_again(held, network):
+    world = Networked()
+    hold(world, GOOD) if held == "plan" else world.offer(proved(GOOD, Model(8, liars=1)))
+    world.quick = BUT_REPEATED_PROOFS
+    world.do(c.Restored("backup"))
+    world.search("r", network, seconds=0)
+    world.run(2)
+    assert world.prices("r") == everywhere(price(GOOD, network=network))
+
+
+def test_a_request_whose_plan_fails_its_live_run_gets_its_time_again():
+    world = Networked()
+    world.quick = PlanJob, PriceJob
+    world.search("r", seconds=2)
+    world.find_plan(DEAR)
+    world.run(4)
+    world.save_run(world.job(world.holders(PlansLiveJob)[0], PlansLiveJob), "violated")
+    world.run(1)
+    assert world.sizes() and not world.request("r").closed
+
+
+def ring(prices):
+    links = (
+        f'{{ between = ["{one}", "{other}"], price = {price}, delay = 5 }}'
+        for one, other, price in zip("abcde", "bcdea", prices, strict=True)
+    )
+    sites = "".join(f'{site} = ["{site}1"]\n' for site in "acebd")
+    return f"lan = {{ price = 1, delay = 1 }}\nlinks = [{', '.join(links)}]\n[sites]\n{sites}"
+
+
+AROUND = (
+    "protocol around\nrole most = 3\nrole last = 1\non broadcast: send M to next 1 of all, deliver\n"
+    "at most on M from all: send M to next 1 of all, deliver\nat last on M from all: deliver\n"
+)
+
+
+@pytest.mark.parametrize("seed", range(9))
+def test_no_origin_loses_the_plan_that_it_was_shown(seed):
+    world, random, faults = Networked(), Random(seed), ("crash:0",)
+    hold(world, AROUND, even := ring([10] * 5), tuple(f"{site}1" for site in "abcde"), faults)
+    world.search("first", even, faults=faults, seconds=0)
+    shown = world.request("first").plans
+    assert len(shown) == 5
+    for step in range(4):
+        if (trouble := random.choice(["failover", "restore", None])) == "failover":
+            world.fail_over()
+        elif trouble:
+            world.do(c.Restored(f"backup-{step}"))
+        prices = [random.randint(8, 12) for _ in range(5)]
+        world.search(name := f"r{step}", ring(prices), faults=faults, seconds=0)
+        world.run(3)
+        by_sites = dict(zip(map(frozenset, ["ab", "bc", "cd", "de", "ea"]), prices, strict=True))
+        for plan in shown:
+            unused = by_sites[frozenset(plan.ranks[0][0] + plan.ranks[-1][0])]
+            assert world.prices(name)[plan.origin] <= sum(prices) - unused
+
+
+@pytest.mark.parametrize("prefer", ["fastest", "simplest"])
+def test_a_new_tariff_gives_the_plan_that_is_preferred(prefer):
+    world, faults = Networked(), ("crash:0",)
+    direct = "protocol direct\non broadcast: send M to all\non M from origin: deliver\n"
+    for text in AROUND.replace("most = 3", "most = 6"), direct:
+        hold(world, text, faults=faults)
+    world.search("r", tariff(21), faults=faults, seconds=0, prefer=prefer)
+    assert {plan.source for plan in world.request("r").plans} == {direct}
+
+
+def test_a_repeat_gets_a_cheaper_plan_though_its_own_is_the_newest_again():
+    world = Networked()
+    world.solved(DEAR)
+    hold(world, DEAR, tariff(25))
+    world.search("noted")
+    world.run(5)
+    hold(world, GOOD, tariff(30))
+    hold(world, DEAR, tariff(40))
+    world.search("again")
+    world.run(5)
+    assert world.prices("again") == everywhere(price(GOOD))
+
+
+def test_long_plans_come_in_small_pages():
+    world = Networked()
+    for text in (texts := {f"# {number} {chr(0x1F50C) * 250_000}\n{GOOD}" for number in range(6)}):
+        hold(world, text, ranks=SPREAD)
+    world.search("r", tariff(30), seconds=0)
+    pages = world.starts(world.finished(PriceJob)[0])
+    assert max(len(encode(page)) for page in pages) < 4 << 20
+    assert sorted(plan.source for page in pages for plan in page.plans) == sorted(texts)
+
+
+def test_the_next_start_is_tried_if_the_best_gets_no_proof():
+    world = Failing(lambda job: isinstance(job, PlanJob) and "core = 3" in job.source)
+    for text in GOOD, DEAR:
+        world.offer(proved(text, Model(8, liars=1)))
+    world.search("r", seconds=0)
+    world.run(5)
+    assert world.prices("r") == everywhere(price(DEAR))
+    assert "it went wrong" in world.request("r").warnings[0]
+
+
+@pytest.mark.parametrize("kind", [PriceJob, ResizeJob])
+def test_an_answer_says_that_a_job_was_given_up(kind):
+    world = Failing(lambda job: isinstance(job, kind))
+    hold(world, GOOD)
+    world.offer(proved(committee(7), LIAR))
+    world.search("r", tariff(30), seconds=0) if kind is PriceJob else world.submit("r", n=9, seconds=0)
+    world.run(5)
+    request = world.request("r")
+    assert "given up after 2 tries: it went wrong" in request.answer.reason and request.warnings
+
+
+def test_an_answer_whose_pricing_was_given_up_is_not_repeated():
+    world = Failing(lambda job: isinstance(job, PriceJob))
+    hold(world, GOOD, tariff(30))
+    question = world.solved(DEAR).question
+    assert world.prices("first") == everywhere(price(DEAR))
+    world.fails = lambda job: False
+    world.do(submission("again", "ada", replace(question, label="again")))
+    world.run(5)
+    assert world.prices("again") == everywhere(price(GOOD)) and not world.request("again").warnings
+
+
+def test_a_request_goes_on_if_its_offers_can_never_be_proved():
+    world = Failing(lambda job: isinstance(job, OffersJob))
+    world.submit("r", seconds=0, offered=(api.OfferedProtocol("text"),))
+    world.run(5)
+    assert world.request("r").closed and world.request("r").offers[0].outcome == "undecided"
