@@ -115,6 +115,7 @@ def run(text, *options, extra="", live="confirmed", outcome="found"):
 
     report = api.KeyReport("", 6, "", "", "verified", ())
     client = Mock(submit=submit, request=lambda request_id: saved[request_id], show=lambda key: report)
+    client.status.return_value.builds = ()
     Path("fleet.csv").write_text(text)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(fleet, "connected", lambda *_, **__: nullcontext(client))

@@ -3,7 +3,6 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 
 from rbfoundry.fleet import shapes
 from rbfoundry.fleet.grid import Look, fold, quoted
@@ -57,7 +56,8 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
     """One question for a column that gives no value, unless all of its cells are harmless."""
     title, values = table.title(column), table.columns[column]
     is_place = sort in PLACES or (sort == "describing" and column in table.locations)
-    odd = _odd_cells(_without_sites(table, column, reading) if is_place else table, column, sort)
+    odd = _odd_cells(table, column, sort)
+    odd = _without_sites(odd, table, column, reading) if is_place else odd
     meant = {value for value in odd if _is_meant(table, fold(value), reading)}
     odd = [value for value in odd if value not in meant]
     choices = _CHOICES | dict.fromkeys(ROLES if sort in ("unknown", "group") else (), "the column gives that")
@@ -88,14 +88,11 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
             reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
 
 
-def _without_sites(table: Table, column: int, reading: Reading) -> Table:
-    """The table without the rows whose cell is a site of their network file, and so is known."""
-    rest = [
-        entry
-        for entry in table.entries
-        if not ((sites := reading.on_networks.get(entry.group)) and site_key(entry.row.cell(column)) in sites)
-    ]
-    return table if len(rest) == len(table.entries) else replace(table, entries=rest)
+def _without_sites(odd: list[str], table: Table, column: int, reading: Reading) -> list[str]:
+    """A name is known in the rows of a group whose network file has it as a site."""
+    held = {(entry.group, entry.row.cell(column)) for entry in table.entries} if odd else ()
+    unknown = {cell for group, cell in held if site_key(cell) not in reading.on_networks.get(group, ())}
+    return [cell for cell in odd if cell in unknown]
 
 
 def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
@@ -107,8 +104,6 @@ def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
 
 def _odd_cells(table: Table, column: int, sort: str) -> list[str]:
     """The different cells that have no shape that is harmless in a column of this sort."""
-    if column >= len(table.columns):
-        return []
     values = table.columns[column]
     if sort == "group" and ("group" in table.chosen or _is_alias(table, values)):
         sort = "site"

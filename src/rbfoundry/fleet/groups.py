@@ -3,7 +3,7 @@
 import re
 import unicodedata
 from bisect import bisect
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import combinations, groupby, pairwise
 from statistics import median
@@ -54,16 +54,16 @@ def _runs(table: Table, reading: Reading) -> Iterator[Doubt]:
     runs = [list(run) for _, run in groupby(table.entries, lambda entry: entry.group)]
     first = {run[0].group: index for index, run in reversed(list(enumerate(runs)))}
     asks = [column for role in REQUIREMENTS for column in table.roles.get(role, ())]
-    blocks = Counter(run[0].group for run in runs if len(run) > 2)
     is_sorted = len(runs) - len(first) <= 2 + len(first) // 4
     is_sorted |= 4 * sum(len(run) == 1 for run in runs) < len(runs)
     end = len(runs)
     while end > 1 and len(runs[end - 1]) < min(3, len(runs[first[runs[end - 1][0].group]])):
         end -= 1  # Controllers that were added later stand at the end.
+    scattered = {run[0].group for run in runs[:end] if len(run) < 3}
     for index, run in enumerate(runs):
         group = run[0].group
         stated = [entry for entry in run if any(map(entry.row.cell, asks))]
-        is_apart = (is_sorted or blocks[group] > 1) and first[group] < index < end
+        is_apart = (is_sorted or group not in scattered) and first[group] < index < end
         is_restated = 1 < len(stated) <= len(run) // 2 and len({entry["kind"] for entry in stated}) == 1
         if (is_apart or is_restated) and not any(entry["size"] for entry in run):
             odd, stray = (

@@ -70,11 +70,12 @@ _TOKEN = re.compile(  # It ends where its word or number does. An abbreviation m
 )
 
 # The grammar. A term has one kind, perhaps in several words, and at most one number.
-_KIND = r"(?:C(?:F?[o&/]?C)*(?:F?\(C\))?|s?B(?:F?[o&/]?s?B)*m?(?:F?\(B\))?)"
+_SYNONYMS = r"K(?:F*[o&/,-]?K)*(?:F*\(K(?:[o/,]?K)*\))?"
+_KIND = f"(?:{_SYNONYMS.replace('K', 'C')}|{_SYNONYMS.replace('K', 's?Bm?')})"
 _NUMBER = "(?:N|(?:f?<[Ov:]?|<?f:?)?9)"
-_NAMED = f"T?[dFv]*{_KIND}[dFv]*"
+_NAMED = rf"T?u?[dFv]*(?:(?:F,|d\?)?{_KIND}[dFv]*|\({_KIND}\))"
 _ONE_KIND = (
-    rf"v*u?(?:{_NUMBER}x?{_NAMED}<?|{_NAMED}(?:[-:,O]?v*x?{_NUMBER}[dF]*<?|\(v*x?{_NUMBER}[dF]*<?\))?)"
+    rf"v*(?:u,?)?(?:{_NUMBER}x?{_NAMED}<?|{_NAMED}(?:[-:,O]?v*x?{_NUMBER}[dF]*<?|\(v*x?{_NUMBER}[dF]*<?\))?)"
 )
 _UNIFORM = r"(?:[,p&]?u|\(u\))?"
 _REQUIREMENT = re.compile(
@@ -133,7 +134,7 @@ def _tokens(text: str) -> tuple[str, list[str]]:
 
 
 def _term(symbols: str, words: list[str]) -> tuple[str, int | None]:
-    if re.fullmatch(".*[9N].*&[^m]*", symbols):  # "2 crashes and power loss" may be three.
+    if re.fullmatch(".*[9N].*[BC].*[&,][^m]*", symbols):  # "2 crashes and power loss" may be three.
         raise Unreadable("does not give one number for each failure kind")
     number = re.search("[9N]", symbols)
     return "crash" if "C" in symbols else "byzantine", fault_count(words[number.start()]) if number else None

@@ -22,7 +22,7 @@ Key = tuple[str, ...]
 
 MOST_QUESTIONS = 1000
 _STRING = r""""(?:[^"\\]|\\.)*+"|'[^']*+'"""
-_LINE = re.compile(rf"((?:{_STRING}|[^=])*+=\s*)(?:{_STRING}|[^\s#])*+(.*)")  # around the value
+_LINE = re.compile(rf"((?:{_STRING}|[^=])*+=\s*)(?:{_STRING}|[^\s#])*+(\s*(?:#.*)?)")  # around the value
 _PREFACE = """\
 # Answers about an inventory, for `rbfoundry fleet`. Write each between the quotation marks.
 # If what a question shows changes a group, correct the inventory instead.
