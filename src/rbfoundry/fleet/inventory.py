@@ -7,7 +7,7 @@ that none is passed over. A value that the file does not settle is None. Nothing
 import gc
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import cache
@@ -32,7 +32,7 @@ from rbfoundry.fleet.looks import check_looks
 from rbfoundry.fleet.members import count_members, missing, size_of
 from rbfoundry.fleet.networks import read_problem, sites_in
 from rbfoundry.fleet.outside import Outside
-from rbfoundry.fleet.questions import Interview, Question
+from rbfoundry.fleet.questions import Interview, Key, Question, key_name
 from rbfoundry.fleet.reading import OUT, Entry, Reading, ReadOptions, Table
 from rbfoundry.fleet.requirements import Asked, Values
 from rbfoundry.fleet.shapes import DOCUMENT, PLACEHOLDER, is_footer, is_label, is_name, unknown_words
@@ -76,6 +76,15 @@ class Group:
 
 
 @dataclass(frozen=True)
+class Excerpt:
+    """What may be passed on. It quotes no cell that gives no value, since that may be a password."""
+
+    groups: list[Group]
+    rows: dict[str, list[str]]  # by the group's name
+    notes: list[str]
+
+
+@dataclass(frozen=True)
 class Inventory:
     groups: list[Group]
     columns: dict[str, str]
@@ -84,6 +93,7 @@ class Inventory:
     questions: list[Question] = field(default_factory=list)
     balance: dict[str, int] = field(default_factory=dict)  # the number of rows of each fate
     understood: Callable[[], Iterator[Line]] = lambda: iter(())  # a line for each row of the file
+    excerpt: Callable[[], Excerpt] = lambda: Excerpt([], {}, [])
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
@@ -136,14 +146,16 @@ def read_inventory(path: Path, options: ReadOptions | None = None) -> Inventory:
         reading.claims.row(entry.table.sheet, entry.row, entry.fate, with_cells=False)
     questions = list(interview.open.values())
     groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
+    left_out = [its[0].name for key, its in entries.items() if key not in read]
     return Inventory(
         list(groups.values()),
         {role: one.title(one.roles[role][0]) for role in ROLES for one in tables[::-1] if role in one.roles},
         [name for name in dict.fromkeys(table.sheet.name for table in tables) if name],
-        _notes(tables, [its[0].name for key, its in entries.items() if key not in read], interview),
+        _notes(tables, left_out, interview.used.items()),
         questions,
         reading.claims.balance(),
         lambda: _lines(sheets, tables, groups, reading.claims),
+        lambda: _excerpt(tables, read, left_out, interview),
     )
 
 
@@ -293,7 +305,26 @@ def _with_questions(read: tuple[Group, bool], key: str, questions: list[Question
     return replace(group, problem=problem, provisional=is_whole and bool(own))
 
 
-def _notes(tables: list[Table], left_out: list[str], interview: Interview) -> list[str]:
+def _excerpt(
+    tables: list[Table], read: dict[str, tuple[Group, bool]], left_out: list[str], interview: Interview
+) -> Excerpt:
+    questions = [replace(one, text="A question about it is open.") for one in interview.open.values()]
+    groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
+    rows, public = defaultdict(list), set[str]()
+    for table in tables:
+        public.update(table.header.cells, [table.sheet.name])
+        for entry in table.entries:
+            public.update(entry.values, [entry.name])
+            if group := groups.get(entry.group):
+                rows[group.name].append(f"{entry.place()} ({entry.fate}): {' | '.join(entry.values)}")
+    answers = [
+        ((kind, *(text if text in public or kind == "format" else "..." for text in texts)), answer)
+        for (kind, *texts), answer in interview.used.items()
+    ]
+    return Excerpt(list(groups.values()), rows, _notes(tables, left_out, answers))
+
+
+def _notes(tables: list[Table], left_out: list[str], answers: Iterable[tuple[Key, str]]) -> list[str]:
     unread = {
         table.header.cell(column): None
         for table in tables
@@ -302,9 +333,7 @@ def _notes(tables: list[Table], left_out: list[str], interview: Interview) -> li
     }
     notes = [f"columns that give no value: {', '.join(map(quoted, unread))}"] * bool(unread)
     notes += [f"groups with no row in service: {', '.join(map(quoted, left_out))}"] * bool(left_out)
-    return notes + [
-        f"the mapping file says {name} = {quoted(answer)}" for name, answer in interview.used.items()
-    ]
+    return notes + [f"the mapping file says {key_name(key)} = {quoted(answer)}" for key, answer in answers]
 
 
 def _lines(

@@ -43,7 +43,7 @@ class Question:
     @property
     def name(self) -> str:
         """Its key in the mapping file."""
-        return ".".join([self.key[0], *map(_string, self.key[1:])])
+        return key_name(self.key)
 
     @property
     def advice(self) -> str:
@@ -62,7 +62,7 @@ class Interview:
     def __init__(self, answers: Mapping[Key, str]) -> None:
         self._answers = {_folded(key): answer.strip() for key, answer in answers.items() if answer.strip()}
         self.open: dict[Key, Question] = {}
-        self.used: dict[str, str] = {}
+        self.used: dict[Key, str] = {}
         self._renames = {
             fold(key[1]): (key, answer.strip())
             for key, answer in answers.items()
@@ -77,7 +77,7 @@ class Interview:
         while fold(group) in self._renames and group not in passed:
             passed.append(group)
             key, group = self._renames[fold(group)]
-            self.used[Question(key, "", "", {}).name] = group
+            self.used[key] = group
             if key[0] == "name" and self._renames.get(fold(group), (key,))[0][0] == "name":
                 return group  # Two such answers may exchange names.
         return min(passed[passed.index(group) :]) if group in passed else group
@@ -99,7 +99,7 @@ class Interview:
                 raise InputError(
                     f'the mapping file has {question.name} = "{answer}"; expected {question.advice}'
                 )
-            self.used[question.name] = answer
+            self.used[question.key] = answer
             return answer.lower() if answer.lower() in choices else answer
         self.open[_folded(key)] = question
         question.touches_all |= groups is None
@@ -110,6 +110,10 @@ class Interview:
                 f"the file raises over {MOST_QUESTIONS:,} questions, such as this one. {place}: {text}"
             )
         return None
+
+
+def key_name(key: Key) -> str:
+    return ".".join([key[0], *map(_string, key[1:])])
 
 
 def mapping_path(inventory: Path) -> Path:
@@ -127,7 +131,7 @@ def save_questions(path: Path, questions: Iterable[Question], answers: Mapping[K
     written = {_folded(key): key for key in expected}
     for question in questions:
         key, answer = written.get(_folded(question.key), question.key), answers.get(question.key, "")
-        start = f"\n{Question(key, '', '', {}).name} = "
+        start = f"\n{key_name(key)} = "
         if key not in expected:
             lines = [f"{question.place}: {question.text}", *question.advice.split("; ")]
             comment = "".join(f"\n# {part}" for line in lines for part in wrap(_string(line)[1:-1], 108))

@@ -109,6 +109,12 @@ class Entry:
         """The names that a cell of this row may repeat: its group's and its place's."""
         return unnumbered(" ".join([self.name, *map(self.row.cell, self.table.places)]))
 
+    @property
+    def values(self) -> list[str]:
+        """The cells that are read."""
+        columns = sorted({column for its in self.table.roles.values() for column in its})
+        return list(filter(None, map(self.row.cell, columns)))
+
     def place(self, column: int | None = None) -> str:
         return self.table.sheet.place(self.row.number, column)
 
