@@ -138,3 +138,14 @@ def test_a_column_that_contradicts_the_failure_kind(tmp_path, title, cells):
 
 def test_a_long_row_of_one_titles_words_is_no_title():
     assert sort_of("F " * 45 + "T") == "unknown"
+
+
+@pytest.mark.parametrize(
+    ("rows", "key"),
+    [
+        ([f"A,RTU1{k}:P{port}" for k in range(4) for port in (1, 2)], ("names", "controllers")),
+        ([f"{'Aa'[k // 4]}1,RTU{k}" for k in range(8)], ("group", "a1")),
+    ],
+)
+def test_names_that_would_double_a_group(tmp_path, rows, key):
+    assert keys(read(tmp_path, lines(LISTED, *(f"{row},1 crash,90" for row in rows)))) == [key]

@@ -20,6 +20,7 @@ _JOINT = re.compile(r" ?(?:[,;/&+|\n]| and ) ?")
 _RANGE = re.compile(r"(.*\D)(\d{1,6})(?: ?(?:[-\u2013]|\.\.+) ?| (?:to|through|thru) )\1(\d{1,6})")
 _DOMAIN = re.compile(r"(?:\.[a-z][\w-]*){2,}$")
 _ENDS_AS_ONE = re.compile(rf"(?i)(?<![a-z]){UNIT}[\W\d]*$")
+_PART_OF_ONE = re.compile(rf"(?i)(?<![a-z]){UNIT}[ _-]?\d+(?=[\W_]*[a-z]+[ _-]?\d)")  # "RTU11" in "RTU11:P2"
 _PARTS = re.compile(r"[1-9]\d*|0(?!\d)|[^\W\d_]+")
 _NAMES = ""  # the title in a controller's own mark
 _ONE_OR_NONE = {"1": "each such name is one controller", "0": "such rows are left out"}
@@ -100,6 +101,13 @@ def _odd_names(names: dict[Entry, list[str]]) -> Iterator[Entry]:
     is_worded = any(not its[0].isdigit() for its in names.values())
     given = set() if is_worded else {(entry.group, its[0]) for entry, its in names.items()}
     rows, last = Counter(entry.group for entry in names), {entry.group: entry for entry in names}
+    wholes = {
+        entry: (entry.group, name[: whole.end()])
+        for entry, (name, *_) in names.items()
+        if (whole := _PART_OF_ONE.search(name))
+    }
+    parts = Counter(wholes.values())
+    plain -= {entry for entry, whole in wholes.items() if parts[whole] > 1}
     for entry, (name, *_) in names.items():
         others = rows[entry.group] - 1
         may_be_total = entry is last[entry.group] and name == str(others)
