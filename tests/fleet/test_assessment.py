@@ -130,3 +130,29 @@ def test_a_rollout_that_has_another_epoch_of_the_same_number_is_stale():
     rival = theirs.certify("abcdefg", ["crash:2"])
     status = judged(ours, a=answer(theirs, "a", certificates=(rival.to_bytes(),)))
     assert (status.verdict, status.margin) == ("rollout stale", 1)
+
+
+@pytest.mark.parametrize("fault", ["outage:1@site", "byzantine:1,outage:1@site", "crash:1@site"])
+def test_the_last_of_a_site_is_named_if_only_the_loss_of_all_of_it_is_proven(fault):
+    *down, last = SITES[0]
+    down += SITES[1][: "byzantine" in fault]
+    status = judged(operator_of(TRIANGLE.nodes, fault, network=TRIANGLE), down)
+    named = [each.name for each in status.members if not each.up and "does not cover" in each.problem]
+    assert (named, status.margin) == ([last] * ("outage" in fault), 0)
+
+
+@pytest.mark.parametrize(
+    ("accusers", "down", "margin"), [("abcde", "f", 0), ("a", "", 0), ("abcd", "ef", -1)]
+)
+def test_a_known_liar_leaves_only_the_models_that_allow_one(accusers, down, margin):
+    (operator := Operator()).certify("abcdef", ["byzantine:1", "crash:2"])
+    answers = {name: answer(operator, name, down) for name in accusers}
+    for each in answers.values():
+        each.report.members["f"] = "liar"
+    assert judged(operator, down, **answers).margin == margin
+
+
+def test_a_liar_that_calls_crashed_members_liars_counts_only_as_itself():
+    operator = operator_of("abcdefgh", "byzantine:1,crash:2")
+    (lie := answer(operator, "a", "gh")).report.members.update(g="liar", h="liar")
+    assert judged(operator, "gh", a=lie).margin == 0

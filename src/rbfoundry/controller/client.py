@@ -1,24 +1,30 @@
 """Talks to a running node through its Unix socket. Needs no event loop, and may be shared by threads."""
 
 import os
+import select
 import socket
-import threading
 import time
-from collections.abc import Collection, Generator, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections import deque
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator
+from contextlib import contextmanager, suppress
+
+from msgspec.structs import replace
 
 from rbfoundry.controller import messages
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.events import Event, Health, as_of
+from rbfoundry.controller.input import LOOK_SECONDS, READ_BYTES, Arrivals, whole_lines
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
+
+_AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written
 
 
 class NodeClient:
     """Each call has a connection of its own, so none waits for another, and the node may restart in between.
 
-    A call raises `ConnectionError` if the node is not running or stops, and `TimeoutError` if it says nothing
-    for `timeout` seconds. A payload without an answer may or may not have been broadcast.
+    A call raises `ConnectionError` if the node is not running or stops, and `TimeoutError` if it owes an
+    answer and says nothing for `timeout` seconds. An unanswered payload may or may not have been broadcast.
     """
 
     def __init__(self, path: str | os.PathLike[str], *, timeout: float | None = None) -> None:
@@ -51,36 +57,51 @@ class NodeClient:
     ) -> Generator[Answer, None, None]:
         """Broadcast many in order, and yield the answers. Nothing is sent until the first is asked for.
 
-        A collection's payloads all have that time. An iterator's have the time at which a thread takes them.
+        A collection's payloads all have that time, and go out together. An iterator may block, so its next
+        payload is taken only when the last has all its answers, and nothing is taken that this call cannot
+        send. If the node fails, the error's `unanswered` lists the payloads that it has not answered.
         """
-        sent = answered = 0
-        ending: list[BaseException | None] = []
+        lines = 0
+        for some in [payloads] if isinstance(payloads, Collection) else ([each] for each in payloads):
+            exchange = _Exchange(urgent, expires_in, confirm, self._timeout, lines)
+            now = time.time()
+            exchange.waiting += ((payload, now) for payload in some)
+            with exchange.telling_the_rest(), self._connect() as (connection, _):
+                while exchange.is_busy:
+                    yield from exchange.step(connection)
+            lines += len(some)
 
-        def write_all() -> None:
-            nonlocal sent
-            try:
-                for payload in payloads:
-                    request = _send(payload, urgent, expires_in, confirm, began or time.time())
-                    sent += 1
-                    if not _write(connection, request):
-                        return
-                ending.append(None)
-            except BaseException as error:
-                ending.append(error)
-            with suppress(OSError):
-                connection.shutdown(socket.SHUT_WR)
-
-        began = time.time() if isinstance(payloads, Collection) else None
-        with self._connect() as (connection, replies):
-            threading.Thread(target=write_all, daemon=True).start()
-            for reply in replies:
-                if isinstance(reply, Answer):
-                    answered += not (confirm and isinstance(reply, Accepted))
-                    yield reply
-        if not ending or answered < sent:
-            raise self._lost()
-        if ending[0] is not None:
-            raise ending[0]
+    def send_lines(
+        self,
+        descriptor: int,
+        decode: Callable[[bytes], bytes] = bytes,
+        *,
+        urgent: bool = False,
+        expires_in: float | None = None,
+        confirm: bool = False,
+    ) -> Generator[Answer, None, None]:
+        """Like `send_all`, for an open file or pipe. A line has its earliest possible time."""
+        arrivals, exchange = (
+            Arrivals(descriptor, time.time()),
+            _Exchange(urgent, expires_in, confirm, self._timeout),
+        )
+        reads = whole_lines(descriptor, lambda: arrivals.count(os.read(descriptor, READ_BYTES)))
+        failure = None
+        with self._connect() as (connection, _):
+            while True:
+                yield from exchange.step(connection, descriptor)
+                arrivals.look()
+                if exchange.has_room and select.select([descriptor], [], [], 0)[0]:
+                    try:
+                        for line in next(reads):
+                            exchange.waiting.append((decode(line), arrivals.of_next_line()))
+                    except (StopIteration, InputError) as end:
+                        failure = end if isinstance(end, InputError) else None
+                        break
+            while exchange.is_busy:
+                yield from exchange.step(connection)
+        if failure:
+            raise failure
 
     def follow(self, after: int | None = None) -> Generator[Event, None, None]:
         """The node's events after a position. Without one, its whole history comes first, as `Replayed`."""
@@ -110,31 +131,119 @@ class NodeClient:
                     f"{self._path}: cannot reach a node: {error.strerror or error}"
                 ) from None
             try:
-                with closing(self._replies(connection)) as replies:
-                    yield connection, replies
+                yield connection, _replies(connection)
             except TimeoutError:
                 raise TimeoutError(f"{self._path}: no answer came for {self._timeout:g} seconds") from None
-            finally:
-                with suppress(OSError):  # It ends a write that waits in another thread.
-                    connection.shutdown(socket.SHUT_RDWR)
-
-    def _replies(self, connection: socket.socket) -> Generator[Reply, None, None]:
-        """Until the connection ends. A torn message is dropped."""
-        with connection.makefile("rb") as stream, suppress(ConnectionResetError):
-            while len(prefix := stream.read(messages.LENGTH_BYTES)) == messages.LENGTH_BYTES:
-                if (length := int.from_bytes(prefix)) > messages.MAX_MESSAGE_BYTES:
-                    raise InputError(f"{self._path}: expected the socket of a node")
-                if len(message := stream.read(length)) < length:
-                    return
-                if isinstance(reply := messages.decode_reply(message), Error):
-                    raise InputError(reply.error)
-                yield reply
+            except EOFError:
+                raise self._lost() from None
 
     def _lost(self) -> ConnectionError:
         return ConnectionError(f"{self._path}: the node has stopped")
 
 
-def _send(payload: bytes, urgent: bool, expires_in: float | None, confirm: bool, made: float) -> Send:
+class _Exchange:
+    """Payloads and their answers on one connection. It writes and reads in turn, so it needs no thread."""
+
+    def __init__(
+        self, urgent: bool, expires_in: float | None, confirm: bool, timeout: float | None, lines: int = 0
+    ) -> None:
+        self.waiting: deque[tuple[bytes, float | None]] = deque()  # each with its time
+        self._expires_in = None if expires_in is None else messages.checked_expiry(expires_in)
+        self._urgent, self._confirm, self._timeout = urgent, confirm, timeout
+        self._lines, self._requests, self._unconfirmed = lines, 0, 0
+        self._unanswered: dict[int, tuple[int, bytes]] = {}  # lines and payloads, by request
+        self._unwritten, self._unread = bytearray(), bytearray()
+        self._silent_seconds = 0.0
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.waiting or self._unanswered or self._unconfirmed)
+
+    @property
+    def has_room(self) -> bool:
+        return not (self.waiting or self._unwritten)
+
+    @contextmanager
+    def telling_the_rest(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, InputError) as error:
+            sent = [payload for _, payload in self._unanswered.values()]
+            vars(error)["unanswered"] = sent + [payload for payload, _ in self.waiting]
+            raise
+
+    def step(self, connection: socket.socket, source: int | None = None) -> Iterator[Answer]:
+        """Wait for the node, but only briefly if there is a `source` of more payloads."""
+        yield from self._encode()
+        poll, began, patience = select.poll(), time.monotonic(), self._timeout if self.is_busy else 0
+        poll.register(connection, select.POLLIN | select.POLLOUT * bool(self._unwritten))
+        if source is not None:
+            patience = LOOK_SECONDS
+            if self.has_room:
+                poll.register(source, select.POLLIN)
+        ready = dict(poll.poll(None if patience is None else 1000 * min(patience, 3600))).get(
+            connection.fileno(), 0
+        )
+        is_silent = self.is_busy and not ready
+        self._silent_seconds = self._silent_seconds + time.monotonic() - began if is_silent else 0
+        if is_silent and self._timeout is not None and self._silent_seconds >= self._timeout:
+            raise TimeoutError
+        if ready & select.POLLOUT:
+            with suppress(BrokenPipeError, ConnectionResetError, BlockingIOError):  # Reading shows why.
+                del self._unwritten[: connection.send(self._unwritten, socket.MSG_DONTWAIT)]
+        if ready & ~select.POLLOUT:
+            for reply in _receive(connection, self._unread):
+                if isinstance(reply, Answer):
+                    yield self._count(reply)
+
+    def _encode(self) -> Iterator[Refused]:
+        while self.waiting and len(self._unwritten) < _AHEAD_BYTES:
+            payload, made = self.waiting.popleft()
+            self._lines += 1
+            try:
+                request = _send(payload, self._urgent, self._expires_in, self._confirm, made)
+            except InputError as error:
+                yield Refused(self._lines, str(error))
+            else:
+                self._requests += 1
+                self._unanswered[self._requests] = self._lines, payload
+                self._unwritten += messages.prefixed(messages.encode(request))
+
+    def _count(self, answer: Answer) -> Answer:
+        if not isinstance(answer, Accepted | Refused):
+            self._unconfirmed -= 1
+            return answer
+        self._unconfirmed += bool(self._confirm) and isinstance(answer, Accepted)
+        return replace(answer, line=self._unanswered.pop(answer.line)[0])
+
+
+def _replies(connection: socket.socket) -> Iterator[Reply]:
+    unread = bytearray()
+    while True:
+        yield from _receive(connection, unread)
+
+
+def _receive(connection: socket.socket, unread: bytearray) -> Iterator[Reply]:
+    """The replies that one read completes. Raises EOFError at the end, so a torn message is dropped."""
+    data = b""
+    with suppress(ConnectionResetError):
+        data = connection.recv(READ_BYTES)
+    if not data:
+        raise EOFError
+    unread += data
+    while len(unread) >= messages.LENGTH_BYTES:
+        if (length := int.from_bytes(unread[: messages.LENGTH_BYTES])) > messages.MAX_MESSAGE_BYTES:
+            raise InputError(f"{connection.getpeername()}: expected the socket of a node")
+        if len(unread) < (end := messages.LENGTH_BYTES + length):
+            return
+        reply = messages.decode_reply(bytes(unread[messages.LENGTH_BYTES : end]))
+        del unread[:end]
+        if isinstance(reply, Error):
+            raise InputError(reply.error)
+        yield reply
+
+
+def _send(payload: bytes, urgent: bool, expires_in: float | None, confirm: bool, made: float | None) -> Send:
     check_payload(payload)
     seconds = None if expires_in is None else messages.checked_expiry(expires_in)  # JSON makes null of nan
     return Send(None, bytes(memoryview(payload)), bool(urgent), seconds, bool(confirm), made)

@@ -4,8 +4,10 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
+from functools import cached_property
 
+from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
@@ -101,16 +103,19 @@ class Controller(Driver):
     ) -> AsyncGenerator[Event, None]:
         """This node's log, until it is closed. An event is on disk first, so a slow reader costs no memory.
 
-        It goes on from the last event that the program handled, also across restarts, and what may have been
-        handled before comes as `Replayed`. A program that saves positions itself passes the last as `after`,
-        and sees each event once. Asking for the next event confirms the one before, unless `confirm` is
-        false: then call `handled`.
+        A program that saves positions itself passes the last as `after`, and sees each event once. Without
+        one, it goes on from the member's bookmark, also across restarts, and what may have been handled
+        before comes as `Replayed`. The bookmark follows the slowest of those readers. Asking for the next
+        event finishes the one before, unless `confirm` is false: then call `handled`.
         """
-        async with aclosing(self.pages(after, bookmarked=True, size=1)) as pages:
-            async for [event] in pages:
-                yield event
-                if confirm:
-                    self.handled(event.position)
+        with self._bookmark.held(by_hand=not confirm) if after is None else nullcontext() as hold:
+            async with aclosing(self.pages(after, bookmarked=after is None, size=1)) as pages:
+                async for [event] in pages:
+                    if hold:
+                        hold.is_relieved = False
+                    yield event
+                    if hold and confirm:
+                        self._move_bookmark(event.position, hold)
 
     async def pages(
         self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
@@ -148,9 +153,16 @@ class Controller(Driver):
 
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
+        self._move_bookmark(position, None)
+
+    @cached_property
+    def _bookmark(self) -> Bookmark:
+        return Bookmark(lambda at: self.machine.readers.number_of(at), lambda at: self.machine.handled(at))
+
+    def _move_bookmark(self, position: int, hold: Hold | None) -> None:
         if self._readable:
             with self._calling():
-                self.machine.handled(position)
+                self._bookmark.move(position, hold)
             if self._running and self.machine.deadline < self._timer_at:
                 self.set_timer()
 

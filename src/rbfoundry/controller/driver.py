@@ -162,6 +162,7 @@ class Driver:
         self.links.close()
         if self._timer is not None:
             self._timer.cancel()
+        self._timer, self._timer_at = None, math.inf
 
     def fail(self, error: Exception) -> None:
         """Stop at once and save nothing more. A member that cannot write, or has a bug, must not go on."""

@@ -9,9 +9,14 @@ show that, but its capacity does, which goes back to the default. So the node ke
 import codecs
 import fcntl
 import os
+import re
 import select
 import stat
+import termios
 import threading
+import time
+from array import array
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from contextlib import suppress
@@ -22,8 +27,9 @@ from rbfoundry.controller.output import WIDE_PIPE_BYTES
 from rbfoundry.core.errors import InputError
 
 MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
+LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as this much older than it is.
+READ_BYTES = 64 << 10
 
-_READ_BYTES = 64 << 10
 _MARK_BYTES = 96
 _DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
 _WIDENED = b"widened"
@@ -40,31 +46,69 @@ class TornLine(InputError):
 
 
 def whole_lines(descriptor: int, read: Callable[[], bytes] | None = None) -> Iterator[list[bytes]]:
-    """The lines of each read, without their endings."""
+    """The lines of each read, without their endings. Each step reads only once."""
     rest, is_first = b"", True
-    while data := read() if read else os.read(descriptor, _READ_BYTES):
+    while data := read() if read else os.read(descriptor, READ_BYTES):
         if is_first and data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             raise InputError("the input is UTF-16: expected UTF-8, or --base64 for other bytes")
         *lines, rest = (rest + (data.removeprefix(codecs.BOM_UTF8) if is_first else data)).split(b"\n")
         rest, is_first = rest[:MAX_LINE_BYTES], False
-        if lines:
-            yield [line.removesuffix(b"\r") for line in lines]
+        yield [line.removesuffix(b"\r") for line in lines]
     if rest and not stat.S_ISREG(os.fstat(descriptor).st_mode):
         raise TornLine("the input ended inside a line, so its writer may have died: expected a newline")
     if rest:
         yield [rest.removesuffix(b"\r")]
 
 
-class Input:
-    """The file `mark` names the pipe while a line may be half read. It need not outlast a boot.
+class Arrivals:
+    """Bounds how long an input's lines have waited: what was not there at a look was written after it."""
 
-    One thread opens and reads, and another closes.
+    def __init__(self, descriptor: int, began: float | None) -> None:
+        """`began` is a time before which nothing was written, if one is known."""
+        self._descriptor, self._since = descriptor, began
+        self._looks: deque[tuple[int, float]] = deque()  # how many bytes had come, and when
+        self._read = 0
+        self._starts = deque([0])  # of the lines that have yet to be given a time
+
+    def look(self) -> None:
+        now, waiting = time.time(), array("i", [0])
+        with suppress(OSError):  # a device that holds no bytes
+            fcntl.ioctl(self._descriptor, termios.FIONREAD, waiting)
+        if self._looks and self._looks[-1][0] == self._read + waiting[0]:
+            self._looks.pop()
+        self._looks.append((self._read + waiting[0], now))
+
+    def count(self, data: bytes) -> bytes:
+        """Everything that is read passes through here."""
+        self._starts += (self._read + end.end() for end in re.finditer(b"\n", data))
+        self._read += len(data)
+        return data
+
+    def of_next_line(self) -> float | None:
+        """The earliest time at which it can have been written."""
+        start = self._starts.popleft()
+        while self._looks and self._looks[0][0] <= start:
+            self._since = self._looks.popleft()[1]
+        return self._since
+
+
+def is_named_pipe(descriptor: int) -> bool:
+    is_pipe = stat.S_ISFIFO(os.fstat(descriptor).st_mode)
+    return is_pipe and not os.readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
+
+
+class Input:
+    """The file `mark` names the pipe while a line may be half read, and after that the last one opened.
+
+    It need not outlast a boot. One thread opens and reads, and another closes.
     """
 
-    def __init__(self, descriptor: int, mark: Path) -> None:
+    def __init__(self, descriptor: int, mark: Path, *, is_timed: bool = False) -> None:
+        self._look_seconds = LOOK_SECONDS if is_timed else None
         self._descriptor, self._path, self._mark, self._pipe = descriptor, mark, -1, b""
         self._reading = threading.Lock()
-        self._splits_lines = self._is_inside_a_line = self._is_closed = self._is_named = False
+        self._is_inside_a_line = self._is_closed = self._is_named = False
+        self.arrivals = Arrivals(descriptor, None)
 
     def open(self) -> bool:
         """Returns whether the input may begin inside a line."""
@@ -78,24 +122,29 @@ class Input:
                 self._pipe = f"{status.st_dev} {status.st_ino} {_BOOT_ID.read_text()}".encode()
                 self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
                 marked = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ")
+                is_new = os.pread(self._mark, _MARK_BYTES, _MARK_BYTES).rstrip(b" ") != self._pipe
+                os.pwrite(self._mark, marked.ljust(_MARK_BYTES) + self._pipe.ljust(_MARK_BYTES), 0)
             except OSError as error:
                 raise MarkFailed(error) from error
-            self._is_named = stat.S_ISFIFO(status.st_mode) and not os.readlink(
-                f"/proc/self/fd/{self._descriptor}"
-            ).startswith("pipe:")
-            self._splits_lines = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
+            self._is_named = is_named_pipe(self._descriptor)
+            if is_new and stat.S_ISFIFO(status.st_mode) and not self._is_named:
+                self.arrivals = Arrivals(self._descriptor, status.st_atime)  # when an unread pipe was made
+            is_inside = marked == self._pipe or (marked == self._pipe + _WIDENED and self._is_wide())
             self._widen()
-            self._note(self._splits_lines)  # The first write needs room on the disk.
-        return self._splits_lines
+            self._note(is_inside)
+            return is_inside
+        return False
 
     def read(self) -> bytes:
         """Some bytes, or none at the end. Raises CancelledError once it is closed."""
         while True:
-            select.select([self._descriptor], [], [])  # A read that waited would go on while the node exits.
+            self.arrivals.look()
+            if not select.select([self._descriptor], [], [], self._look_seconds)[0]:
+                continue  # A read that waited would go on while the node exits.
             with self._reading, suppress(BlockingIOError):
                 if self._is_closed:
                     raise CancelledError
-                return self._read_and_mark()
+                return self.arrivals.count(self._read_and_mark())
 
     def close(self) -> None:
         """Read no more, but for the end of a begun line, if that has come already."""
@@ -111,13 +160,10 @@ class Input:
             self._reading.release()
 
     def _read_and_mark(self) -> bytes:
-        if self._splits_lines:  # Mark first, since a kill may come just after the read.
-            self._note(True)
-        data = os.read(self._descriptor, _READ_BYTES)
+        self._note(True)  # Mark first, since a kill may come just after the read.
+        data = os.read(self._descriptor, READ_BYTES)
         self._is_inside_a_line = data[-1:] not in (b"", b"\n")
-        self._splits_lines |= self._is_inside_a_line
-        if self._splits_lines:
-            self._note(self._is_inside_a_line)
+        self._note(self._is_inside_a_line)
         return data
 
     def _is_wide(self) -> bool:

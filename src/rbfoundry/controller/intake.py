@@ -72,7 +72,8 @@ class Intake:
         self._answers, self._loop = _Answers(printer.reply), asyncio.get_running_loop()
         ahead = _AHEAD_BYTES if marks.urgent is None else _URGENT_AHEAD_BYTES
         self._feed = Feed(controller, marks, self._answers.give, ahead, _PAYLOAD_BYTES)
-        self._input, self._begins_inside_a_line = Input(0, controller.folder / "input"), False
+        self._input = Input(0, controller.folder / "input", is_timed=bool(marks.expiries))
+        self._marks, self._begins_inside_a_line = marks, False
 
     def start(self) -> None:
         self._controller.on_confirmed = self._answers.confirm
@@ -111,6 +112,7 @@ class Intake:
             await self._feed.wait_until_empty()
 
     def _take_line(self, line: bytes) -> None:
+        written = self._input.arrivals.of_next_line()
         if self._begins_inside_a_line and not self._feed.lines:
             self._feed.refuse(
                 "this may be only the end of a line that the node was reading when it last stopped"
@@ -123,4 +125,12 @@ class Intake:
             except binascii.Error as error:
                 self._feed.refuse(f"expected base64: {error}")
             else:
-                self._feed.add(payload, False, None, self._confirm)
+                self._add(payload, written)
+
+    def _add(self, payload: bytes, written: float | None) -> None:
+        if self._marks.expiry_of(payload) is None:
+            self._feed.add(payload, False, None, self._confirm)
+        elif written is None:
+            self._feed.refuse("it has an expiry, and was written at an unknown time before the node started")
+        else:
+            self._feed.add(payload, False, None, self._confirm, round(written * 1e9))

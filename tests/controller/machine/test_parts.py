@@ -9,6 +9,7 @@ from rbfoundry.controller.certificate import Placement
 from rbfoundry.controller.machine.health import cover
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.store import MemoryStore
+from rbfoundry.controller.margin import Margin
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import mask
 from testbed.certificates import Operator
@@ -23,12 +24,15 @@ def test_thresholds_answer_as_the_list_of_their_placements_does(n, liars, crashe
         for down in combinations(set(range(n)) - set(lying), crashers)
     )
     names = "abcdefg"[:n]
-    counted = Quorums(Operator().certify(names, [f"byzantine:{liars},crash:{crashers}"]))
-    listed = Quorums(Operator().certify(names, placements=placements))
+    by_count = Operator().certify(names, [f"byzantine:{liars},crash:{crashers}"])
+    by_list = Operator().certify(names, placements=placements)
+    counted, listed = Quorums(by_count), Quorums(by_list)
     for members in range(1 << n):
         assert counted.is_quorum(members) == listed.is_quorum(members)
         assert counted.is_honest(members) == listed.is_honest(members)
-        assert max(counted.faults_left(members), -1) == listed.faults_left(members)
+        for known in 0, 1, 3:
+            left = [max(Margin(each, known).faults_left(members), -1) for each in (by_count, by_list)]
+            assert left[0] == left[1]
 
 
 def test_part_of_a_site_is_no_quorum_beside_part_of_another():

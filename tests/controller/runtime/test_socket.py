@@ -169,7 +169,7 @@ async def test_an_urgent_broadcast_passes_any_amount_of_ordinary_ones(tmp_path):
         node = await pair.serve("--first-start")
         await to_thread(pair.client.send, b"first", confirm=True)
         pair.cut()
-        files = pair.client.send_all(itertools.repeat(bytes(1 << 20)))
+        files = pair.client.send_all([bytes(1 << 20)] * 100)
         await take(files, 7)
         await to_thread(pair.client.send, b"ALARM", urgent=True)
         requests = {"text": "waits"}, {"text": "ALARM", "urgent": True}

@@ -1,9 +1,15 @@
 """Health shows what is wrong, and stops showing it afterwards."""
 
+from unittest.mock import patch
+
 import pytest
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.layout import Layout
 from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.health import UNCOVERED
+from rbfoundry.core.network import Link
+from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import is_a, liar_in, only_b_hears_a
@@ -161,3 +167,33 @@ def test_a_liar_that_serves_its_own_lane_just_fast_enough_does_not_draw_a_start_
     world.mend()
     world.run_until(lambda: world.shows("a", "a") == "up", 15, step=0.5)
     assert not world.got("a")
+
+
+def test_a_known_liar_leaves_only_the_models_that_allow_one():
+    world = World.running("either-9")
+    world.crash("i")
+    world.run(4)
+    assert world["a"].health().faults_left == 2
+    liar = world.corrupt("i")
+    world.run(1)
+    world.network.send(liar.links["a"], b"\xc1")
+    world.run(1)
+    assert (world.shows("a", "i"), world["a"].health().faults_left) == ("liar", 1)
+
+
+def test_health_names_the_last_of_a_site_whose_partial_loss_is_not_proven():
+    world = World()
+    design = Design(5, (EAGER,), placements=(((), (0, 1, 2)),))
+    layout = Layout({"one": 0b00111, "two": 0b01000, "three": 0b10000}, {}, (Link(1, 1),) * 10)
+    fields = {"faults": ("outage:1@site",), "layout": layout}
+    with (
+        patch.dict(DESIGNS, sites=design),
+        patch("testbed.certificates._with_placements", return_value=fields),
+    ):
+        world.certify("sites", "abcde")
+    world.start(world.roster)
+    for label, warnings in ("a", []), ("b", [UNCOVERED + "c"]), ("c", []):
+        world.run(4)
+        world.crash(label)
+        world.run(4)
+        assert list(world["d"].health().warnings) == warnings

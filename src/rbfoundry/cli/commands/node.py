@@ -17,6 +17,7 @@ from rbfoundry.controller.controller import Controller, ControllerStopped, Remov
 from rbfoundry.controller.daemon import Daemon, Options
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.input import is_named_pipe
 from rbfoundry.controller.messages import checked_expiry
 from rbfoundry.core.errors import InputError
 
@@ -64,6 +65,7 @@ def _expiry(text: str) -> tuple[bytes, float]:
     "--socket", metavar="PATH", type=click.Path(path_type=Path), help="Serve programs on this Unix socket."
 )
 @click.option("--no-pipes", is_flag=True, help="Read no input and print no events.")
+@click.option("--one-writer", is_flag=True, help="Read a named pipe, to which one program writes at a time.")
 @click.option("--metrics", metavar="HOST:PORT", help="Serve Prometheus metrics here.")
 @click.option("--datagrams", is_flag=True, help="Also send votes over UDP, for long links that lose packets.")
 @click.option("--backlog", metavar="MIB", type=click.IntRange(8), hidden=True, expose_value=False)
@@ -82,6 +84,7 @@ def command(
     confirm: bool,
     socket: Path | None,
     no_pipes: bool,
+    one_writer: bool,
     metrics: str | None,
     datagrams: bool,
 ) -> None:
@@ -93,6 +96,11 @@ def command(
     """
     if no_pipes and (after is not None or binary or confirm):
         raise InputError("--after, --base64 and --confirm apply to the pipes: expected none with --no-pipes")
+    if not (no_pipes or one_writer) and sys.stdin and is_named_pipe(0):
+        raise InputError(
+            "standard input is a named pipe, in which the lines of two writers can mix: use --socket, "
+            "or give --one-writer if only one program writes to it at a time"
+        )
     marks = Marks(None if urgent is None else os.fsencode(urgent), tuple(map(_expiry, expire)))
     options = Options(
         pipes=not no_pipes,

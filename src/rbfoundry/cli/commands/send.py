@@ -3,24 +3,24 @@
 import base64
 import binascii
 import os
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import count
 
 import click
 
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.controller.client import NodeClient
-from rbfoundry.controller.input import whole_lines
 from rbfoundry.controller.messages import Refused
 from rbfoundry.core.errors import InputError
 
 
-def _decoded(texts: Iterable[bytes]) -> Iterator[bytes]:
-    for number, text in enumerate(texts, 1):
-        try:
-            yield base64.b64decode(text, validate=True)
-        except binascii.Error as error:
-            raise InputError(f"line {number}: expected base64: {error}") from None
+def _decoded(numbers: Iterator[int], text: bytes) -> bytes:
+    number = next(numbers)
+    try:
+        return base64.b64decode(text, validate=True)
+    except binascii.Error as error:
+        raise InputError(f"line {number}: expected base64: {error}") from None
 
 
 @click.command()
@@ -34,7 +34,7 @@ def _decoded(texts: Iterable[bytes]) -> Iterator[bytes]:
     "--timeout",
     metavar="SECONDS",
     type=click.FloatRange(0, 1e9, min_open=True),
-    help="Give up if the node is silent for this long.",
+    help="Give up if the node owes an answer, and is silent for this long.",
 )
 def command(
     socket: str,
@@ -50,11 +50,10 @@ def command(
     Each TEXT is one broadcast. Without any, each line of input is. The node's answers are printed as JSON.
     The exit code is 0 if all were accepted, 2 if one was refused, and 1 if the node stopped or was silent.
     """
-    payloads: Iterable[bytes] = map(os.fsencode, texts) if texts else chain.from_iterable(whole_lines(0))
-    payloads = _decoded(payloads) if binary else payloads
-    answers = NodeClient(socket, timeout=timeout).send_all(
-        list(payloads) if texts else payloads, urgent=urgent, expires_in=expire, confirm=confirm
-    )
+    decode: Callable[[bytes], bytes] = partial(_decoded, count(1)) if binary else bytes
+    client, payloads = NodeClient(socket, timeout=timeout), [decode(os.fsencode(text)) for text in texts]
+    send = partial(client.send_all, payloads) if texts else partial(client.send_lines, 0, decode)
+    answers = send(urgent=urgent, expires_in=expire, confirm=confirm)
     refusal = None
     for answer in answers:
         print_json(answer)

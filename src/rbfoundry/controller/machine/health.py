@@ -12,11 +12,13 @@ from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
 from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Peer
-from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.core.protocol import ranks
+from rbfoundry.controller.margin import Margin
+from rbfoundry.core.protocol import mask, ranks
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
+UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
+OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
@@ -64,11 +66,11 @@ class Watch:
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
         self._raised: set[str] = set()
+        self._margin: Margin | None = None
 
     def health(self) -> Health:
         context, epoch = self._context, self._context.epoch
         certificate = epoch.certificate if epoch else context.chain.latest
-        quorums = epoch.quorums if epoch else Quorums(certificate)
         peers = [context.peers.get(key) for key in certificate.keys]
         states = [self._state(peer) if peer else self._own_state() for peer in peers]
         up = sum(1 << index for index, state in enumerate(states) if state == "up")
@@ -78,8 +80,13 @@ class Watch:
             if peer and peer.link and up >> index & 1
             for other in ranks(peer.link.down & up & ~peer.bit)
         }
-        faults_left = quorums.faults_left(up & ~cover(broken, max(0, quorums.faults_left(up))))
-        warnings, self.changed = self._warnings(faults_left), False
+        liars, margin = mask(index for index, state in enumerate(states) if state == "liar"), self._margin
+        if margin is None or margin.certificate is not certificate or margin.liars != liars:
+            margin = self._margin = Margin(certificate, liars)
+        sound = up & ~cover(broken, max(0, margin.faults_left(up)))
+        faults_left = margin.faults_left(sound)
+        uncovered = [certificate.names[index] for index in ranks(margin.uncovered(sound))]
+        warnings, self.changed = self._warnings(faults_left, uncovered), False
         traffic = [peer.traffic for peer in context.peers.values()]
         return Health(
             member=context.chain.name_of(context.keys.public) or "",
@@ -144,7 +151,7 @@ class Watch:
             if not lane.is_in_gap(ref)
         )
 
-    def _warnings(self, faults_left: int) -> list[str]:
+    def _warnings(self, faults_left: int, uncovered: list[str]) -> list[str]:
         context = self._context
         due, lanes = context.now - context.timing.overdue, context.lanes.values()
         unshared = any(
@@ -155,6 +162,7 @@ class Watch:
         )
         conditions = {
             OUTSIDE: faults_left < 0,
+            UNCOVERED + ", ".join(uncovered): bool(uncovered),
             OVERDUE: self._origin.waiting_since <= due,
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
@@ -170,7 +178,7 @@ class Watch:
         self._raised &= set(warnings)
         for text in warnings:
             if text not in self._raised | {CHANGING, FLOODED} and (
-                text != OUTSIDE or self._since[text] <= due
+                not text.startswith(OF_THE_MARGIN) or self._since[text] <= due
             ):
                 self._raised.add(text)
                 context.alarm(text)

@@ -1,7 +1,7 @@
 """The only two questions that the rules ask of a fault model. A set of members is a mask over the roster."""
 
 from rbfoundry.controller.certificate import Certificate
-from rbfoundry.core.families import cheapest, family_of, has, holding_all, subsets
+from rbfoundry.core.families import family_of, has, subsets
 from rbfoundry.core.model import Model
 
 
@@ -33,10 +33,3 @@ class Quorums:
         if self._may_lie:
             return not has(self._may_lie, members)
         return members.bit_count() > self._most_liars
-
-    def faults_left(self, up: int) -> int:
-        """How many more members may fail, whichever they are. It is negative if too many have."""
-        if not self._may_fail:
-            return self._most_faults - (self.everyone & ~up).bit_count()
-        too_many = holding_all(self.everyone & ~up, self._n) & ~self._may_fail
-        return int(cheapest(too_many, [up >> at & 1 for at in range(self._n)])[0]) - 1

@@ -141,10 +141,14 @@ class Readers:
             self._update(reader)
             reader.opened = positions.writes
 
+    def number_of(self, position: int) -> int:
+        """The event's place in the log. A position that was never given out stands for the bookmark's."""
+        run = self.positions.find(position)
+        return min(position - run.offset, run.last, self.log.last) if run else self._handled
+
     def handled(self, position: int) -> float:
         """Returns when it will be saved."""
-        if run := self.positions.find(position):
-            self._handled = min(position - run.offset, run.last, self.log.last)
+        self._handled = self.number_of(position)
         if self._save_at is None:
             self._save_at = self.context.now + self.context.timing.save
         return self._save_at

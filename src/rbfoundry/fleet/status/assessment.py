@@ -11,8 +11,9 @@ from typing import Literal, get_args
 import msgspec
 
 from rbfoundry.controller.certificate import Certificate
-from rbfoundry.controller.machine.health import OUTSIDE, cover
+from rbfoundry.controller.machine.health import OF_THE_MARGIN, cover
 from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.margin import Margin
 from rbfoundry.controller.queries import Report
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.fleet.status.query import Answer
@@ -76,9 +77,16 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         for other in ranks(well)
         if reports[one].members.get(names[other]) != "up"
     }
-    up = _most_favourable(certificate, quorums, well, disputes)
-    margin = quorums.faults_left(up) if reports else None
-    members = list(_members(survey, certificate, up, disputes))
+    charges = [
+        mask({one, other})
+        for one, report in reports.items()
+        for other, name in enumerate(names)
+        if report.members.get(name) == "liar"
+    ]
+    proof, up = _with_liars(Margin(certificate), well, disputes, charges)
+    margin = proof.faults_left(up) if reports else None
+    uncovered = proof.uncovered(up)
+    members = list(_members(survey, certificate, up & ~uncovered, uncovered, disputes))
     exposed = [
         site
         for site, nodes in (certificate.layout.sites if certificate.layout else {}).items()
@@ -115,7 +123,7 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         verdict=next(verdict for verdict, is_so in holds.items() if is_so),
         faults=certificate.faults,
         margin=margin,
-        full_margin=quorums.faults_left(quorums.everyone),
+        full_margin=Margin(certificate).faults_left(quorums.everyone),
         exposed_sites=exposed,
         epoch=certificate.number if reports else None,
         rollout_epoch=survey.group.epoch,
@@ -157,7 +165,22 @@ def _is_over(survey: Survey, certificate: Certificate) -> bool:
     return Quorums(certificate).is_honest(mask(past))
 
 
-def _most_favourable(certificate: Certificate, quorums: Quorums, up: int, disputes: Disputes) -> int:
+def _with_liars(margin: Margin, well: int, disputes: Disputes, charges: list[int]) -> tuple[Margin, int]:
+    """If one member calls another a liar, one of the two is. Returns the best case, and who is up in it."""
+    charges = [pair for pair in charges if not pair & margin.liars]
+    if not charges or margin.faults_left(well) < 0:
+        return margin, _most_favourable(margin, well & ~margin.liars, disputes)
+    ends = [end for pair in charges for end in ranks(pair)]
+    busiest = 1 << max(ends, key=ends.count)
+    others = mask({end for pair in charges if pair & busiest for end in ranks(pair & ~busiest or pair)})
+    cases = (
+        _with_liars(Margin(margin.certificate, margin.liars | liars), well, disputes, charges)
+        for liars in (busiest, others)
+    )
+    return max(cases, key=lambda case: (case[0].faults_left(case[1]), case[1].bit_count()))
+
+
+def _most_favourable(margin: Margin, up: int, disputes: Disputes) -> int:
     """Those that stay up if each dispute is blamed on one side, so that the largest margin is left.
 
     Any other choice could improve with a further dispute, which a liar could then make up.
@@ -165,18 +188,18 @@ def _most_favourable(certificate: Certificate, quorums: Quorums, up: int, disput
     links = {(min(pair), max(pair)) for pair in disputes if mask(pair) & up == mask(pair)}
     if not links:
         return up
-    if (left := quorums.faults_left(up)) < 0 or certificate.layout is None:
+    if (left := margin.faults_left(up)) < 0 or margin.certificate.layout is None:
         return up & ~cover(links, max(left, 0))
     ends = [end for link in sorted(links) for end in link]
     busiest = max(ends, key=ends.count)
     others = mask({end for link in links if busiest in link for end in link} - {busiest})
-    choices = (
-        _most_favourable(certificate, quorums, up & ~blamed, links) for blamed in (1 << busiest, others)
-    )
-    return max(choices, key=lambda choice: (quorums.faults_left(choice), choice.bit_count()))
+    choices = (_most_favourable(margin, up & ~blamed, links) for blamed in (1 << busiest, others))
+    return max(choices, key=lambda choice: (margin.faults_left(choice), choice.bit_count()))
 
 
-def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) -> Iterator[MemberStatus]:
+def _members(
+    survey: Survey, running: Certificate, up: int, uncovered: int, disputes: Disputes
+) -> Iterator[MemberStatus]:
     """Those of the running epoch, and then those that have yet to join."""
     coming = [one for one in survey.chain.latest.members if one.name not in running.names]
     sites = running.layout.sites if running.layout else {}
@@ -197,6 +220,8 @@ def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) 
             )
         elif answer.key != member.key:
             problem = "answers with the key of another epoch"
+        elif uncovered >> at & 1:
+            problem = "runs, but the proof does not cover it while others of its site or unit are down"
         elif against:
             peers = ", ".join(running.names[one] for one in sorted(against))
             problem = f"is cut off from, or not level with, {peers}"
@@ -210,7 +235,7 @@ def _members(survey: Survey, running: Certificate, up: int, disputes: Disputes) 
             report.epoch if report else None,
             report.files_epoch if report else None,
             None if is_up else problem,
-            [text for text in report.warnings if text != OUTSIDE] if report else [],
+            [text for text in report.warnings if not text.startswith(OF_THE_MARGIN)] if report else [],
         )
 
 

@@ -1,0 +1,35 @@
+"""What a group's proof still covers. A set of members is a mask over the roster."""
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.core.families import Family, cheapest, family_of, holding_all, subsets
+
+
+class Margin:
+    """Counts only the fault models, or the placements, in which all the known `liars` lie."""
+
+    def __init__(self, certificate: Certificate, liars: int = 0) -> None:
+        self.certificate, self.liars, self._n = certificate, liars, certificate.n
+        self._everyone = (1 << self._n) - 1
+        lying = liars if self._n > 2 else 0  # a pair runs a liar as a crasher
+        allowed = [model.f for model in certificate.models if model.liars >= lying.bit_count()]
+        self._most_faults = min(max(allowed, default=lying.bit_count() - 1), self._n - 1)
+        self._placements: Family = 0
+        if certificate.layout:
+            faulty = (one.faulty for one in certificate.adversary.placements if not lying & ~one.liars)
+            self._placements = family_of(faulty, self._n)
+        self._may_fail = subsets(self._placements, self._n) if self._placements else 0
+
+    def faults_left(self, up: int) -> int:
+        """How many more members may fail, whichever they are. It is negative if too many have."""
+        up &= ~self.liars
+        if not self._placements:
+            return self._most_faults - (self._everyone & ~up).bit_count()
+        too_many = holding_all(self._everyone & ~up, self._n) & ~self._may_fail
+        return int(cheapest(too_many, [up >> at & 1 for at in range(self._n)])[0]) - 1
+
+    def uncovered(self, up: int) -> int:
+        """The fewest members that are up, and yet must count as faulty for the faults to be a placement."""
+        if not self._placements:
+            return 0
+        up &= ~self.liars
+        return up & cheapest(holding_all(self._everyone & ~up, self._n) & self._placements, [1] * self._n)[1]
