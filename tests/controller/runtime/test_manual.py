@@ -19,6 +19,7 @@ from tests.controller.runtime.pair import read_until
 from tests.controller.runtime.rig import until
 
 MANUAL = (Path(__file__).parents[3] / "docs/controller.md").read_text()
+MESSAGES = (Path(__file__).parents[3] / "docs/controller-io.md").read_text()
 
 
 def blocks(language):
@@ -64,7 +65,7 @@ async def test_a_group_is_started_and_used_through_its_sockets_and_from_a_progra
 
 
 def test_the_requests_shown_are_valid():
-    assert len([messages.decode_request(text) for text in re.findall(r'`(\{"request.*?\})`', MANUAL)]) == 3
+    assert len([messages.decode_request(text) for text in re.findall(r'`(\{"request.*?\})`', MESSAGES)]) == 3
 
 
 def test_it_is_short():
