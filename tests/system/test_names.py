@@ -37,3 +37,23 @@ def test_names_that_hang_take_one_look_up_each_and_leave_the_others_free(monkeyp
             assert len(asked) == len(set(asked))
         finally:
             released.set()
+
+
+def test_a_silent_address_does_not_hold_up_the_next(monkeypatch):
+    tried = {}
+
+    async def attempt(address):
+        tried[address] = asyncio.current_task()
+        if address == "refuses":
+            raise ConnectionRefusedError
+        await (asyncio.Event().wait() if address == "silent" else asyncio.sleep(0))
+        return address
+
+    async def main():
+        assert await asyncio.wait_for(names.connect("host", attempt), 60) == "listens"
+        await asyncio.sleep(0)
+        assert tried["silent"].cancelled()
+
+    entries = [(0, 0, 0, "", (address, 0)) for address in ("silent", "refuses", "listens")]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: entries)
+    uvloop.run(main())

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, nullcontext
 from functools import cached_property
@@ -14,13 +13,13 @@ from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, list
 from rbfoundry.controller.events import Event, Health
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.messages import checked_expiry
+from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 
 __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
 
 _EVENTS_AT_ONCE = 256
-_READING_SECONDS = 0.01  # at a stretch. With less, a reader falls behind a member that is busy.
 
 
 class Controller(Driver):
@@ -124,27 +123,31 @@ class Controller(Driver):
         if not self._readable:
             raise self._stopped()
         with self._calling():
-            reader, began = self.machine.open_reader(after, from_oldest=not bookmarked), time.monotonic()
+            reader, was_idle = self.machine.open_reader(after, from_oldest=not bookmarked), False
         self.wake()
-        while self._readable:
+        while True:
+            await self._reading_time.wait(was_idle=was_idle)
+            if not self._readable:
+                break
             try:
                 events = reader.read(size)
             except Exception as error:
                 self.fail(error)
                 break
+            was_idle = not events
             if events:
                 yield events
-                if time.monotonic() - began > _READING_SECONDS:
-                    await asyncio.sleep(0)  # a long history must not keep the member from its peers
-                    began = time.monotonic()
             elif not self._running:
                 raise self._stopped()
             else:
                 self._news.clear()
                 await self._news.wait()
-                began = time.monotonic()
         if self._failure is not None:
             raise self._stopped()
+
+    @cached_property
+    def _reading_time(self) -> ReadingTime:
+        return ReadingTime()
 
     def check_position(self, after: int) -> None:
         """Raises `InputError` if `deliveries` would."""

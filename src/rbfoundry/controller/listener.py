@@ -1,7 +1,7 @@
 """A node's Unix socket. Each message is a length and that much JSON, so none can be torn or mixed.
 
 Each connection is one writer with a feed of its own, and may follow the log from a position of its own. The
-log is on disk, so a client that reads slowly costs no memory and holds up only itself.
+log is on disk, so a client that reads slowly costs little memory and holds up only itself.
 """
 
 import asyncio
@@ -17,15 +17,18 @@ import msgspec
 
 from rbfoundry.controller import messages
 from rbfoundry.controller.controller import Controller, ControllerStopped
+from rbfoundry.controller.events import Event
 from rbfoundry.controller.feed import Feed, Marks
 from rbfoundry.controller.messages import Accepted, Confirmed, Error, Follow, Refused, Send
+from rbfoundry.controller.spool import Spool
 from rbfoundry.core.errors import InputError
 
 MAX_CLIENTS = 512
 
 _MODE = 0o660
 _AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
-_REQUESTS_AT_ONCE = 256
+_REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
+_MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
 
@@ -60,16 +63,34 @@ class Listener:
     def __init__(self, controller: Controller, marks: Marks) -> None:
         self._controller, self._marks = controller, marks
         self._clients: dict[_Client, asyncio.Task[None]] = {}
+        self._spool = Spool(controller.folder)
 
     @asynccontextmanager
     async def serving(self, listening: socket.socket) -> AsyncIterator[None]:
-        server = await asyncio.start_unix_server(self._admit, sock=listening.dup(), backlog=socket.SOMAXCONN)
+        accepting = asyncio.create_task(self._accept(listening))
         try:
             yield
         finally:
-            server.close()
-            for task in self._clients.values():
+            for task in accepting, *self._clients.values():
                 task.cancel()
+            await asyncio.wait([accepting])
+
+    async def _accept(self, listening: socket.socket) -> None:
+        """Takes all who wait at once. One for each turn would keep an alarm's connection behind the rest."""
+        loop = asyncio.get_running_loop()
+        listening.setblocking(False)
+        while True:
+            connections = []
+            with suppress(OSError):  # Nobody else waits, or the process has no descriptor left.
+                connections.append((await loop.sock_accept(listening))[0])
+                while len(connections) < _ACCEPTED_AT_ONCE:
+                    connections.append(listening.accept()[0])
+            opening = (asyncio.open_unix_connection(sock=each) for each in connections)
+            for streams in await asyncio.gather(*opening, return_exceptions=True):
+                if not isinstance(streams, BaseException):
+                    self._admit(*streams)
+            if not connections:
+                await asyncio.sleep(_HANG_UP_SECONDS)
 
     async def part(self) -> None:
         """Once the controller has closed, which answers the broadcasts that waited."""
@@ -79,7 +100,7 @@ class Listener:
                 await asyncio.gather(*(client.close() for client in clients))
 
     def _admit(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        client = _Client(self._controller, self._marks, reader, writer)
+        client = _Client(self._controller, self._marks, self._spool, reader, writer)
         if len(self._clients) >= MAX_CLIENTS:
             for gone in [other for other in self._clients if other.has_hung_up()]:
                 self._clients.pop(gone).cancel()
@@ -102,11 +123,17 @@ class Listener:
 
 class _Client:
     def __init__(
-        self, controller: Controller, marks: Marks, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        controller: Controller,
+        marks: Marks,
+        spool: Spool,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
     ) -> None:
         self._controller, self._reader, self._writer = controller, reader, writer
         self._feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
         self._unwritten: list[bytes] = []
+        self._spool, self._is_spooling = spool, False
         self._owed = 0  # answers and confirmations
         self._settled = asyncio.Event()
         self._following: asyncio.Task[None] | None = None
@@ -160,6 +187,8 @@ class _Client:
             self._following = asyncio.create_task(self._follow(request.after))
         else:
             raise InputError("expected one request to follow on each connection")
+        while self._is_spooling and len(self._unwritten) > _MOST_HELD_REPLIES:
+            await asyncio.sleep(_HANG_UP_SECONDS)
         if self._writer.transport.get_write_buffer_size() > messages.MAX_MESSAGE_BYTES:
             await self._writer.drain()
 
@@ -167,13 +196,25 @@ class _Client:
         try:
             async with aclosing(self._controller.pages(after, bookmarked=False)) as pages:
                 async for events in pages:
-                    self._unwritten += (messages.prefixed(messages.encode_event(each)) for each in events)
-                    self.flush()
-                    await self._writer.drain()
+                    await self._write_events(events)
         except InputError as error:
             self._give_up(error)
         except (ConnectionError, ControllerStopped):
             pass
+        except OSError as error:
+            self._give_up(InputError(f"the node has no room for a slow reader's events: {error}"))
+
+    async def _write_events(self, events: list[Event]) -> None:
+        """Empties the list, so that a client that stalls keeps none of them in memory."""
+        encoded = [messages.prefixed(messages.encode_event(each)) for each in events]
+        events.clear()
+        self.flush()
+        self._is_spooling = True
+        try:
+            await self._spool.write(self._writer, encoded)
+        finally:
+            self._is_spooling = False
+            self.flush()
 
     def _give_up(self, error: InputError) -> None:
         self.reply(Error(str(error)))
@@ -203,6 +244,8 @@ class _Client:
         self._unwritten.append(messages.prefixed(messages.encode(reply)))
 
     def flush(self) -> None:
+        if self._is_spooling:
+            return
         data, self._unwritten = b"".join(self._unwritten), []
         if data and not self._writer.is_closing():
             self._writer.write(data)

@@ -112,7 +112,9 @@ class Output:
         with suppress(PermissionError), open(f"/proc/self/fd/{self._descriptor}", "r+b") as file:
             file.seek(max(file.seek(0, os.SEEK_END) - _LONGEST_LINE_BYTES, 0))
             tail = file.read().rpartition(b"\n")[2].lstrip(b" ")
-            if tail and _EVENT_START.startswith(tail[: len(_EVENT_START)]):
+            if tail and _EVENT_START.startswith(
+                tail.strip(b"\0")[: len(_EVENT_START)]
+            ):  # a power cut's zeros
                 file.seek(-len(tail), os.SEEK_END)
                 file.write(b" " * len(tail))
 

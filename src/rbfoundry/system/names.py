@@ -17,21 +17,42 @@ from typing import TypeVar
 
 Connection = TypeVar("Connection")
 
+_HEAD_START_SECONDS = 0.25
+
 _under_way: dict[str, Future[list[str]]] = {}
 os.register_at_fork(after_in_child=_under_way.clear)
 
 
 async def connect(host: str, attempt: Callable[[str], Awaitable[Connection]]) -> Connection:
-    """Make `attempt` with each of the host's addresses, until one works. Raises OSError or UnicodeError."""
-    *first, last = await _addresses(host)
-    for address in first:
-        try:
-            return await attempt(address)
-        except ssl.SSLError:
-            raise  # The host was reached.
-        except OSError:
-            continue
-    return await attempt(last)
+    """Make `attempt` with each of the host's addresses, until one works. Raises OSError or UnicodeError.
+
+    A silent address does not hold up the next (RFC 8305). An attempt must clean up when it is cancelled.
+    """
+    untried = list(await _addresses(host))
+    if len(untried) == 1:
+        return await attempt(untried[0])
+    running: set[asyncio.Task[Connection]] = set()
+
+    async def race(address: str) -> Connection:
+        connection = await attempt(address)
+        for other in running - {asyncio.current_task()}:  # at once, so that only one can connect
+            other.cancel()
+        return connection
+
+    try:
+        while True:
+            if untried:
+                running.add(asyncio.create_task(race(untried.pop(0))))
+            patience = _HEAD_START_SECONDS if untried else None
+            done, running = await asyncio.wait(running, timeout=patience, return_when=asyncio.FIRST_COMPLETED)
+            errors = {task: task.exception() for task in done if not task.cancelled()}
+            for task, error in sorted(errors.items(), key=lambda each: each[1] is not None):
+                was_reached = isinstance(error, ssl.SSLError) or not isinstance(error, OSError)
+                if was_reached or not (untried or running):
+                    return task.result()
+    finally:
+        for task in running:
+            task.cancel()
 
 
 async def _addresses(host: str) -> list[str]:

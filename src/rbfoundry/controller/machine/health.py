@@ -30,6 +30,7 @@ HASHES = "the hashes of delivered broadcasts take over 1 GiB: close the earlier 
 CHANGING = "a change of epoch is under way: the old one runs until a quorum is ready for the new"
 
 _MOST_HASH_BYTES = 1 << 30
+_MISSED_SECONDS = 3600  # for which a loss stays a warning, so that monitoring sees it
 
 
 def cover(links: set[tuple[int, int]], most: int) -> int:
@@ -66,6 +67,7 @@ class Watch:
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
         self._raised: set[str] = set()
+        self._missed_at = -math.inf
         self._margin: Margin | None = None
 
     def health(self) -> Health:
@@ -151,6 +153,17 @@ class Watch:
             if not lane.is_in_gap(ref)
         )
 
+    def _has_missed_lately(self) -> bool:
+        """What was gone before this member joined is no loss. A further loss raises the alarm again."""
+        context, lanes = self._context, self._log.missed
+        closed = context.chain.latest.closed_before - 1
+        if any(max(lane.state.skipped[0], closed, 1) >= context.joined for lane in lanes):
+            if context.now >= self._missed_at + context.timing.overdue:
+                self._raised.discard(MISSED)
+            self._missed_at = context.now
+        lanes.clear()
+        return context.now < self._missed_at + _MISSED_SECONDS
+
     def _warnings(self, faults_left: int, uncovered: list[str]) -> list[str]:
         context = self._context
         due, lanes = context.now - context.timing.overdue, context.lanes.values()
@@ -167,7 +180,7 @@ class Watch:
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
             HUNG: self.syncing_since <= due,
-            MISSED: self._log.missed,
+            MISSED: self._has_missed_lately(),
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),
             NO_ROUNDS: self._epochs.out_of_rounds,
             HASHES: sum(lane.state.marks for lane in lanes) * MARK_BYTES >= _MOST_HASH_BYTES,

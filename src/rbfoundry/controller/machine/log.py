@@ -65,7 +65,7 @@ class Log:
         self._store = store
         self.last = self._saved = rows.read_note(store, "log", int, 0)
         self.durable = 0
-        self.missed = False  # since the start
+        self.missed: set[Lane] = set()  # those with a `Missed` that health has yet to see
         self.readings: dict[object, tuple[int, float]] = {}  # how far each reader has got, and when
         self.imported_bytes = rows.read_note(store, "imported", dict[FormerLane, int], {})
         self._recent: dict[int, Entry] = {}  # by their first number
@@ -75,7 +75,7 @@ class Log:
         return self._add(Lines(record.count, lane.id, ref, lane.state.newest, stray))
 
     def add_missed(self, lane: Lane, count: int) -> None:
-        self.missed = True
+        self.missed.add(lane)
         self._add(Whole(1, Missed(0, lane.name, max(count, 1))))
 
     def _add(self, entry: Entry) -> int:

@@ -21,6 +21,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
+_MOST_AMID_BATCHES = 32  # readers that keep the rest of a batch in memory
 _MOST_DOUBTING = 32  # series that get their bounds while no program reads them
 
 
@@ -35,6 +36,7 @@ class Readers:
         self.given = log.last  # the same for any program
         self.at_start = log.last
         self._readers: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
+        self.amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest to read is last
         self._covered = 0  # every reader has positions for more than so many events
         self._seen: dict[int, Place] = {}
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
@@ -202,6 +204,12 @@ class Reader:
         if not self._visits:
             readers.offered = max(readers.offered, self._done)
         readers.given = max(readers.given, self._done)
+        readers.amid_batches.pop(self, None)
+        if self._lines:
+            readers.amid_batches[self] = None
+            if len(readers.amid_batches) > _MOST_AMID_BATCHES:
+                del readers.amid_batches[stalled := next(iter(readers.amid_batches))]
+                stalled._lines = None
         return events
 
     def _next(self) -> Event:
@@ -230,7 +238,7 @@ class Reader:
         return self._event(number, entry, number - first, lines[number - first])
 
     def _pruned(self, last: int) -> Missed:
-        count, self._done, self._log.missed = last - self._done, last, True
+        count, self._done = last - self._done, last
         return Missed(self.position, None, count)
 
     def _event(self, number: int, entry: Lines, index: int, line: FullLine) -> Delivery | Replayed:

@@ -27,7 +27,7 @@ _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
 # window's in the receiver's until its next sync.
 _TICK_BYTES, _ALL_WINDOWS = 2 << 20, 6 << 20
 _SMALL_BYTES = 16 << 10
-_LONGEST_TRIP = 0.5  # seconds; the rest of a longer round trip counts as a queue
+_LONGEST_TRIP = 2.0  # seconds; the rest counts as a queue, so a feigned distance gains no more than a stall
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
 _LONGEST_STALL = 2.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
 _AT_ONCE = 0.002  # seconds
