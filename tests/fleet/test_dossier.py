@@ -32,6 +32,20 @@ def check(desk, *options, code=0, key="out/foundry.key.pub"):
     return desk.run("fleet", "check-dossier", "dossier.html", "--key", key, *options, code=code)
 
 
+@pytest.mark.parametrize(
+    "mapping",
+    ["", 'column.Password = "ignore"', 'column.Password = "values"\nvalue.Password.hunter2 = "count"'],
+)
+def test_a_dossier_holds_no_cell_that_was_not_read(desk, mapping):
+    desk.roll()
+    header, *rows = Path("fleet.csv").read_text().splitlines()
+    Path("fleet.csv").write_text("\n".join([f"{header},Password", *(f"{row},hunter2" for row in rows)]))
+    Path("fleet.mapping.toml").write_text(mapping)
+    write(desk, code=0 if mapping else 20)
+    page = Path("dossier.html").read_text()
+    assert "hunter2" not in page and "Password" in page and "North | n1 | 1 crash | 30" in page
+
+
 def test_a_dossier_leads_from_the_rows_to_the_files_and_holds_no_secret(desk):
     desk.propose()
     desk.apply("--note", '</script><section id="x"><b>order 17')

@@ -87,26 +87,23 @@ class Finding(NamedTuple):
 def gather(
     inventory: Inventory, source: str, digest: str, folder: Path, signer: Signer, show: Show
 ) -> Dossier:
+    excerpt = inventory.excerpt()
     dossier = Dossier(
         by=Stamp.now(),
         release=version("rbfoundry"),
         inventory=source,
         inventory_sha256=digest,
-        notes=inventory.notes,
+        notes=excerpt.notes,
         log=read_log(folder),
     )
-    rows = defaultdict(list)
-    for line in inventory.understood():
-        sheet = f"{line['Sheet']}, " if line["Sheet"] else ""
-        rows[line["Group"]].append(f"{sheet}row {line['Row']} ({line['Read as']}): {line['Cells']}")
     listed = {file_name(group.name) for group in inventory.groups}
     unlisted = [
         Group(name, "", None, (), None, "it has folders, but is no longer in the inventory")
         for name in epochs.groups_in(folder)
         if name not in listed
     ]
-    for group in (*inventory.groups, *unlisted):
-        entry = Entry(group, tuple(rows[group.name]))
+    for group in (*excerpt.groups, *unlisted):
+        entry = Entry(group, tuple(excerpt.rows.get(group.name, ())))
         try:
             dossier.entries.append(_with_epoch(entry, folder, signer, dossier, show))
         except InputError as error:

@@ -31,9 +31,9 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
             doubts.append(Doubt(("group", apart.name), apart.place(), text, _ONE_GROUP, [group]))
         spellings = [list(run) for _, run in groupby(entries, lambda entry: entry.name)]
         if spellings[1:] and min(map(len, spellings)) > 2:
-            first, other = spellings[0][0], spellings[1][0]
-            text = f"The group {quoted(first.name)} is {quoted(other.name)} from here on, so it may be two."
-            doubts.append(Doubt(("group", other.name), other.place(), text, _ONE_GROUP, [group]))
+            first, later = spellings[0][0], spellings[1][0]
+            text = f"The group {quoted(first.name)} is {quoted(later.name)} from here on, so it may be two."
+            doubts.append(Doubt(("group", later.name), later.place(), text, _ONE_GROUP, [group]))
     summary = "The rows of some groups stand apart, so each may be two groups"
     reading.confirm(
         ("names", "apart"), summary, "rows with one name are one group wherever they stand", doubts
