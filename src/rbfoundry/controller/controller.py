@@ -51,11 +51,12 @@ class Controller(Driver):
 
         saved: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         broadcast = self.prepare(payload, bool(urgent), expires_in, bool(confirm), answer)
-        async with self._turns[broadcast.urgent]:
-            while self._running and not self.sending.has_room(broadcast.urgent):
-                await self._wait_for_progress()
-            self._check_running()
-            self.offer(broadcast)
+        self._check_running()
+        self.offer(broadcast)
+        if self.sending.lacks_room(broadcast):
+            await self._wait_for_room(broadcast)
+            if not self._running:
+                await saved
         return saved
 
     def prepare(

@@ -21,7 +21,7 @@ from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.saver import Saver
-from rbfoundry.controller.sending import Sending
+from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 
@@ -74,7 +74,7 @@ class Driver:
         self._timer_at = math.inf
         self._saver: Saver | None = None
         self._syncs = 0  # that have ended
-        self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
+        self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
 
@@ -195,6 +195,14 @@ class Driver:
     async def _wait_for_progress(self) -> None:
         self._progress.clear()
         await self._progress.wait()
+
+    async def _wait_for_room(self, broadcast: Broadcast) -> None:
+        try:
+            async with self._turns[broadcast.urgent]:
+                while self.sending.lacks_room(broadcast):
+                    await self._wait_for_progress()
+        finally:
+            self.sending.cancel(broadcast)
 
     # Driving the machine.
 

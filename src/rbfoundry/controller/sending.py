@@ -1,13 +1,13 @@
 """This member's broadcasts, from when a program hands them over until they are answered. Does no I/O."""
 
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
-from itertools import chain
 
 import msgspec
 
 from rbfoundry.controller.machine.effects import Effects
 from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.origin import Turn
 from rbfoundry.core.errors import InputError
 
 
@@ -21,19 +21,18 @@ class Broadcast(msgspec.Struct, gc=False):
     confirm: bool
     on_answer: Callable[["Broadcast", str | Exception], None]
     line: int
+    turn: Turn | None = None  # once it has been offered
 
 
 class Sending:
-    """Each writer's broadcasts wait in order until their lane has room, and writers take turns.
+    """A broadcast takes its turn when it is offered, and keeps it while it waits for room in its lane.
 
     A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered.
-    When it changes lanes, those that wait go beyond the window. So the new one waits for none of them, and
-    yet gets a higher version and a later answer.
     """
 
     def __init__(self, machine: Machine) -> None:
         self._machine = machine
-        self._waiting: list[dict[object, deque[Broadcast]]] = [{}, {}]  # ordinary and urgent, by writer
+        self._waiting: list[OrderedDict[Turn | None, Broadcast]] = [OrderedDict(), OrderedDict()]  # by lane
         self._taken: dict[int, Broadcast] = {}  # by ticket
         self._on_confirmed: defaultdict[str, list[Callable[[], object]]] = defaultdict(list)
 
@@ -41,25 +40,24 @@ class Sending:
         return not self._waiting[urgent] and self._machine.has_room(urgent)
 
     def offer(self, one: Broadcast) -> None:
-        for passed in self._waiting[not one.urgent].pop(one.on_answer, ()):
-            self._pass_on(passed)
+        one.turn = self._machine.take_turn(one.time_ns)
         if self.has_room(one.urgent):
             self._pass_on(one)
         else:
-            self._waiting[one.urgent].setdefault(one.on_answer, deque()).append(one)
+            self._waiting[one.urgent][one.turn] = one
+
+    def lacks_room(self, one: Broadcast) -> bool:
+        return one.turn in self._waiting[one.urgent]
 
     def fill_room(self) -> None:
-        for urgent, writers in enumerate(self._waiting):
-            while writers and self._machine.has_room(bool(urgent)):
-                queue = writers.pop(writer := next(iter(writers)))
-                self._pass_on(queue.popleft())
-                if queue:
-                    writers[writer] = queue
+        for urgent, waiting in enumerate(self._waiting):
+            while waiting and self._machine.has_room(bool(urgent)):
+                self._pass_on(waiting.popitem(last=False)[1])
 
     def _pass_on(self, one: Broadcast) -> None:
         try:
             ticket = self._machine.broadcast(
-                one.payload, one.urgent, time_ns=one.time_ns, expires_ns=one.expires_ns, confirm=one.confirm
+                one.payload, one.urgent, expires_ns=one.expires_ns, confirm=one.confirm, turn=one.turn
             )
         except Exception as error:
             one.on_answer(one, error)
@@ -68,9 +66,13 @@ class Sending:
         else:
             self._taken[ticket] = one
 
+    def cancel(self, one: Broadcast) -> None:
+        """If it still lacks room, it is neither sent nor answered."""
+        self._waiting[one.urgent].pop(one.turn, None)
+
     def withdraw(self, writer: object) -> None:
-        for writers in self._waiting:
-            writers.pop(writer, None)
+        for one in [one for waiting in self._waiting for one in waiting.values() if one.on_answer == writer]:
+            self.cancel(one)
 
     def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
         self._on_confirmed[broadcast_id].append(callback)
@@ -88,7 +90,7 @@ class Sending:
                     callback()
 
     def give_up(self, error: Exception) -> None:
-        queues = [self._taken.values(), *(queue for writers in self._waiting for queue in writers.values())]
-        self._taken, self._waiting = {}, [{}, {}]
-        for one in chain.from_iterable(queues):
+        unanswered = [one for queue in (self._taken, *self._waiting) for one in queue.values()]
+        self._taken, self._waiting = {}, [OrderedDict(), OrderedDict()]
+        for one in unanswered:
             one.on_answer(one, error)

@@ -32,6 +32,7 @@ from rbfoundry.controller.events import Health
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.batches import Signer
 from rbfoundry.controller.machine.effects import Effects, Surroundings, Traffic
+from rbfoundry.controller.machine.origin import Turn
 from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.reader import Reader
 from rbfoundry.controller.machine.rules import Rules
@@ -211,6 +212,10 @@ class Machine(Rules):
     def has_room(self, urgent: bool) -> bool:
         return self.origin.has_room(urgent)
 
+    def take_turn(self, time_ns: int | None = None) -> Turn:
+        """Fix the version of a broadcast that must wait for room. Keep each lane's in the order of turns."""
+        return self.origin.take_turn(time_ns)
+
     def broadcast(
         self,
         payload: bytes,
@@ -219,13 +224,14 @@ class Machine(Rules):
         time_ns: int | None = None,
         expires_ns: int | None = None,
         confirm: bool = False,
+        turn: Turn | None = None,
     ) -> int:
         """Returns a ticket, which `Effects.accepted` or `Effects.refused` will answer.
 
         `time_ns` is when the program handed the payload over. `confirm` says that it waits for `confirmed`.
         """
         self._begin_input()
-        return self.origin.broadcast(payload, urgent, time_ns, expires_ns, confirm)
+        return self.origin.broadcast(payload, urgent, turn or self.take_turn(time_ns), expires_ns, confirm)
 
     def expire_unsent(self, expiry_of: Callable[[bytes], float | None]) -> None:
         """Before the first tick: what an upgrade has left to send expires so many seconds after its time."""

@@ -32,6 +32,14 @@ _LATEST = (1 << 61) - 1  # microseconds
 _MOST = MAX_COUNT - (1 << 32)  # a time, slot or total past this leaves no room for another batch
 
 
+class Turn(NamedTuple):
+    """A broadcast's place in its origin's order. Times are in microseconds."""
+
+    ticket: int
+    clock: int
+    time: int
+
+
 class _Waiting(NamedTuple):
     ticket: int  # 0 if an upgrade has left it
     payload: bytes
@@ -124,15 +132,18 @@ class Origin:
         room = min(limits.window_bytes, self._context.share)
         return len(queue.waiting) + queue.lines < limits.window and queue.waiting_bytes + queue.weight < room
 
+    def take_turn(self, time_ns: int | None) -> Turn:
+        self._tickets += 1
+        return Turn(self._tickets, *self._stamp(time_ns))
+
     def broadcast(
-        self, payload: bytes, urgent: bool, time_ns: int | None, expires_ns: int | None, confirm: bool
+        self, payload: bytes, urgent: bool, turn: Turn, expires_ns: int | None, confirm: bool
     ) -> int:
         self.check(payload)
-        clock, time = self._stamp(time_ns)
+        ticket, clock, time = turn
         lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - clock, 1), _LATEST)
-        self._tickets += 1
-        self._enqueue(_Waiting(self._tickets, payload, clock, time, lifetime, confirm), urgent)
-        return self._tickets
+        self._enqueue(_Waiting(ticket, payload, clock, time, lifetime, confirm), urgent)
+        return ticket
 
     def expire_unsent(self, expiry_of: Callable[[bytes], float | None]) -> None:
         for queue in self._queues:
@@ -231,7 +242,7 @@ class Origin:
 
     def advance(self, lane: Lane) -> None:
         context, queue = self._context, self._queues[lane.urgent]
-        if not lane.caught_up:
+        if not lane.caught_up or context.running.id[0] < context.chain.latest.closed_before:
             return
         if queue.last and lane.state.signed != lane.state.highest and lane.state.passed_by is None:
             lane.state.passed_by = queue.last
