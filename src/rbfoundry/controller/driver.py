@@ -169,6 +169,14 @@ class Driver:
         self._halt()
         self._release_callers()
 
+    def _fail_in_a_step(self, error: BaseException) -> None:
+        """A signal's handler can raise between any two lines. That too leaves half a step, and goes on."""
+        if isinstance(error, Exception):
+            self.fail(error)
+        else:
+            self.fail(RuntimeError(f"{type(error).__name__} has interrupted it"))
+            raise error
+
     def alarm(self, text: str) -> None:
         self._run(self.machine.alarm, text)
 
@@ -210,8 +218,8 @@ class Driver:
         if self._running:
             try:
                 action(*arguments)
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
             self.wake()
 
     @contextmanager
@@ -222,6 +230,10 @@ class Driver:
         except OSError as error:
             self.fail(error)
             raise self._stopped() from error
+        except BaseException as error:
+            if not isinstance(error, Exception):
+                self._fail_in_a_step(error)
+            raise
 
     def wake(self) -> None:
         """Give the machine a turn, once this round of the event loop has given it all its inputs."""
@@ -243,8 +255,8 @@ class Driver:
                     self._saver.start()
                     if self._syncing:
                         self._perform()
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._syncs, self._syncing = self._syncs + 1, False
@@ -255,8 +267,8 @@ class Driver:
             if self._failure is None:
                 self.machine.synced()
                 self._perform()
-        except Exception as failure:
-            self.fail(failure)
+        except BaseException as failure:
+            self._fail_in_a_step(failure)
 
     def _perform(self) -> None:
         effects = self.machine.effects()

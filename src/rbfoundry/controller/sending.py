@@ -28,11 +28,14 @@ class Sending:
     """A broadcast takes its turn when it is offered, and keeps it while it waits for room in its lane.
 
     A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered.
+    When it changes lanes, those that wait go beyond the window, with any that are ahead of them. So the
+    new one waits for none of them, and yet gets a later answer.
     """
 
     def __init__(self, machine: Machine) -> None:
         self._machine = machine
         self._waiting: list[OrderedDict[Turn | None, Broadcast]] = [OrderedDict(), OrderedDict()]  # by lane
+        self._last: list[dict[object, Broadcast]] = [{}, {}]  # of those, by writer
         self._taken: dict[int, Broadcast] = {}  # by ticket
         self._on_confirmed: defaultdict[str, list[Callable[[], object]]] = defaultdict(list)
 
@@ -40,11 +43,14 @@ class Sending:
         return not self._waiting[urgent] and self._machine.has_room(urgent)
 
     def offer(self, one: Broadcast) -> None:
+        passed = self._last[not one.urgent].get(one.on_answer)
+        while passed and self.lacks_room(passed):
+            self._let_in(passed.urgent)
         one.turn = self._machine.take_turn(one.time_ns)
         if self.has_room(one.urgent):
             self._pass_on(one)
         else:
-            self._waiting[one.urgent][one.turn] = one
+            self._waiting[one.urgent][one.turn] = self._last[one.urgent][one.on_answer] = one
 
     def lacks_room(self, one: Broadcast) -> bool:
         return one.turn in self._waiting[one.urgent]
@@ -52,7 +58,11 @@ class Sending:
     def fill_room(self) -> None:
         for urgent, waiting in enumerate(self._waiting):
             while waiting and self._machine.has_room(bool(urgent)):
-                self._pass_on(waiting.popitem(last=False)[1])
+                self._let_in(bool(urgent))
+
+    def _let_in(self, urgent: bool) -> None:
+        self.cancel(first := next(iter(self._waiting[urgent].values())))
+        self._pass_on(first)
 
     def _pass_on(self, one: Broadcast) -> None:
         try:
@@ -69,6 +79,8 @@ class Sending:
     def cancel(self, one: Broadcast) -> None:
         """If it still lacks room, it is neither sent nor answered."""
         self._waiting[one.urgent].pop(one.turn, None)
+        if self._last[one.urgent].get(one.on_answer) is one:
+            del self._last[one.urgent][one.on_answer]
 
     def withdraw(self, writer: object) -> None:
         for one in [one for waiting in self._waiting for one in waiting.values() if one.on_answer == writer]:
@@ -91,6 +103,6 @@ class Sending:
 
     def give_up(self, error: Exception) -> None:
         unanswered = [one for queue in (self._taken, *self._waiting) for one in queue.values()]
-        self._taken, self._waiting = {}, [OrderedDict(), OrderedDict()]
+        self._taken, self._waiting, self._last = {}, [OrderedDict(), OrderedDict()], [{}, {}]
         for one in unanswered:
             one.on_answer(one, error)

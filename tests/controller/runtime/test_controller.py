@@ -171,7 +171,7 @@ async def test_an_urgent_broadcast_does_not_wait_for_room_in_the_other_lane(tmp_
         await blocked
         await rig.settle()
         by_version = sorted(rig.events["c"], key=lambda event: event.version)
-        assert [event.payload for event in by_version] == [b"file 1", b"alarm", b"file 2"]
+        assert [event.payload for event in by_version] == [b"file 1", b"file 2", b"alarm"]
         assert not any(event.late for event in by_version)
 
 
