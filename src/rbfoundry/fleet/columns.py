@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from rbfoundry.fleet import shapes
 from rbfoundry.fleet.grid import Look, fold, quoted
 from rbfoundry.fleet.headers import VALUES, numbers_the_rows
+from rbfoundry.fleet.networks import site_key
 from rbfoundry.fleet.reading import Entry, Reading, Table, examples
 from rbfoundry.fleet.shapes import NO_NAME, NOT_IN_SERVICE, PLACEHOLDER, unknown_words, unnumbered
 from rbfoundry.fleet.titles import IDENTIFIERS, PLACES, ROLES, title_words
@@ -54,10 +55,11 @@ def _check_read(table: Table, column: int, role: str, reading: Reading) -> None:
 def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None:
     """One question for a column that gives no value, unless all of its cells are harmless."""
     title, values = table.title(column), table.columns[column]
+    is_place = sort in PLACES or (sort == "describing" and column in table.locations)
     odd = _odd_cells(table, column, sort)
+    odd = _without_sites(odd, table, column, reading) if is_place else odd
     meant = {value for value in odd if _is_meant(table, fold(value), reading)}
     odd = [value for value in odd if value not in meant]
-    is_place = sort in PLACES or (sort == "describing" and column in table.locations)
     choices = _CHOICES | dict.fromkeys(ROLES if sort in ("unknown", "group") else (), "the column gives that")
     choices |= {"region": "each place has its own groups"} if is_place else {}
     answer, key = None, ("column", title)
@@ -84,6 +86,13 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
             text = f"The column {quoted(title)} holds {quoted(value)}."
             words = value if value in meant else ""
             reading.count_or_skip(("value", title, value), [entry], column, text, words, touched=None)
+
+
+def _without_sites(odd: list[str], table: Table, column: int, reading: Reading) -> list[str]:
+    """A name is known in the rows of a group whose network file has it as a site."""
+    held = {(entry.group, entry.row.cell(column)) for entry in table.entries} if odd else ()
+    unknown = {cell for group, cell in held if site_key(cell) not in reading.on_networks.get(group, ())}
+    return [cell for cell in odd if cell in unknown]
 
 
 def _is_meant(table: Table, remark: str, reading: Reading) -> bool:
@@ -128,6 +137,8 @@ def _odd_texts(table: Table, column: int, sort: str) -> list[str]:
     blank = {form for form in forms if NO_NAME.fullmatch(fold(form))}
     given = [value for value, form in form_of.items() if form not in blank]
     misshapen = _misshapen(forms - blank, sort, len(given) == 1)
+    if sort in ("describing", "product"):
+        misshapen |= _rare([form for value in table.columns[column] if (form := form_of[value]) not in blank])
     unexplained = _unexplained(table, column, sort, {form: _own_words(form, sort) for form in forms})
     return [value for value in given if value in unexplained or form_of[value] in misshapen]
 
@@ -141,6 +152,14 @@ def _misshapen(forms: set[str], sort: str, is_constant: bool) -> set[str]:
     }
     fewest = 0 if sort == "ip" or len(parts) < len(forms) else min(parts.values(), default=0)
     return {one for one, count in parts.items() if count > fewest or not _IDENTIFIER.fullmatch(one)}
+
+
+def _rare(forms: list[str]) -> set[str]:
+    """Where nearly all codes have the same letters, another sets its row apart: "Z9" among "R12"."""
+    letters = {form: shapes.code_letters(form) for form in set(forms)}
+    counts = Counter(letters[form] for form in forms)
+    usual = [its for its, count in counts.items() if 4 * count >= 3 * len(forms)]
+    return {form for form, its in letters.items() if usual and its - usual[0]}
 
 
 def _is_address(form: str) -> bool:
