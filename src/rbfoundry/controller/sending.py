@@ -102,7 +102,7 @@ class Sending:
                     callback()
 
     def give_up(self, error: Exception) -> None:
-        unanswered = [one for queue in (self._taken, *self._waiting) for one in queue.values()]
+        unanswered = [*self._taken.values(), *(one for lane in self._waiting for one in lane.values())]
         self._taken, self._waiting, self._last = {}, [OrderedDict(), OrderedDict()], [{}, {}]
         for one in unanswered:
             one.on_answer(one, error)
