@@ -1,7 +1,7 @@
 """The only questions that the rules ask of a fault model. A set of members is a mask over the roster."""
 
 from rbfoundry.controller.certificate import Certificate
-from rbfoundry.core.families import cheapest, family_of, has, holding_all, subsets
+from rbfoundry.core.families import family_of, has, subsets
 from rbfoundry.core.model import Model
 
 
@@ -57,10 +57,3 @@ class Quorums:
         forgetful = (answered & ~witnesses).bit_count()
         most = max((min(model.f, model.liars + forgetful) for model in self._models), default=0)
         return answered.bit_count() - most > self._most_faults
-
-    def faults_left(self, up: int) -> int:
-        """How many more members may fail, whichever they are. It is negative if too many have."""
-        if not self._may_fail:
-            return self._most_faults - (self.everyone & ~up).bit_count()
-        too_many = holding_all(self.everyone & ~up, self._n) & ~self._may_fail
-        return int(cheapest(too_many, [up >> at & 1 for at in range(self._n)])[0]) - 1
