@@ -14,6 +14,7 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
@@ -241,7 +242,8 @@ def test_moves_give_the_same_addresses_in_any_order_and_yield_to_another_list():
 
 
 def test_a_damaged_file_of_moves_is_ignored(tmp_path):
-    save_moves(tmp_path, moves := [Directory([Address("old", 1)]).draft(0, Address("new", 1))])
+    moves = Whereabouts("origin", [Directory([Address("old", 1)]).draft(0, Address("new", 1))])
+    save_moves(tmp_path, moves)
     assert load_moves(tmp_path) == moves
     (tmp_path / MOVES_FILE).write_bytes((tmp_path / MOVES_FILE).read_bytes().replace(b"new", b"now"))
-    assert load_moves(tmp_path) == []
+    assert load_moves(tmp_path) == Whereabouts()

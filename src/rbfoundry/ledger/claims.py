@@ -7,7 +7,8 @@ claim. Any two others that could make a quorum with an earlier incarnation inclu
 tells the rest.
 
 An incarnation has one claim. It has no vote until it has made that, and to claim again it becomes a new
-incarnation.
+incarnation. It claims only once three others have answered it or one that answers it, or once it is attested.
+So replaced processes that reach only each other take no number. Another ledger's claims count for nothing.
 
 Claims are kept in memory, so a cold start may forget them. But every incarnation that elects its leader is
 doubtful until it hears who won. So any other incarnation that then hears of it has been replaced, and ends.
@@ -40,6 +41,8 @@ class Register:
         """With the time as `least_rank`, a dead incarnation's late messages do not outrank this claim."""
         self._index, self._least_rank = index, least_rank
         self.claims = NO_CLAIMS
+        self.rival: Claim | None = None
+        """The highest claim to this number in the answers that this incarnation has yet to claim above."""
         self.cold_start = 0
         """The view of the latest cold start that is known to have been won, in this era."""
 
@@ -56,8 +59,12 @@ class Register:
     def superseded(self) -> Superseded:
         return Superseded(f"another process has taken its place as replica {self._index + 1}")
 
-    def claim_above(self, heard: Claim, incarnation: int) -> None:
-        self._note(self._index, Claim(max(heard.rank + 1, self._least_rank), incarnation))
+    def hear_of_rival(self, heard: Claim) -> None:
+        self.rival = max(heard, self.rival or UNCLAIMED)
+
+    def claim(self, incarnation: int) -> None:
+        rival, self.rival = self.rival or UNCLAIMED, None
+        self._note(self._index, Claim(max(rival.rank + 1, self._least_rank), incarnation))
 
     def merge(self, heard: Claims) -> list[int]:
         """Returns the other replicas that have a new claimant."""

@@ -35,6 +35,12 @@ class Identity(NamedTuple):
     """Each attestation draws one, since it may take the era of one that was cut short out of its sight."""
 
 
+def birth_of(origin: str) -> int:
+    """Orders ledgers by age. A restored one is younger than its source. Up to format 6, all have 0."""
+    birth, dash, _ = origin.partition("-")
+    return int(birth) if dash and birth.isdecimal() else 0
+
+
 class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     view: int
     body: bytes
@@ -51,6 +57,10 @@ class Meta(msgspec.Struct, frozen=True):
     """Where the log ended when the disk was last attested."""
     oldest_era: int = 0
     """What `oldest_era_at` gave then."""
+
+    @property
+    def origin(self) -> str | None:
+        return self.identity.origin if self.identity else None
 
     def oldest_era_at(self, last: Position) -> int:
         """A disk whose log ends at `last` proves that the disks of eras before this one are out of date.

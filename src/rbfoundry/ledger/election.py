@@ -70,16 +70,24 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 
 
-def should_start_cold(own: Report, reports: Collection[Report]) -> bool:
-    """Whether all five are here, too few are recovered to elect anyone, and this one has the latest log."""
+def should_start_cold(own: Report, reports: Collection[Report], defer: bool) -> bool:
+    """Whether all five are here, too few are recovered to elect anyone, and this one has the latest log.
+
+    Without `defer`, it stands in for better placed ones that do not hear everyone, if its disk equals theirs.
+    """
     everyone = [own, *reports]
+
+    def stands_in_for(other: Report) -> bool:
+        is_equal = (other.last, other.blank, other.basis) == (own.last, own.blank, own.basis)
+        return not defer and is_equal and len(other.answered_by) < REPLICAS - 1
+
     return (
         len(everyone) == REPLICAS
         and all(report.leaderless for report in everyone)
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
         and sum(not report.blank for report in everyone) >= QUORUM
-        and max(everyone, key=_cold_rank) is own
+        and all(_cold_rank(other) < _cold_rank(own) or stands_in_for(other) for other in reports)
     )
 
 

@@ -90,6 +90,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """When its process began, by its own clock."""
     peers: tuple[str, ...] = ()
     """The address at which it looks for each of the five."""
+    strangers: tuple[int, ...] = ()
+    """The numbers of another ledger's replicas that keep calling it."""
 
     @property
     def last(self) -> Position:
@@ -206,6 +208,7 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
     voters = [r for r in holders if r.recovered]
     leader = max((r for r in voters if r.state == "leader"), key=lambda r: r.view, default=None)
     warnings = [warning for replica in replicas for warning in _warnings(replica)]
+    warnings += _of_other_ledgers(replicas, identity)
     if useless := [r for r in voters if leader and r.number in leader.useless]:
         voters = [r for r in voters if r not in useless]
         warnings.append(
@@ -266,15 +269,18 @@ def _without_quorum(
         )
         return f"{why} {advice}{f' Otherwise start {named(silent)}.' * bool(silent)}", start, False
     if len(holders) + len(down) < QUORUM:
-        best = max(holders, key=lambda r: r.last, default=None)
-        return (
-            f"the ledger will not start: only {len(holders)} of {REPLICAS} disks hold its data and {QUORUM} "
-            f"must. The others are empty, corrupt, fenced or another ledger's, so saved records may be "
+        unfit = [r for r in replicas if r.running and r not in holders]
+        why = (
+            f"the ledger will not start: {QUORUM} of {REPLICAS} disks must hold its data, and those of "
+            f"{named(unfit)} are empty, corrupt, fenced or another ledger's, so saved records may be "
             "missing. Put the lost folders back, or restore from a backup or a surviving replica's folder."
-            + (f" Replica {best.number} has the latest log." if best else ""),
-            "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR",
-            True,
         )
+        if down:
+            unread = f"the disk at {named(down)} could not be read, and may hold more than any other"
+            return f"{why} Do not restore yet: {unread}. Start or mend it first.", start, True
+        if best := max(holders, key=lambda r: r.last, default=None):
+            why += f" Replica {best.number} has the latest log."
+        return why, "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR", True
     if left_out:
         why += f" An attestation fenced the disk at {named(left_out)}."
     if old := gone_back(replicas):
@@ -312,6 +318,16 @@ def _warnings(replica: ReplicaStatus) -> Iterator[str]:
             f"{name} has only {replica.free_bytes >> 20} MiB of disk left, and takes no verdicts below "
             f"{replica.bulk_reserve >> 20} MiB"
         )
+
+
+def _of_other_ledgers(replicas: Sequence[ReplicaStatus], identity: Identity | None) -> Iterator[str]:
+    kin = [r for r in replicas if _same_origin(r.identity, identity)]
+    if foreign := [r for r in replicas if identity and r.identity and r not in kin]:
+        yield f"the folder at {named(foreign)} is another ledger's than that at {named(kin)}"
+    for number in sorted(
+        {number for replica in kin for number in replica.strangers} - {r.number for r in foreign}
+    ):
+        yield f"replica {number} of another ledger keeps calling this one, and is ignored. Stop that process"
 
 
 def _same_origin(one: Identity | None, other: Identity | None) -> bool:

@@ -59,7 +59,7 @@ import random
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
-from rbfoundry.ledger.claims import UNCLAIMED, Claim, Register
+from rbfoundry.ledger.claims import UNCLAIMED, Register
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
@@ -117,6 +117,10 @@ class Machine:
         self._patience = Patience()
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
+        self._answered: dict[int, int] = {}
+        """When each replica last answered one, whether or not that counted."""
+        self._cold_since: int | None = None
+        """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
         self._was_recovered = False
         """This incarnation had recovered before it voted in a cold start."""
@@ -160,6 +164,9 @@ class Machine:
         """What can be saved without taking more than that from a disk that the quorum cannot do without."""
         return self.room if self.leadership is None else self.leadership.room(self.room, PATIENCE_TICKS)
 
+    def is_foreign(self, header: Header) -> bool:
+        return header.identity is not None and self.disk.meta.origin not in (None, header.identity.origin)
+
     # Inputs
 
     def resume(self, earlier: "Machine") -> None:
@@ -184,7 +191,9 @@ class Machine:
     def receive(self, message: Message) -> None:
         if message.header.sender == self.index:
             return
-        counts = self._note_cold_start(message.header) and self._note_claims(message)
+        # Claims are a ledger's own. All that passes between two ledgers is which disk belongs to which.
+        is_apart = self.disk.meta.identity is None or self.is_foreign(message.header)
+        counts = is_apart or (self._note_cold_start(message.header) and self._note_claims(message))
         if isinstance(message, Probe):  # Any is answered, so that its sender hears what it has missed.
             self._on_probe(message)
         elif not counts:
@@ -276,6 +285,8 @@ class Machine:
         self._membership.invite(identity)
         self._membership.move_to(identity)
         self._register.cold_start = 0
+        if self._register.rival is not None:
+            self._claim()
         self._enter(self.view)
         self.status = Status.RECOVERED
         self._give_up()
@@ -326,20 +337,26 @@ class Machine:
         if unclaimed and isinstance(message, Elect):
             return False  # It could recover with no claim, and make one after it has been replaced.
         if isinstance(message, Report) and message.to_incarnation == self.incarnation:
-            # Only now, or a stray process that nobody answers would take the number.
+            self._answered[sender] = self._patience.now
             if outranked or unclaimed:
-                self._claim_above(heard[self.index])
+                register.hear_of_rival(heard[self.index])
+                # Replaced processes may answer each other, but the ledger's replicas do not send to them.
+                is_reached = len((self._answered_by() | message.answered_by) - {self.index}) >= QUORUM
+                is_attested = self.status is not Status.DOUBTFUL
+                if is_reached or is_attested:
+                    self._claim()
+                return False
             if heard[self.index] != register.own:
                 return False
         return heard[sender] == register.claims[sender]
 
-    def _claim_above(self, heard: Claim) -> None:
+    def _claim(self) -> None:
         if self._register.own != UNCLAIMED:
             # Another incarnation may have counted in between, so nothing sent to this one holds any more.
             self.incarnation = random.Random(self.incarnation).getrandbits(63)
             self._was_recovered = False
             self._enter(self.view)
-        self._register.claim_above(heard, self.incarnation)
+        self._register.claim(self.incarnation)
         self._reports.clear()
         self._probe_all()
 
@@ -359,9 +376,11 @@ class Machine:
     def _consider_reports(self) -> None:
         now = self._patience.now
         reports = [report for at, report in self._reports.values() if now - at < PATIENCE_TICKS]
+        had_identity = self.disk.meta.identity is not None
         self._membership.consider(reports, now)
-        for report in reports:  # A blank disk had no identity when these came.
-            self._note_cold_start(report.header)
+        if not had_identity:
+            self._ask_again_once_identified()
+            return
         own = self._report(self.incarnation)
         witnesses = election.recovered_witnesses(own, reports)
         if self.status is Status.DOUBTFUL and len(witnesses) >= QUORUM:
@@ -376,8 +395,18 @@ class Machine:
             defer = self._patience.overdue < DEFER_TICKS
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
-            elif election.should_start_cold(own, reports):
-                self._stand(reports, cold=True)
+            elif not election.should_start_cold(own, reports, False):
+                self._cold_since = None
+            else:
+                self._cold_since = now if self._cold_since is None else self._cold_since
+                if election.should_start_cold(own, reports, now - self._cold_since < PATIENCE_TICKS):
+                    self._stand(reports, cold=True)
+
+    def _ask_again_once_identified(self) -> None:
+        """What a blank disk heard before it knew its ledger was not tested against that ledger's claims."""
+        if self.disk.meta.identity is not None:
+            self._reports.clear()
+            self._probe_all()
 
     def _awaits_votes(self, campaign: election.Campaign, reports: list[Report]) -> bool:
         """A new campaign would cost every voter another save, so this one goes on while it could be won."""
@@ -405,6 +434,8 @@ class Machine:
             return
         if self.disk.meta.identity is None:
             self._membership.follow(candidate.identity)
+            self._ask_again_once_identified()
+            return
         if candidate.identity != self.disk.meta.identity:
             return
         if candidate.view > self.view:
@@ -469,7 +500,7 @@ class Machine:
         if self.leadership is not None or self._campaign is not None:
             self._patience.wait(0)
         self.leadership = self._campaign = self.leader = self.snapshot_source = None
-        self._voted_for = self._target = None
+        self._voted_for = self._target = self._cold_since = None
         self._following = Following(self.log, self.commit, self._release_from)
         self._patience.view_changed()
 
@@ -530,7 +561,13 @@ class Machine:
 
     def _report(self, to_incarnation: int) -> Report:
         condition = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
-        return Report(self._header(), to_incarnation, self.log.last, *condition)
+        return Report(
+            self._header(), to_incarnation, self.log.last, *condition, self._answered_by(), self.basis
+        )
+
+    def _answered_by(self) -> frozenset[int]:
+        now = self._patience.now
+        return frozenset(index for index, at in self._answered.items() if now - at < PATIENCE_TICKS)
 
     def _probe_all(self) -> None:
         self._broadcast(Probe(self._header(), returned=False))

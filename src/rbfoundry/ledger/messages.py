@@ -53,6 +53,9 @@ class Report(_Message, frozen=True):
     leaderless: bool
     fit: bool = True
     """The sender has so little saved log to apply that it could lead at once."""
+    answered_by: frozenset[int] = frozenset()
+    """The replicas that have lately answered the sender's probes."""
+    basis: bytes = b""
 
 
 class Elect(_Message, frozen=True):

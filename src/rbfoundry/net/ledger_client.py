@@ -92,7 +92,8 @@ class LedgerClient:
         self._open[number] = None
 
         def request() -> wire.Submit:
-            return wire.Submit(self._name, number, next(iter(self._open)), command, bulk)
+            oldest_open = next(iter(self._open))
+            return wire.Submit(self._name, number, oldest_open, command, bulk, ledger=self.directory.ledger)
 
         try:
             return await self._call(request, self._bulk_room if bulk else self._room, timeout, 0.0)
@@ -109,7 +110,7 @@ class LedgerClient:
         until = clock() + wait
 
         def request() -> wire.Query:
-            return wire.Query(query, min(max(until - clock(), 0.0), wait))
+            return wire.Query(query, min(max(until - clock(), 0.0), wait), ledger=self.directory.ledger)
 
         return await self._call(request, self._room, timeout, wait)
 
@@ -142,10 +143,9 @@ class LedgerClient:
         try:
             async with asyncio.timeout(timeout):
                 for attempt in itertools.count():
+                    await self._identify()
                     index = self._target
-                    if await self._follow(
-                        index, await _locate(self.channels[index], INSPECT_SECONDS), attempt
-                    ):
+                    if await self._follow(index, await self._locate(index, INSPECT_SECONDS), attempt):
                         return
                     if attempt and (health := await self.health()).lost:
                         break
@@ -204,15 +204,17 @@ class LedgerClient:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
             while True:
-                index = self._target
-                answer = await self._attempt(index, request(), ATTEMPT_SECONDS + wait)
+                await self._identify()
+                index, call = self._target, request()
+                answer = await self._attempt(index, call, ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
                     self._answers += 1
+                    self.directory.is_in_use |= call.ledger == self.directory.ledger != ""
                     self.leader = index if self._cut_off is None else self._cut_off
                     return answer
                 if answer is not None and (named := answer.leader) is not None and named in lost:
                     # It has yet to notice. A dead replica's port may still take connections, and hold them.
-                    answer = await _locate(self.channels[index], LOCATE_SECONDS, named)
+                    answer = await self._locate(index, LOCATE_SECONDS, named)
                     if answer is not None and answer.leader == named != index:
                         self._begin_detour(named)
                 if answer is None:
@@ -225,6 +227,15 @@ class LedgerClient:
                 attempt += 1
         finally:
             self._calls -= 1
+
+    async def _identify(self) -> None:
+        """Until it is known which ledger the addresses stand for, every replica turns the calls away."""
+        if not self.directory.ledger:
+            await self.directory.identify(self.credentials)
+
+    async def _locate(self, index: int, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
+        question = wire.Locate(suspect, ledger=self.directory.ledger)
+        return await _ask_for_leader(self.channels[index], question, timeout)
 
     async def _attempt(self, index: int, request: _Call, timeout: float) -> wire.Answer | None:
         sent = request if self._cut_off is None else wire.PassOn(request)
@@ -256,7 +267,7 @@ class LedgerClient:
 
     def _begin_detour(self, leader: int) -> None:
         async def until_it_answers() -> None:
-            while await _locate(self.channels[leader], DETOUR_SECONDS) is None:
+            while await self._locate(leader, DETOUR_SECONDS) is None:
                 await asyncio.sleep(LOCATE_SECONDS)
             self._cut_off = self._detour = None
             self.aim(leader)
@@ -286,7 +297,8 @@ class LedgerClient:
         On a detour the question goes the way of the calls, since a follower may hear a leader that it cannot
         reach.
         """
-        question = wire.Locate() if self._cut_off is None else wire.PassOn(wire.Locate())
+        locate = wire.Locate(ledger=self.directory.ledger)
+        question = locate if self._cut_off is None else wire.PassOn(locate)
         own = asyncio.create_task(_ask_for_leader(self.channels[index], question, ATTEMPT_SECONDS))
         clock = asyncio.get_running_loop().time
         hopeless = clock() + DETOUR_SECONDS
@@ -312,8 +324,8 @@ class LedgerClient:
 
     async def _leader_named(self, silent: int, suspect: int) -> int | None:
         """The first other leader that the other replicas name, or else `suspect` if they name that one."""
-        others = [channel for index, channel in enumerate(self.channels) if index != silent]
-        asking = [asyncio.create_task(_locate(channel, LOCATE_SECONDS, suspect)) for channel in others]
+        others = [index for index in range(REPLICAS) if index != silent]
+        asking = [asyncio.create_task(self._locate(index, LOCATE_SECONDS, suspect)) for index in others]
         named = None
         try:
             for answer in asyncio.as_completed(asking):
@@ -367,10 +379,6 @@ class LedgerClient:
             self._restarts[index].heard(status.incarnation)
         restarts = max(status.restarts, self._restarts[index].recent)
         return replace(status, address=str(channel.address), restarts=restarts)
-
-
-async def _locate(channel: Channel, timeout: float, suspect: int | None = None) -> wire.Redirect | None:
-    return await _ask_for_leader(channel, wire.Locate(suspect), timeout)
 
 
 async def _ask_for_leader(

@@ -19,7 +19,14 @@ class _Wire(msgspec.Struct, array_like=True, frozen=True, tag=True):
     pass
 
 
-class Submit(_Wire, frozen=True):
+class Addressed(_Wire, frozen=True, kw_only=True):
+    """A call that only the replicas of one ledger serve. The others answer that they know no leader."""
+
+    ledger: str | None = None
+    """Its origin. None leaves that open."""
+
+
+class Submit(Addressed, frozen=True):
     """Answered with an Outcome or a Redirect."""
 
     client: Client
@@ -29,7 +36,7 @@ class Submit(_Wire, frozen=True):
     bulk: bool = False
 
 
-class Query(_Wire, frozen=True):
+class Query(Addressed, frozen=True):
     """Answered with an Outcome or a Redirect."""
 
     payload: bytes
@@ -53,7 +60,7 @@ class Peek(_Wire, frozen=True):
     as_if_saved: bytes = b""
 
 
-class Locate(_Wire, frozen=True):
+class Locate(Addressed, frozen=True):
     """Answered with a Redirect, which may name the replica itself."""
 
     suspect: int | None = None
@@ -106,14 +113,25 @@ class Move(msgspec.Struct, frozen=True, order=True):
     address: Address
     former: tuple[Address, ...]
 
+    def leads(self, listed: Address) -> Address:
+        """A list that names neither end of a move is newer than it, or is for a copy of the ledger."""
+        return self.address if listed in self.former else listed
+
+
+class Whereabouts(msgspec.Struct, frozen=True):
+    """A ledger's origin, which is empty if it is not known, and the latest move of each of its replicas."""
+
+    ledger: str = ""
+    moves: Annotated[list[Move], msgspec.Meta(max_length=REPLICAS)] = []
+
 
 class ShareMoves(_Wire, frozen=True):
-    """Answered with the replica's moves, once it has one that is not `known` or has waited that long.
+    """Answered with the replica's Whereabouts, once they hold what is not `known` or it has waited that long.
 
-    The replica takes over those that another replica or an operator knows.
+    The replica takes over the moves of its own ledger that another replica or an operator knows.
     """
 
-    known: Annotated[list[Move], msgspec.Meta(max_length=REPLICAS)]
+    known: Whereabouts
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = 0.0
 
 

@@ -254,7 +254,7 @@ class Channel:
         server_role: Role,
         silent_seconds: int = timeouts.SILENT_PEER,
     ) -> None:
-        self.address = address
+        self.address, self.credentials = address, credentials
         self._context, self._server_role = credentials.client_context, server_role
         self._connect_seconds, self._silent_seconds = timeouts.CONNECT, silent_seconds
         self._connection: asyncio.Task[None] | None = None

@@ -182,6 +182,6 @@ async def _copy(borrower: Borrower, saved: int, folder: Path) -> int:
 
 def restore(source: Path, data: Path) -> int:
     """Make a new ledger in `data` that knows that it was restored. Returns the source's last op."""
-    payload = encode(Restored(origin := layout.new_origin()))
+    payload = encode(Restored(origin := layout.new_origin(source)))
     notice = Command(os.urandom(16), 0, 0, time.time(), Role.OPERATOR, payload, Catalog().vet(payload))
     return restoring.restore(source, data, notice.body(), origin, Catalog())

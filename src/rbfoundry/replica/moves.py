@@ -23,17 +23,19 @@ MOVES_FILE = "moves"
 _log = logging.getLogger(__name__)
 
 
-def load_moves(folder: Path) -> list[wire.Move]:
-    """If the file is lost, damaged or old, the other replicas tell this one again."""
+def load_moves(folder: Path) -> wire.Whereabouts:
+    """If the file is lost, damaged or old, the others tell this one again. Format 6 named no ledger in it."""
     with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode(checked((folder / MOVES_FILE).read_bytes()) or b"", type=list[wire.Move])
-    return []
+        content = checked((folder / MOVES_FILE).read_bytes()) or b""
+        saved = msgspec.json.decode(content, type=wire.Whereabouts | list[wire.Move])
+        return saved if isinstance(saved, wire.Whereabouts) else wire.Whereabouts(moves=saved)
+    return wire.Whereabouts()
 
 
-def save_moves(folder: Path, moves: list[wire.Move]) -> None:
+def save_moves(folder: Path, known: wire.Whereabouts) -> None:
     try:
-        if moves != load_moves(folder):
-            write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(moves)))
+        if known != (saved := load_moves(folder)) and (known.moves or saved.moves):
+            write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(known)))
     except OSError as error:
         _log.warning("the replicas' new addresses could not be saved: %s", error)
 
@@ -63,7 +65,9 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
             return ReplicaStatus(number, "unreachable", problem=str(error))
 
     found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
-    if any(one.state != "unreachable" and one.started != new.started for one in found):
+    if any(
+        one.state != "unreachable" and one.number == number and one.started != new.started for one in found
+    ):
         raise InputError(f"replica {number} still runs at its old address: stop it there first")
 
     # The operator's own list may have the new address already.

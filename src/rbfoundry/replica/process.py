@@ -49,6 +49,8 @@ from rbfoundry.system.processes import allow_many_files
 RETRY_SECONDS = 1.0
 SUPERSEDED_SECONDS = 10.0
 """It then starts anew, since the other process may be gone."""
+STRANGER_SECONDS = 10.0
+"""For this long a call from another ledger's replica is reported."""
 _PASSING = errno.EIO, errno.ENOSPC, errno.EDQUOT
 
 _log = logging.getLogger(__name__)
@@ -67,7 +69,7 @@ class _Replica:
         self._folder = folder
         self.intake = Intake(application)
         self._directory = Directory(addresses, self._save_moves)
-        self._directory.learn(load_moves(folder))
+        self._directory.begin_with(load_moves(folder))
         self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
@@ -80,6 +82,8 @@ class _Replica:
         self._stopped: Machine | None = None
         """That of the incarnation which a disk error, or making room, ended."""
         self._senders: dict[Peer, int] = {}
+        self._strangers: dict[int, float] = {}
+        """When another ledger's replica with each number last called."""
         self._restarts = [Restarts() for _ in range(REPLICAS)]
         self._views_seen = [0] * REPLICAS
         self._saved_seen = 0
@@ -96,6 +100,7 @@ class _Replica:
                     done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
                     damage = self._before_fault = self._stopped = None
+                    self._directory.keep_to(None)
                     self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
                 await self._one_incarnation()
@@ -122,6 +127,7 @@ class _Replica:
             held.callback(os.close, self._lock())
             self.starts.note()
             volume = held.enter_context(closing(Volume(self._folder)))
+            self._directory.keep_to(volume.meta.origin)
             incarnation = self._incarnation = Incarnation(
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
@@ -129,6 +135,7 @@ class _Replica:
             try:
                 while not incarnation.failure.done():
                     self._ballast.take()
+                    self._directory.keep_to(volume.meta.origin)  # A blank disk gets one from the others.
                     await asyncio.wait([incarnation.failure], timeout=RETRY_SECONDS)
                 raise incarnation.failure.result()
             except OSError:
@@ -164,7 +171,7 @@ class _Replica:
         await self._directory.follow(others)
 
     def _save_moves(self) -> None:
-        save_moves(self._folder, self._directory.moves)
+        save_moves(self._folder, self._directory.known)
 
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
@@ -200,7 +207,7 @@ class _Replica:
         elif self._problem and (age := time.monotonic() - self._problem_at) < RECENT_SECONDS:
             problems.append(f"its disk failed {age:.0f} s ago ({self._problem})")
         if aside := last_set_aside(self._folder):
-            problems.append(f"{aside}. Check the disk, and delete that folder once all five are current")
+            problems.append(aside)
         if self._incarnation is not None:
             status = self._incarnation.status()
         else:
@@ -215,6 +222,9 @@ class _Replica:
             saved_seen=self._saved_seen,
             restarts_seen=tuple(restarts.recent for restarts in self._restarts),
             views_seen=tuple(self._views_seen),
+            strangers=tuple(
+                n for n, at in self._strangers.items() if time.monotonic() - at < STRANGER_SECONDS
+            ),
         )
 
     def samples(self) -> list[Sample]:
@@ -248,6 +258,10 @@ class _Replica:
                 len(request.payload) > MAX_COMMAND_BYTES
             ):
                 raise Refused(f"{len(request.payload)} bytes: expected at most {MAX_COMMAND_BYTES}")
+            case wire.Addressed(ledger=str(ledger)) if (
+                incarnation and ledger != incarnation.machine.disk.meta.origin
+            ):
+                return wire.Redirect(None)
             case wire.Submit():
                 return (
                     self.intake.submit(incarnation, request, peer.role)
@@ -278,8 +292,10 @@ class _Replica:
                 self._allow(peer, Role.OPERATOR).attest(request)
                 return self._status()
             case wire.ShareMoves():
+                if peer.role is Role.OPERATOR and request.known.ledger and not self._directory.ledger:
+                    self._directory.begin_with(request.known)
                 if peer.role in (Role.REPLICA, Role.OPERATOR):
-                    self._directory.learn(request.known)
+                    self._directory.hear(request.known)
                 return self._directory.tell(request)
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
@@ -287,10 +303,13 @@ class _Replica:
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lender.read(request)
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
-        self._senders[peer] = request.header.sender
-        self._restarts[request.header.sender].heard(request.header.incarnation)
+        header = request.header
+        if incarnation is not None and incarnation.machine.is_foreign(header):
+            self._strangers[header.sender + 1] = time.monotonic()
+        else:
+            self._senders[peer] = header.sender
+            self._restarts[header.sender].heard(header.incarnation)
         if incarnation is not None:
-            header = request.header
             if (
                 header.status is Status.RECOVERED
                 and header.identity == incarnation.machine.disk.meta.identity

@@ -18,7 +18,7 @@ import msgspec
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Identity, Meta, birth_of
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import make_folder, move, sync_path, write_file
 
@@ -195,16 +195,30 @@ def last_set_aside(folder: Path) -> str | None:
     with contextlib.suppress(OSError):
         if reason := max(folder.glob(f"{ASIDE_PREFIX}*/{_REASON_FILE}"), default=None):
             why = reason.read_text(errors="replace").strip()
-            return f"its disk was set aside in {reason.parent}, because {why}"
+            return f"its disk was set aside in {reason.parent}, because {why}. {_advice(reason.parent)}"
     return None
+
+
+def _advice(aside: Path) -> str:
+    """Five current replicas hold all that their own ledger saved, and nothing of another's."""
+    with contextlib.suppress(DiskUnusable, InputError):
+        was, now = read_label(aside), read_label(aside.parent)
+        if was and now and not was.meta.blank and now.meta.origin not in (None, was.meta.origin):
+            return "It may hold records that this ledger lacks, and `rbfoundry ledger restore` can read it"
+    return "Check the disk, and delete that folder once all five are current"
 
 
 def replica_folders(data: Path) -> list[Path]:
     return [data / f"replica-{number}" for number in range(1, REPLICAS + 1)]
 
 
-def new_origin() -> str:
-    return os.urandom(8).hex()
+def new_origin(source: Path | None = None) -> str:
+    """It is younger than that of the folder `source`, whatever the clock says."""
+    births = [time.time_ns() // 1_000_000]
+    with contextlib.suppress(DiskUnusable, OSError):  # A restore refuses such a source, and says why.
+        if source and (label := read_label(source)) and label.meta.identity:
+            births.append(birth_of(label.meta.identity.origin) + 1)
+    return f"{max(births)}-{os.urandom(8).hex()}"
 
 
 def labels_of(data: Path) -> list[Label]:

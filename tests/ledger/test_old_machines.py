@@ -1,0 +1,178 @@
+"""Machines of an earlier ledger, and replaced ones, that come back beside a running ledger."""
+
+import itertools
+import math
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from rbfoundry.ledger.disk import REPLICAS, Identity, Meta, birth_of
+from rbfoundry.ledger.health import ReplicaStatus, assess
+from rbfoundry.ledger.messages import Status
+from rbfoundry.ledger.storage import folder as layout
+from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.net.directory import Directory
+from rbfoundry.net.layout import Address
+from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.ledger_wire import Whereabouts
+from rbfoundry.net.lineage import choose
+from rbfoundry.replica.moves import MOVES_FILE, load_moves
+from testbed.ledger.rig import ALL, read
+from testbed.ledger.strays import simulate_strays
+from testbed.ledger.world import World
+from tests.ledger.test_attesting import statuses
+from tests.ledger.test_moves import move, replace_machine, start_elsewhere
+from tests.ledger.test_open_limits import goes_on
+from tests.ledger.test_processes import PATIENCE, fill, rig, start_settled, trial, until
+
+__all__ = ["rig"]
+
+AWAY = 3, 4, 5
+
+
+def restore_at_home(rig) -> list:
+    """Returns the old folders."""
+    rig.kill(*ALL)
+    restore(rig.folders[0], rig.data / "new", b"", layout.new_origin(rig.folders[0]))
+    old, rig.folders = rig.folders, layout.replica_folders(rig.data / "new")
+    return old
+
+
+def start_old(rig, folders, addresses, *numbers: int) -> None:
+    now, running = (rig.folders, rig.addresses), rig.processes
+    rig.folders, rig.addresses, rig.processes = folders, addresses, {}
+    rig.start(*numbers)
+    rig.folders, rig.addresses = now
+    rig.processes = running | {-number: process for number, process in rig.processes.items()}
+
+
+async def spread_and_restore(rig) -> tuple[list, list[Address]]:
+    spread = list(rig.addresses)
+    with closing(rig.client()) as earlier:
+        await start_settled(rig, earlier, *ALL)
+        for number in AWAY:
+            spread[number - 1] = await replace_machine(rig, number)
+            assert await earlier.settle(PATIENCE)
+    return restore_at_home(rig), spread
+
+
+async def assert_whole(rig, client, saved) -> None:
+    with closing(rig.client()) as fresh:
+        assert await read(fresh, saved) == await read(client, saved) == saved
+
+
+@trial
+async def test_an_earlier_ledgers_moves_do_not_redirect_a_restored_one(rig, client):
+    old, spread = await spread_and_restore(rig)
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved")
+    start_old(rig, old, spread, *AWAY)
+    await until(client, lambda health: sum("of another ledger" in line for line in health.warnings) == 3)
+    await assert_whole(rig, client, saved)
+    assert await client.settle(PATIENCE)
+    assert not [*rig.data.glob(f"new/*/{MOVES_FILE}"), *rig.data.rglob("set-aside-*")]
+
+
+@trial
+async def test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_holds(rig, client):
+    old, _ = await spread_and_restore(rig)
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved")
+    rig.kill(2)
+    rig.folders[1] = old[1]
+    await start_settled(rig, client, 2)
+    await assert_whole(rig, client, saved)
+    assert "may hold records that this ledger lacks" in (said := (await client.health()).explanation)
+    assert "delete" not in said
+
+
+@trial
+async def test_old_machines_with_a_quorum_at_listed_addresses_serve_no_client_of_the_restored(rig, client):
+    """They were only cut off. The restored replicas were moved from their addresses, and no list changed."""
+    with closing(rig.client()) as earlier:
+        await start_settled(rig, earlier, *ALL)
+    running = {-number: rig.processes.pop(number) for number in AWAY}
+    rig.kill(1, 2)
+    rig.processes |= running
+    restore(rig.folders[0], rig.data / "new", b"", origin := layout.new_origin(rig.folders[0]))
+    rig.folders = layout.replica_folders(rig.data / "new")
+    moves = [Directory(rig.addresses).draft(number - 1, rig.new_address()) for number in AWAY]
+    for folder in rig.folders:  # In the form of format 6, which names no ledger.
+        (folder / MOVES_FILE).write_bytes(layout.with_checksum(msgspec.json.encode(moves)))
+    rig.start(1, 2)
+    for one in moves:
+        start_elsewhere(rig, one.index + 1, one.address)
+    with closing(LedgerClient([*rig.addresses[:2], *(m.address for m in moves)], client.credentials)) as told:
+        saved = await fill(told, "saved")
+    client.aim(2)
+    await assert_whole(rig, client, saved)
+    assert load_moves(rig.folders[0]) == Whereabouts(origin, moves)
+
+
+@trial
+async def test_a_replica_may_move_after_another_has_taken_its_address(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(4, 5), rig.wipe(4, 5)
+    listed, fresh = list(rig.addresses), rig.new_address()
+    rig.addresses[3:] = fresh, listed[3]
+    rig.start(4, 5)
+    rig.addresses = listed
+    for number, address in (5, listed[3]), (4, fresh):
+        assert (result := await move(rig, number, address)).exit_code == 0, result.output
+    assert await client.settle(PATIENCE)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_old_machines_that_start_again_take_no_number_and_stop_nothing(restored):
+    for seed in range(40):
+        simulate_strays(seed, restored=restored)
+
+
+@pytest.mark.parametrize("link", list(itertools.combinations(range(REPLICAS), 2)))
+def test_a_cold_start_passes_any_broken_link(link):
+    world = World(0)
+    world.cut = {link: math.inf, link[::-1]: math.inf}
+    assert goes_on(world)
+    assert sum(process.machine.status is Status.RECOVERED for process in world.processes) == REPLICAS
+
+
+@pytest.mark.parametrize(
+    ("said", "moved", "used", "chosen"),
+    [
+        ("NONNN", "O", "", "N"),
+        ("NNOOO", "N", "", "N"),
+        ("NNOOO", "N", "O", "N"),
+        ("NNOOO", "", "N", "O"),
+        ("NO---", "O", "", "N"),
+        ("-O---", "O", "N", "N"),
+        ("NO---", "O", "O", "O"),
+        ("-----", "", "", ""),
+    ],
+)
+def test_a_list_stands_for_the_youngest_ledger_that_three_do_not_outvote(said, moved, used, chosen):
+    listed = [Address("home", number) for number in ALL]
+    moves = [Directory(listed).draft(number - 1, Address("away", number)) for number in AWAY]
+    known = {
+        name: Whereabouts(origin, moves * (name == moved)) for name, origin in [("O", "1-b"), ("N", "2-a")]
+    }
+    answers = {index: known[name] for index, name in enumerate(said) if name in known}
+    assert choose(listed, answers, known.get(used)) == known.get(chosen, Whereabouts()).ledger
+
+
+def test_a_restored_ledger_is_younger_than_its_source_whatever_the_clock_says(tmp_path):
+    layout.write_label(tmp_path, layout.Label(meta=Meta(Identity(ahead := f"{10**15}-ab"))))
+    assert birth_of(layout.new_origin(tmp_path)) > birth_of(ahead) > birth_of("1234567890123456")
+
+
+@pytest.mark.parametrize("state", ["unreachable", "disk fault"])
+def test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread(state):
+    def health_with(second: ReplicaStatus):
+        blank = statuses(*["recovering"] * 5, blank=True, identity=None)[2:]
+        return assess([*statuses("recovering", head=1), second, *blank])
+
+    health = health_with(statuses(state, state, identity=None)[1])
+    assert health.lost and "replica 2 could not be read" in health.summary
+    assert "latest log" not in health.summary and "restore" not in (health.recovery_command or "")
+    health = health_with(statuses("recovering", "recovering", head=9)[1])
+    assert "Replica 2 has the latest log" in health.summary and "restore" in health.recovery_command
