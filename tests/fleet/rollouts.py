@@ -57,7 +57,11 @@ def roll(tmp_path):
         words = {found(source(one), 4, "crash:1").key: word for one, word in dict(trust).items()}
         signer = epochs.Signer(signing_key(tmp_path / key), Record(tmp_path / key))
         rollout = Rollout(
-            tmp_path / "out", signer, Provers(prove, prove_plans), lambda asked: words.get(asked, "verified")
+            tmp_path / "out",
+            signer,
+            Provers(prove, prove_plans),
+            lambda asked: words.get(asked, "verified"),
+            roll.ask,
         )
         names = [group.name for group in groups]
         decision = rollout.decide(results, orders_for(names, epochs.groups_in(rollout.folder), **orders))
@@ -67,4 +71,5 @@ def roll(tmp_path):
         return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in decision.changes}
 
     unprovable = roll.unprovable = set()
+    roll.ask = lambda groups, key: {}
     return roll

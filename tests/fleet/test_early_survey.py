@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from rbfoundry.fleet import early_survey
+from rbfoundry.fleet.status.objections import Heard
 from testbed.rollout import PATIENCE
 from tests.fleet.desk import certificate, desk, edit  # noqa: F401
 from tests.fleet.test_rollout_running import ports, stack  # noqa: F401
@@ -23,13 +24,13 @@ def asked(desk, monkeypatch):
     """Every group that is asked objects, and says how it was asked."""
     parent = os.getpid()
 
-    def objections(groups, key, all_up, on_silence):
+    def hear(groups, key):
         when = "late" if os.getpid() == parent else "early"
         if when == "early" and Path("kill").exists():
             os.kill(os.getpid(), signal.SIGKILL)
-        return {group.name: when + ", all up" * (group.name in all_up) for group in groups}
+        return {group.name: Heard(stale=f"{when};") for group in groups}
 
-    monkeypatch.setattr(early_survey, "objections", objections)
+    monkeypatch.setattr(early_survey, "hear", hear)
     desk.roll()
     return lambda *options: {
         step["group"]: step["why"].partition(";")[0]
@@ -40,10 +41,10 @@ def asked(desk, monkeypatch):
 
 def test_groups_that_an_option_changes_are_asked_early_and_the_rest_afterwards(desk, asked):
     assert asked("--renew", "all") == {"North": "early", "Moor": "early"}
-    assert asked("--close", "North") == {"North": "early, all up"}
+    assert asked("--close", "North") == {"North": "early"}
     desk.roll("--renew", "North")
     edit("fleet.csv", "127.9.2.6", "127.9.2.7")
-    assert asked("--continue-keys") == {"North": "early, all up", "Moor": "late"}
+    assert asked("--continue-keys") == {"North": "early", "Moor": "late"}
 
 
 def test_an_answer_to_another_question_is_not_used(desk, asked):
@@ -58,17 +59,17 @@ def test_all_are_asked_again_if_the_process_dies(asked):
     assert asked("--renew", "all") == {"North": "late", "Moor": "late"}
 
 
-def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_their_silence_is_noted(rolled, devices):
+def test_real_controllers_block_a_dry_run_on_a_restored_folder_and_so_does_their_silence(rolled, devices):
     change_and_restore(rolled, devices, "--close", "West")
     assert "has epoch 2, which the rollout lacks" in rolled.run(*DRY_RUN, "--renew", "all")
     for device in devices:
         device.stop()
-    assert "no controller of west answered" in rolled.run(*DRY_RUN, "--renew", "all")
+    assert "too few of its controllers answer" in rolled.run(*DRY_RUN, "--renew", "all")
 
 
 def test_a_group_that_recovers_after_the_dry_run_stays_as_it_was_and_holds_up_no_other(desk, monkeypatch):
     desk.roll()
-    monkeypatch.setattr(early_survey, "objections", lambda *_: {"moor": "a is not up"})
+    monkeypatch.setattr(early_survey, "hear", lambda *_: {"moor": Heard(unheard="a is not up")})
     desk.run(*DRY_RUN, "--save", "change.json", "--renew", "all")
     assert desk.apply(code=20).startswith("APPLIED: wrote 1 epoch. 1 group is blocked.")
     assert (certificate("north").number, certificate("moor").number) == (2, 1)
@@ -78,6 +79,6 @@ def test_the_asking_begins_though_nobody_reads_more_questions_than_a_pipe_holds(
     desk.roll()
     begun = Event()
     monkeypatch.setattr(early_survey, "_question", lambda group, *_: (group.name, bytes(1 << 21)))
-    monkeypatch.setattr(early_survey, "objections", lambda *_: begun.set())
+    monkeypatch.setattr(early_survey, "hear", lambda *_: begun.set())
     with early_survey.asking_early(Path("out"), {"renew_keys": ["all"]}):
         assert begun.wait(PATIENCE)

@@ -17,6 +17,7 @@ from rbfoundry.cli import rollouts
 from rbfoundry.controller.keyring import Record
 from rbfoundry.controller.keys import Keys
 from rbfoundry.fleet import epochs, proposal
+from rbfoundry.fleet.status.objections import Heard
 from testbed.record_controllers import FIXTURES
 from tests.fleet import rollouts as earlier
 from tests.fleet.desk import HEADER, MOOR, NORTH, certificate, desk, edit, files  # noqa: F401
@@ -277,7 +278,7 @@ def test_controllers_that_are_ahead_of_the_folder_stop_an_apply(desk, monkeypatc
     make = rollouts.Rollout
 
     def ahead(groups, *_):
-        return {group.name: f"n2 has epoch {group.epoch + 1}" for group in groups}
+        return {group.name: Heard(stale=f"n2 has epoch {group.epoch + 1}") for group in groups}
 
     monkeypatch.setattr(rollouts, "Rollout", lambda *given, **_: make(*given[:4], ahead))
     assert "would now be blocked (n2 has epoch 2" in desk.apply(code=10)

@@ -103,9 +103,10 @@ def test_a_new_status_key_shuts_the_old_one_out(rolled, devices):
     assert fleet_status("stolen.key").groups[0].margin is None
 
 
-def test_silence_blocks_no_change_but_is_mentioned(rolled):
-    said = rolled.run("fleet", "fleet.csv", "--rollout", "out", "--renew-protocol", "West")
-    assert "no controller of west answered" in said
+def test_silence_blocks_a_change_unless_the_operator_says_offline(rolled):
+    said = rolled.run("fleet", "fleet.csv", "--rollout", "out", "--renew-protocol", "West", code=20)
+    assert "too few of its controllers answer" in said and certificate("west").number == 1
+    rolled.roll("--renew-protocol", "West")
     assert certificate("west").number == 2
 
 

@@ -13,7 +13,7 @@ from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.queries import MONITOR, Queries
 from rbfoundry.fleet.status.assessment import assess
-from rbfoundry.fleet.status.objections import objections
+from rbfoundry.fleet.status.objections import hear
 from rbfoundry.fleet.status.overview import FleetStatus, as_page
 from rbfoundry.fleet.status.survey import survey_all
 from testbed.certificates import Operator
@@ -114,10 +114,8 @@ async def test_a_controller_that_is_many_epochs_ahead_shows_them_all():
         first = Group.of([operator.chain.first])
         status = await status_of(first)
         assert (status.verdict, status.epoch, status.margin) == ("rollout stale", 100, 0)
-        assert (
-            "a has epoch 100"
-            in (await asyncio.to_thread(objections, [first], Keys.generate("lost"), (), pytest.fail))["group"]
-        )
+        heard = await asyncio.to_thread(hear, [first], Keys.generate("lost"))
+        assert "a has epoch 100" in heard["group"].stale
 
 
 async def test_a_rival_that_is_many_epochs_behind_is_found():

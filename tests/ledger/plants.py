@@ -44,7 +44,7 @@ def recover_from_two(patch):
 
 
 def start_cold_with_three(patch):
-    def any_three(own, reports):
+    def any_three(own, reports, _):
         doubtful = [r for r in reports if r.header.status is Status.DOUBTFUL and r.last <= own.last]
         return own.header.status is Status.DOUBTFUL and not own.blank and len(doubtful) >= 2
 

@@ -21,7 +21,6 @@ from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, trust_in
-from rbfoundry.fleet.early_survey import Ask
 from rbfoundry.fleet.epochs import Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
@@ -30,7 +29,7 @@ from rbfoundry.fleet.proposal import Proposal, Refused
 from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change, Decision, Rollout
-from rbfoundry.fleet.status.objections import objections
+from rbfoundry.fleet.status.objections import Ask, hear
 
 REFUSED, INCOMPLETE = 10, 20
 
@@ -89,23 +88,15 @@ def make_rollout(
     signer: Signer,
     offline: bool,
     on_progress: Callable[[str], None],
-    ask: Ask = objections,
+    ask: Ask = hear,
 ) -> Rollout:
     return Rollout(
         folder,
         signer,
         Provers(cache(prove_text), prove_plans),
         lambda key: trust_in(key_report(client, key)),
-        lambda groups, key, all_up: {} if offline else ask(groups, key, all_up, _note_silence),
+        lambda groups, key: {} if offline else ask(groups, key),
         on_progress,
-    )
-
-
-def _note_silence(groups: list[str]) -> None:
-    others = f" or {counted(len(groups) - 1, 'other group')}" * (len(groups) > 1)
-    click.echo(
-        f"note: no controller of {groups[0]}{others} answered, so a later epoch there would go unseen",
-        err=True,
     )
 
 

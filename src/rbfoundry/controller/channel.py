@@ -36,6 +36,8 @@ _WELCOME, _UNWELCOME = b"", b"\0"
 # With a fixed slice, a member whose turns are slow would read less than its peers send.
 _SLICE_PART, _LEAST_SLICE_SECONDS, _MOST_SLICE_SECONDS = 0.5, 0.001, 0.05
 
+ANOTHER_GROUP = "it belongs to another group"
+
 _Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME)]
 
 
@@ -261,7 +263,7 @@ class Channel(asyncio.Protocol):
         except (ValueError, msgspec.DecodeError, RecursionError):
             return self._refuse("it does not speak this protocol")
         if greeting.group != owner.group:
-            return self._refuse("it belongs to another group")
+            return self._refuse(ANOTHER_GROUP)
         if (greeting.sender, greeting.receiver) != (self.peer, owner.name) or self.peer == owner.name:
             return self._refuse("it is not the member that was expected")
         outgoing = self._greeting + framed(data)

@@ -1,5 +1,6 @@
 """The secrets that an operator has at hand when it signs a certificate, and its record of what it signed."""
 
+import os
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rbfoundry.controller.certificate import Certificate, Chain, Entry
+from rbfoundry.controller.certificate import GROUP_ID_BYTES, Certificate, Chain, Entry
 from rbfoundry.controller.files import read_json
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.signing_keys import read_signing_key
@@ -22,24 +23,33 @@ class AlreadySigned(InputError):
 
 
 class Record:
-    """The latest chain that a key has signed for each group. It lies beside the key, in FILE.signed."""
+    """The latest chain that a key has signed for each group. It lies beside the key, in FILE.signed.
+
+    Up to format 6 a symbolic link to the key had a record of its own, which is read too.
+    """
 
     def __init__(self, key_file: Path) -> None:
-        self.folder = key_file.with_name(key_file.name + ".signed")
+        files = [Path(os.path.realpath(key_file))] * key_file.is_symlink() + [key_file]
+        self._folders = [file.with_name(file.name + ".signed") for file in files]
+        self.folder = self._folders[0]
 
-    def _path(self, certificate: Certificate) -> Path:
-        return self.folder / f"{certificate.name}-{certificate.group.hex()}.json"
+    def _files(self, certificate: Certificate) -> list[Path]:
+        return list(filter(Path.exists, (folder / _file_name(certificate) for folder in self._folders)))
 
     def chain_of(self, certificate: Certificate) -> Chain | None:
         """Of that certificate's group."""
-        if not (path := self._path(certificate)).exists():
-            return None
-        return Chain(read_json(path, tuple[Certificate, ...], "a record of signed certificates"))
+        chains = map(_read_chain, self._files(certificate))
+        return max(chains, key=lambda chain: chain.latest.number, default=None)
+
+    def chains_named(self, name: str) -> list[Chain]:
+        pattern = f"{name}-{'?' * 2 * GROUP_ID_BYTES}.json"
+        return [_read_chain(path) for folder in self._folders for path in folder.glob(pattern)]
 
     def extending(self, chain: Chain) -> Chain:
         """`chain` with any later certificates that are on record. An equal record is not verified again."""
         with suppress(OSError):
-            if self._path(chain.latest).read_bytes() == msgspec.json.encode(tuple(chain)):
+            equal = msgspec.json.encode(tuple(chain))
+            if all(path.read_bytes() == equal for path in self._files(chain.latest)):
                 return chain
         return chain.extended(self.chain_of(chain.latest) or ())
 
@@ -56,13 +66,21 @@ class Record:
                 is_news = signed is None or _check_extends(chain, signed)
                 yield
                 if is_news:
-                    write_file(self._path(chain.latest), msgspec.json.encode(tuple(chain)))
+                    write_file(self.folder / _file_name(chain.latest), msgspec.json.encode(tuple(chain)))
         except BlockingIOError:
             raise InputError(
                 f"another run is writing {self.folder}: try again when it has finished"
             ) from None
         except OSError as error:
             raise InputError(f"cannot write {error.filename or self.folder}: {error.strerror}") from None
+
+
+def _file_name(certificate: Certificate) -> str:
+    return f"{certificate.name}-{certificate.group.hex()}.json"
+
+
+def _read_chain(path: Path) -> Chain:
+    return Chain(read_json(path, tuple[Certificate, ...], "a record of signed certificates"))
 
 
 def _check_extends(chain: Chain, signed: Chain) -> bool:

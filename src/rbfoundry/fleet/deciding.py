@@ -6,6 +6,8 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.changes import UnsafeChange, check_change
@@ -23,6 +25,7 @@ from rbfoundry.fleet.differences import Provers, Trust, differences, over_limits
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Earlier, Orders
+from rbfoundry.fleet.present import how_to_copy_back, require_unsigned, standing_orders
 from rbfoundry.fleet.records import EpochRecord, Provenance, record_of
 from rbfoundry.fleet.results import Result
 
@@ -71,6 +74,7 @@ class Decider:
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
         self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
+        self.signed_after = cache(lambda epoch: epochs.continued(self.roster_of(epoch), signer))
 
     def trusts(self, bundle: Bundle) -> set[Trust]:
         return set(map(self._trust, {proof.key for proof in bundle.proofs}))
@@ -83,42 +87,55 @@ class Decider:
             if orders.close or orders.roll_back is not None:
                 raise InputError(f"it has no epoch to {'close' if orders.close else 'go back to'}")
             return self._next(group, None, self._winner(result, ""), orders, [])
-        written, bundle = self._read(running[-1], orders.renew)
-        before = epochs.continued(written, self._signer)
-        record, trusts = record_of(self._folder, written), self.trusts(bundle)
+        written, _ = self._read(running[-1], orders.renew)
+        before = self.signed_after(running[-1])
+        if is_behind := before.epoch > written.epoch:
+            running = running[-1:]  # Whatever it has left unreported is out of date.
+        record, home = standing_orders(self._folder, before), self._home_of(before, before.epoch)
+        roster, bundle = self._read(home or running[-1], any_key=True)
+        trusts = self.trusts(bundle) if home else set[Trust]()
         reasons = differences(group, before, bundle, trusts, self._provers)
         keeps = record.is_pinned or orders.new_keys or orders.renew_keys or record.keys_due
         if group.network and result.is_confirmed and not (reasons or keeps or orders.roll_back):
             reasons += installed.gains(result.plans, group.network, bundle)
         reasons += ["it was renewed"] * orders.renew
-        if before.epoch > written.epoch:
-            reasons.insert(0, f"this key has signed its epoch {before.epoch}, which the folder lacks")
-        choice, put_back = Choice(bundle, record.provenance, record.is_pinned), None
-        if orders.roll_back is not None and (put_back := self._earlier(group, orders.roll_back, bundle)):
+        choice, put_back = Choice(bundle, record_of(self._folder, roster).provenance, record.is_pinned), None
+        # A protocol that was put back is the previous one, so that the same order cannot undo itself.
+        if orders.roll_back is not None and not (orders.roll_back == "previous" and record.is_pinned):
+            put_back = self._earlier(group, orders.roll_back, before)
+        if put_back:
             choice = put_back[1]
             reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
-        others = list(_ordered(before, orders, is_changing=bool(reasons)))
-        if isinstance(before, Certified) and before.certificate.monitor != self._monitor:
-            others.append("the rollout has a new status key")
-        due = _keys_due(before, record, orders)
+        if running[1:] and _closes_all(before):  # by a run that was cut short
+            orders = replace(orders, close=False)
+        due = _keys_due(before, record, orders, running)
         # A step of a renewal that no run has reported is reported, and not followed by the next.
         is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
         is_renewing &= not (record.keys_due and running[1:])
+        needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
+        others = [f"this key has signed its epoch {before.epoch}, which the folder lacks"] * is_behind
+        if isinstance(before, Certified) and before.certificate.monitor != self._monitor:
+            others.append("the rollout has a new status key")
+            if needs_all_up:
+                others.append("only that key can show that all are up, so give the option again afterwards")
+                orders, is_renewing, needs_all_up = replace(orders, close=False), False, False
+        others += _ordered(before, orders, is_changing=bool(reasons))
         if not (reasons or others or is_renewing or orders.new_keys):
             return joined(_hints(result, before, choice, trusts, len(due), orders))
-        if reasons and not put_back:
-            may_stay = record.is_pinned and not orders.renew
+        may_stay = record.is_pinned and not orders.renew
+        if isinstance(before, Certified) and not (home or put_back) and (may_stay or not reasons):
+            choice = self._found_again(result, before)._replace(is_pinned=record.is_pinned)
+        elif reasons and not put_back:
             choice = self._serving(result, choice if may_stay else None, joined([*reasons, *others]))
         reasons += others
         if is_renewing and isinstance(before, Certified):
             epoch = self._renewing(group, before, choice, orders, reasons, due)
         else:
             epoch = self._next(group, before, choice, orders, reasons)
-        if isinstance(before, Certified):
+        if isinstance(before, Certified) and not is_behind:
             _require_continuity(running, before, epoch.roster)
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
-        needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
         return epoch._replace(
             before=before, needs_all_up=needs_all_up, keys_due=left, why=joined([epoch.why, *progress])
         )
@@ -148,21 +165,46 @@ class Decider:
         asked = request.id, request.engineer, request.submitted, question_in_words(request.question)
         return Choice(bundle, Provenance(*asked, result.proofs), is_winner=True)
 
-    def _earlier(self, group: Group, wanted: Earlier, present: Bundle) -> tuple[int, Choice] | None:
+    def _found_again(self, result: Result, before: Certified) -> Choice:
+        """The protocol of the latest certificate, which no epoch in the folder has."""
+        with suppress(InputError):
+            if (choice := self._winner(result, "")).bundle.digest == before.certificate.bundle:
+                return choice
+        raise InputError(
+            f"this key has signed its epoch {before.epoch}, whose protocol the folder lacks. First "
+            f"{how_to_copy_back(self._folder, before.chain)}. Or give it another with --renew-protocol"
+        )
+
+    def _digest_at(self, before: Roster, number: int) -> bytes | None:
+        """That of an epoch's bundle, if the certificates or the folder know it."""
+        if isinstance(before, Certified) and (signed := before.chain.get(number)) and signed.bundle:
+            return signed.bundle
+        epoch = self._folder / before.name / f"epoch-{number}"
+        return self.bundle_of(epoch).digest if epoch.exists() else None
+
+    def _home_of(self, before: Roster, number: int) -> Path | None:
+        """That epoch's folder, or if it is lost, the latest one with the same bundle."""
+        written = {epochs.number_of(epoch): epoch for epoch in epochs.epochs_of(self._folder, before.name)}
+        digest = self._digest_at(before, number)
+        alike = (written[one] for one in reversed(written) if self._digest_at(before, one) == digest)
+        return written.get(number) or next(alike, None)
+
+    def _earlier(self, group: Group, wanted: Earlier, before: Roster) -> tuple[int, Choice] | None:
         """None if the group runs that protocol already, or has never run another."""
-        for epoch in reversed(epochs.epochs_of(self._folder, file_name(group.name))):
-            if wanted in ("previous", number := epochs.number_of(epoch)):
-                roster, bundle = self._read(epoch, any_key=False)
-                if bundle.digest != present.digest:
-                    try:
-                        bundle = self._proved_for(group, bundle)
-                    except InputError as error:
-                        raise InputError(f"it cannot go back to epoch {number}: {error}") from None
-                    return number, Choice(bundle, record_of(self._folder, roster).provenance, is_pinned=True)
-                if wanted == number:
-                    return None
-        if wanted != "previous":
+        numbers = set(map(epochs.number_of, epochs.epochs_of(self._folder, before.name)))
+        numbers |= {one.number for one in before.chain} if isinstance(before, Certified) else set()
+        if wanted != "previous" and wanted not in numbers:
             raise InputError(f"its folder has no epoch {wanted} to go back to")
+        for number in sorted(numbers, reverse=True) if wanted == "previous" else [wanted]:
+            if self._digest_at(before, number) != self._digest_at(before, before.epoch):
+                if not (home := self._home_of(before, number)):
+                    raise InputError(f"its folder has no epoch {number} to go back to")
+                roster, bundle = self._read(home, any_key=False)
+                try:
+                    bundle = self._proved_for(group, bundle)
+                except InputError as error:
+                    raise InputError(f"it cannot go back to epoch {number}: {error}") from None
+                return number, Choice(bundle, record_of(self._folder, roster).provenance, is_pinned=True)
         return None
 
     def _proved_for(self, group: Group, bundle: Bundle) -> Bundle:
@@ -210,10 +252,11 @@ class Decider:
     ) -> NextEpoch:
         name, old = file_name(group.name), before.names if before else []
         members = sorted(group.roster, key=lambda one: old.index(one.name) if one.name in old else len(old))
-        new_keys = sorted({*orders.new_keys, *renewed})
-        last = (
-            epochs.with_secrets(self._folder, before, self._signer) if isinstance(before, Certified) else None
-        )
+        new_keys, last = sorted({*orders.new_keys, *renewed}), None
+        if isinstance(before, Certified):
+            last = epochs.with_secrets(self._folder, before, self._signer)
+        else:
+            require_unsigned(self._folder, self._signer, group)
         try:
             roster, keys = make_group(
                 name,
@@ -270,11 +313,23 @@ def _ordered(before: Roster, orders: Orders, is_changing: bool) -> Iterator[str]
         yield f"it leaves rbfoundry 0.5.0 or earlier, so {UPGRADE_STEPS}"
 
 
-def _keys_due(before: Roster, record: EpochRecord, orders: Orders) -> tuple[bytes, ...]:
+def _closes_all(roster: Roster) -> bool:
+    return isinstance(roster, Certified) and 0 < roster.certificate.closed_before == roster.epoch - 1
+
+
+def _keys_due(before: Roster, record: EpochRecord, orders: Orders, running: list[Path]) -> tuple[bytes, ...]:
+    """Those that have been due longest come first."""
     if not isinstance(before, Certified):  # Its first certificate has new keys for all.
         return ()
-    due = tuple(key for key in record.keys_due if key in before.certificate.index)
-    return due or before.certificate.keys * orders.renew_keys
+    present = before.certificate
+    due = tuple(key for key in record.keys_due if key in present.index)
+    if not (orders.renew_keys and due and running[1:]):
+        return tuple(dict.fromkeys(due + present.keys * orders.renew_keys))
+    # The run that was cut short may have had the same order, and then it has made all those keys due.
+    earlier = before.chain.get(before.epoch - 1) or present
+    if any(key in present.index and key not in due for key in earlier.keys):
+        raise MustFollow(f"a run that was cut short wrote {running[-1]}. Copy it out, and then run again")
+    return due
 
 
 def _may_restart(certificate: Certificate, away: list[str], names: list[str]) -> list[str]:
@@ -303,7 +358,9 @@ def _hints(
         yield "this ledger has no proof of its protocol, so it was proved again"
     if keys_due:
         yield _keys_left(keys_due)
-    if orders.roll_back == "previous":
+    if orders.roll_back == "previous" and running.is_pinned:
+        yield "its protocol has been put back already, so name an epoch to go to another"
+    elif orders.roll_back == "previous":
         yield "it has run no other protocol"
     elif orders.roll_back is not None:
         yield f"it runs the protocol of epoch {orders.roll_back} already"

@@ -7,7 +7,7 @@ and when it is checked, so the page shows the gaps that an assessor's check will
 import re
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
 from hashlib import sha256
@@ -39,7 +39,7 @@ from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group, Inventory
 from rbfoundry.fleet.proposal import Refused
-from rbfoundry.fleet.records import Applied, Provenance, Stamp, read_log, record_of
+from rbfoundry.fleet.records import Applied, Provenance, Stamp, is_logged_in, read_log, record_of
 from rbfoundry.fleet.seal import sealed, unsealed
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.parse import parse
@@ -121,28 +121,56 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
     epoch, network, digests = written[-1], entry.group.network, []
     roster = epochs.roster_of(epoch)
     bundle, request = epochs.bundle_of(epoch, roster), record_of(folder, roster).provenance
+    doubts = []
     for name in GROUP_FILE, BUNDLE:
         digests.append(sha256(data := read_bytes(epochs.a_home_in(epoch) / name, "a file")).hexdigest())
         dossier.files[digests[-1]] = data
-    doubts = [f"{one} is unlike the others" for one in epoch.glob(f"*/{BUNDLE}") if one.read_bytes() != data]
+        for file in (epoch / member / name for member in roster.names):
+            if not file.exists():
+                doubts.append(f"{file} is missing")
+            elif read_bytes(file, "a file") != data:
+                doubts.append(f"{file} is unlike the others")
     if (signed := epochs.continued(roster, signer).epoch) > roster.epoch:
         doubts.append(f"the key has signed its epoch {signed}, which the rollout's folder lacks")
     trusts = {trust_in(show(proof.key)) for proof in bundle.proofs}
     if trusts != {"verified"}:
         unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
         doubts.append(DOUBTED if "doubted" in trusts else unknown)
-    if request:
-        proofs, request = request.proofs, replace(request, proofs=())
-    elif bundle.origins:
-        proofs = tuple(plan.proof for plan in as_plans(bundle, network, show)) if network else ()
-    else:  # An earlier release wrote it, and kept no record.
-        proofs = as_found(bundle, show).proofs
+    proofs, request = (request.proofs, replace(request, proofs=())) if request else ((), None)
+    fallen = [one for one in proofs if trusts == {"verified"} and not _stands(one, show(one.key))]
+    if fallen or not request:  # An earlier release kept no record.
+        if bundle.origins:
+            standing = tuple(plan.proof for plan in as_plans(bundle, network, show)) if network else ()
+        else:
+            standing = as_found(bundle, show).proofs
+        proofs = tuple(_proved_again(proofs, fallen, standing)) if request else standing
     dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
 
 
+def _stands(proof: api.Proof, report: api.KeyReport | None) -> bool:
+    """Whether the ledger has a pass and a re-check from those very builds, and neither is withdrawn."""
+    return (
+        report is not None
+        and any(one.build == proof.checker_build and not one.withdrawn for one in report.verdicts)
+        and any(one.build == proof.rechecker_build and not one.withdrawn for one in report.rechecks)
+    )
+
+
+def _proved_again(
+    recorded: Iterable[api.Proof], fallen: Container[api.Proof], standing: Iterable[api.Proof]
+) -> Iterator[api.Proof]:
+    by_key = {one.key: one for one in standing}
+    for one in recorded:
+        if one not in fallen:
+            yield one
+        elif new := by_key.get(one.key):
+            yield replace(new, live=new.live or one.live)
+
+
 def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
     """Reads each group's files as a controller would."""
+    is_logged = is_logged_in(dossier.log)
     with tempfile.TemporaryDirectory() as epoch:
         (home := Path(epoch, "controller")).mkdir()
         for entry in dossier.entries:
@@ -157,6 +185,11 @@ def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
                     found = found._replace(roster=roster, bundle=bundle)
                     found.gaps.extend(_gaps_in_files(entry.group, roster, bundle, trusted))
                     found.gaps.extend(_gaps_in_proofs(bundle, dossier.proofs.get(entry.proofs, ())))
+                    found.gaps.extend(
+                        f"the log lacks its epoch {one.number}"
+                        for one in (roster.chain if isinstance(roster, Certified) else ())
+                        if one.foundry == trusted and not is_logged(one)
+                    )
             except InputError as error:
                 found.gaps.append(str(error).replace(f"{home}/", ""))
             yield found

@@ -9,10 +9,10 @@ that the controllers get to answer.
 
 import os
 import signal
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import cache, partial
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -26,16 +26,13 @@ from rbfoundry.fleet import epochs
 from rbfoundry.fleet.orders import Orders, orders_for
 from rbfoundry.fleet.records import record_of
 from rbfoundry.fleet.status.credential import key_for
-from rbfoundry.fleet.status.objections import objections
+from rbfoundry.fleet.status.objections import Ask, Heard, hear
 from rbfoundry.system.processes import Child, fork
-
-OnSilence = Callable[[list[str]], None]
-Ask = Callable[[Sequence[Group], Keys, Collection[str], OnSilence], dict[str, str]]
 
 
 @contextmanager
 def asking_early(folder: Path, options: Mapping[str, Any]) -> Iterator[Ask]:
-    """Yields a function to call once in place of `objections`. Enter it before starting any thread.
+    """Yields a function to call in place of `hear`. Enter it before starting any thread.
 
     `options` are those of `orders_for`.
     """
@@ -44,15 +41,15 @@ def asking_early(folder: Path, options: Mapping[str, Any]) -> Iterator[Ask]:
         with writer:
             child = fork(Child("survey", partial(_ask_ordered, folder, options, writer), [writer.fileno()]))
         try:
-            yield partial(_ask_the_rest, reader)
+            yield partial(_ask_the_rest, cache(reader.recv), cache(reader.recv))
         finally:
             with suppress(ProcessLookupError, ChildProcessError):
                 os.kill(child, signal.SIGKILL)
                 os.waitpid(child, 0)
 
 
-def _question(group: Group, key: Keys, all_up: Collection[str]) -> tuple[object, ...]:
-    return group.certificate.digest, *(one.address for one in group.members), key.public, group.name in all_up
+def _question(group: Group, key: Keys) -> tuple[object, ...]:
+    return group.certificate.digest, *(one.address for one in group.members), key.public
 
 
 def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -> None:
@@ -61,36 +58,31 @@ def _ask_ordered(folder: Path, options: Mapping[str, Any], writer: Connection) -
     A thread sends them, since a large fleet's questions fill the pipe, which the dry run reads last.
     """
     with suppress(InputError, OSError), ThreadPoolExecutor(1) as sender:
-        names, key, silent = epochs.groups_in(folder), key_for(folder), list[str]()
-        groups, all_up = _ordered(folder, orders_for(names, names, **options))
-        sender.submit(writer.send, {_question(group, key, all_up) for group in groups})
-        sender.submit(writer.send, (objections(groups, key, all_up, silent.extend), silent))
+        names, key = epochs.groups_in(folder), key_for(folder)
+        groups = list(_ordered(folder, orders_for(names, names, **options)))
+        sender.submit(writer.send, {_question(group, key) for group in groups})
+        sender.submit(writer.send, hear(groups, key))
 
 
-def _ordered(folder: Path, orders: Mapping[str, Orders]) -> tuple[list[Group], set[str]]:
-    groups, all_up = [], set()
+def _ordered(folder: Path, orders: Mapping[str, Orders]) -> Iterator[Group]:
     for name, own in orders.items():
         with suppress(InputError):
             written = epochs.epochs_of(folder, name)
             if written and isinstance(group := epochs.roster_of(written[-1]), Group) and group.name == name:
-                if own.needs_all_up(is_amid_renewal=bool(record_of(folder, group).keys_due)):
-                    all_up.add(name)
-                if name in all_up or replace(own, continue_keys=False, upgrade=False) != Orders():
-                    groups.append(group)
-    return groups, all_up
+                goes_on = own.continue_keys and record_of(folder, group).keys_due
+                if goes_on or replace(own, continue_keys=False, upgrade=False) != Orders():
+                    yield group
 
 
 def _ask_the_rest(
-    reader: Connection, groups: Sequence[Group], key: Keys, all_up: Collection[str], on_silence: OnSilence
-) -> dict[str, str]:
+    questions: Callable[[], set[object]],
+    answers: Callable[[], dict[str, Heard]],
+    groups: Sequence[Group],
+    key: Keys,
+) -> dict[str, Heard]:
     try:
-        asked, silent = reader.recv(), list[str]()
-        early = {group.name for group in groups if _question(group, key, all_up) in asked}
-        found = objections([one for one in groups if one.name not in early], key, all_up, silent.extend)
-        reasons, unheard = reader.recv()
+        early = {group.name for group in groups if _question(group, key) in questions()}
+        late = hear([one for one in groups if one.name not in early], key)
+        return late | {name: heard for name, heard in answers().items() if name in early}
     except (EOFError, OSError):  # The process was killed.
-        return objections(groups, key, all_up, on_silence)
-    silent += early.intersection(unheard)
-    if silent:
-        on_silence([group.name for group in groups if group.name in silent])
-    return found | {name: why for name, why in reasons.items() if name in early}
+        return hear(groups, key)

@@ -7,7 +7,7 @@ import os
 import pwd
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
@@ -16,8 +16,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.files import pretty, read_json
 from rbfoundry.controller.group import Group
+from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.epochs import Roster
 from rbfoundry.system.durable import write_file
 
@@ -64,22 +66,27 @@ class EpochRecord(Struct, frozen=True, omit_defaults=True):
     provenance: Provenance | None = None
 
 
-def _record_path(folder: Path, roster: Roster) -> Path:
-    return folder / roster.name / f"record-{roster.epoch}.json"
+def _record_path(folder: Path, certificate: Certificate) -> Path:
+    return folder / certificate.name / f"record-{certificate.number}.json"
 
 
 def write_record(folder: Path, roster: Group, record: EpochRecord) -> None:
     """Call it before the epoch is written. If that never happens, the digest matches nothing."""
     record = replace(record, certificate=roster.certificate.digest.hex())
-    write_file(_record_path(folder, roster), pretty(record))
+    write_file(_record_path(folder, roster.certificate), pretty(record))
+
+
+def find_record(folder: Path, certificate: Certificate) -> EpochRecord | None:
+    if (path := _record_path(folder, certificate)).exists():
+        record = read_json(path, EpochRecord, "an epoch's record")
+        if record.certificate == certificate.digest.hex():
+            return record
+    return None
 
 
 def record_of(folder: Path, roster: Roster) -> EpochRecord:
-    if isinstance(roster, Group) and (path := _record_path(folder, roster)).exists():
-        record = read_json(path, EpochRecord, "an epoch's record")
-        if record.certificate == roster.certificate.digest.hex():
-            return record
-    return EpochRecord()
+    record = find_record(folder, roster.certificate) if isinstance(roster, Group) else None
+    return record or EpochRecord()
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -131,3 +138,8 @@ def logged(folder: Path, entry: Applied) -> Iterator[None]:
 def read_log(folder: Path) -> dict[int, Applied]:
     """Oldest first."""
     return {int(path.stem): read_json(path, Applied, "an entry of the log") for path in _entries(folder)}
+
+
+def is_logged_in(log: dict[int, Applied]) -> Callable[[Certificate], bool]:
+    named = {(file_name(step.group), step.epoch, step.bundle) for run in log.values() for step in run.steps}
+    return lambda one: (one.name, one.number, (one.bundle or b"").hex()) in named

@@ -25,12 +25,11 @@ from rbfoundry.fleet.differences import DOUBTED, Provers, Trust
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Orders
+from rbfoundry.fleet.present import has_retired
 from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.status.credential import key_for, write_credential
-
-Objections = Callable[[Sequence[Certified], Keys, Collection[str]], Mapping[str, str]]
-"""Asks the groups' controllers. See `status.objections`."""
+from rbfoundry.fleet.status.objections import Ask, Heard, against_first, against_next, staleness
 
 
 class Change(NamedTuple):
@@ -59,13 +58,13 @@ class Rollout:
         signer: Signer,
         provers: Provers,
         trust: Callable[[str], Trust],
-        objections: Objections = lambda *_: {},
+        ask: Ask = lambda *_: {},
         on_progress: Callable[[str], None] = lambda status: None,
     ) -> None:
         self.folder, self.signer = folder, signer
-        self._objections, self._on_progress = objections, on_progress
+        self._ask, self._on_progress = ask, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
-        self._status_key = key_for(folder)
+        self._status_key = _status_key(folder, signer)
         self._decider = Decider(folder, signer, provers, self._trust, self._status_key.public)
         self._roster_of = self._decider.roster_of
         self._told: list[Path] = []
@@ -184,8 +183,13 @@ class Rollout:
         if coming:
             old, new = self.deployed(last), coming.choice.bundle
             protocol, digest = _in_words(new), new.digest.hex()
-            if old:
-                protocol = "kept" if old.digest == new.digest else f"{_in_words(old)} -> {protocol}"
+            signed = coming.before.certificate.bundle if isinstance(coming.before, Certified) else None
+            if old and (was := signed or old.digest) == new.digest:
+                protocol = "kept"
+            elif old:
+                protocol = (
+                    f"{_in_words(old) if was == old.digest else 'one that the folder lacks'} -> {protocol}"
+                )
         number = epochs.number_of(change.folder) if change.folder else None
         return Step(change.group, change.state, number, change.why, protocol, follows, digest)
 
@@ -225,9 +229,7 @@ class Rollout:
         Proofs take time, so the controllers and the ledger are asked after them.
         """
         self._on_progress("asking the controllers for their epochs")
-        continuing = [one.before for one in coming.values() if isinstance(one.before, Certified)]
-        all_up = {one.roster.name for one in coming.values() if one.needs_all_up}
-        against = self._objections(continuing, self._status_key, all_up) if continuing else {}
+        against = self._objections(coming, users, others)
         if not self.signer.stands_for:  # A dry run signs nothing, and its apply asks again.
             self._trust.cache_clear()
         held = {
@@ -236,9 +238,7 @@ class Rollout:
             for trusts in [self._decider.trusts(epoch.choice.bundle)]
             if "doubted" in trusts or (epoch.choice.is_winner and "unknown" in trusts)
         }
-        held |= {
-            group: against[one.roster.name] for group, one in coming.items() if one.roster.name in against
-        }
+        held |= against
         settled = {file_name(change.group) for change in others.values() if change.state == "unchanged"}
         rosters = {group: epoch.roster for group, epoch in coming.items()} | {
             group: self._roster_of(change.folder)
@@ -259,6 +259,39 @@ class Rollout:
                 return held
             held |= more
 
+    def _objections(
+        self, coming: dict[Group, NextEpoch], users: dict[str, set[str]], others: dict[Group, Change]
+    ) -> dict[Group, str]:
+        """Asks about each group for which the run would name a folder to copy out."""
+        rosters = {g: self._roster_of(one.folder) for g, one in others.items() if one.folder in self._told}
+        rosters |= {
+            g: one.before if isinstance(one.before, Certified) else one.roster for g, one in coming.items()
+        }
+        asked = {group: roster for group, roster in rosters.items() if isinstance(roster, Certified)}
+        heard = defaultdict(Heard, self._ask(list(asked.values()), self._status_key) if asked else {})
+        # An epoch that the folder lacks may have moved them to where the inventory has them.
+        elsewhere = [
+            moved
+            for group, roster in asked.items()
+            if heard[roster.name].unheard and not heard[roster.name].stale
+            if (moved := _as_listed(roster, group)).members != roster.members
+        ]
+        if elsewhere:
+            again = self._ask(elsewhere, self._status_key)
+            heard |= {name: one for name, one in again.items() if one.stale or not one.unheard}
+        against = {}
+        for group, roster in asked.items():
+            said, epoch = heard[roster.name], coming.get(group)
+            if epoch is None:
+                against[group] = staleness(said)
+            elif roster is epoch.before:
+                against[group] = against_next(said, epoch.roster, epoch.keys, roster, epoch.needs_all_up)
+            else:
+                against[group] = against_first(
+                    [at for at in said.taken if users.get(at, set()) <= {roster.name}]
+                )
+        return {group: why for group, why in against.items() if why}
+
     def _taken(self, roster: Roster, users: dict[str, set[str]]) -> Iterator[tuple[str, str]]:
         """Each address that the group gains from another since its last reported epoch, and from which."""
         own: set[str] = set()
@@ -268,6 +301,22 @@ class Rollout:
                     own = {member.address for member in self._roster_of(epoch).members}
         for address in (member.address for member in roster.members if member.address not in own):
             yield from ((address, name) for name in sorted(users.get(address, set()) - {roster.name}))
+
+
+def _status_key(folder: Path, signer: Signer) -> Keys:
+    """A key that was replaced may have been stolen, so a restored folder does not bring it back."""
+    key = key_for(folder)
+    for name in epochs.groups_in(folder):
+        with suppress(InputError):  # That group will be blocked.
+            roster = epochs.continued(epochs.roster_of(epochs.epochs_of(folder, name)[-1]), signer)
+            if isinstance(roster, Certified) and has_retired(roster.chain, key.public):
+                return Keys.generate(key.member)
+    return key
+
+
+def _as_listed(roster: Certified, group: Group) -> Certified:
+    listed = {member.name: member for member in group.roster}
+    return msgspec.structs.replace(roster, members=tuple(listed.get(one.name, one) for one in roster.members))
 
 
 def _in_words(bundle: Bundle) -> str:

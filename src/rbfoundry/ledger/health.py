@@ -269,11 +269,11 @@ def _without_quorum(
         )
         return f"{why} {advice}{f' Otherwise start {named(silent)}.' * bool(silent)}", start, False
     if len(holders) + len(down) < QUORUM:
-        unfit = [r for r in replicas if r.running and r not in holders]
         why = (
-            f"the ledger will not start: {QUORUM} of {REPLICAS} disks must hold its data, and those of "
-            f"{named(unfit)} are empty, corrupt, fenced or another ledger's, so saved records may be "
-            "missing. Put the lost folders back, or restore from a backup or a surviving replica's folder."
+            f"the ledger will not start: only {len(holders) + len(down)} of {REPLICAS} disks may hold its "
+            f"data and {QUORUM} must. The others are empty, corrupt, fenced or another ledger's, so saved "
+            "records may be missing. Put the lost folders back, or restore from a backup or a surviving "
+            "replica's folder."
         )
         if down:
             unread = f"the disk at {named(down)} could not be read, and may hold more than any other"

@@ -22,7 +22,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.explain.steering import best_results
 from rbfoundry.explain.words import counted, tally
 from rbfoundry.fleet import epochs
-from rbfoundry.fleet.early_survey import Ask, asking_early
+from rbfoundry.fleet.early_survey import asking_early
 from rbfoundry.fleet.inventory import ReadOptions
 from rbfoundry.fleet.orders import orders_for
 from rbfoundry.fleet.proposal import Places, propose, require_room
@@ -30,7 +30,7 @@ from rbfoundry.fleet.questions import mapping_path
 from rbfoundry.fleet.report import write_report
 from rbfoundry.fleet.rollout import Decision
 from rbfoundry.fleet.solve import DEFAULT_SECONDS, ledger_first, needs_work
-from rbfoundry.fleet.status.objections import objections
+from rbfoundry.fleet.status.objections import Ask, hear
 
 _SUBCOMMANDS = {  # Each is `command` in cli/fleet_NAME.py.
     "apply": "Write the epochs of a saved proposal, or refuse if anything has moved.",
@@ -115,7 +115,7 @@ def command(
     _check_options(context := click.get_current_context())
     places = Places(str(file), str(rollout), *(str(one) if one else None for one in (mapping, key_file)))
     asked = {name: choices.pop(name) for name in rollouts.ORDERS}
-    ask: Ask = objections
+    ask: Ask = hear
     if rollout and dry_run and not offline and any(asked.values()):
         ask = context.with_resource(asking_early(rollout, asked))
     reading, mapping = ReadOptions(rosters=bool(rollout), **choices), mapping or mapping_path(file)

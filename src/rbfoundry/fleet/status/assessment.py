@@ -62,7 +62,7 @@ def by_urgency(groups: Iterable[GroupStatus]) -> list[GroupStatus]:
 
 def assess(survey: Survey) -> GroupStatus:
     """If the answers leave open which epoch the group runs, the one with the least margin counts."""
-    statuses = (_assess_in(survey, certificate) for certificate in _possible_epochs(survey))
+    statuses = (_assess_in(survey, certificate) for certificate in possible_epochs(survey))
     return min(statuses, key=lambda status: status.margin or 0)
 
 
@@ -133,7 +133,7 @@ def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:
     }
 
 
-def _possible_epochs(survey: Survey) -> list[Certificate]:
+def possible_epochs(survey: Survey) -> list[Certificate]:
     """The earliest that a member runs and that is not over, and any that as many or an honest set run."""
     claims = [
         (one, members)

@@ -1,35 +1,94 @@
 """Asks a group's controllers, before it gets a further epoch, whether anything speaks against that."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
+from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.fleet.status.assessment import assess
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.core.protocol import mask
+from rbfoundry.fleet.status.assessment import assess, possible_epochs
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
-
-def objections(
-    groups: Sequence[Group], key: Keys, all_up: Collection[str], on_silence: Callable[[list[str]], None]
-) -> dict[str, str]:
-    """The groups that must wait, each with the reason.
-
-    `all_up` names those whose next epoch needs every member up in the last. `on_silence` is given those of
-    which no controller has answered.
-    """
-    surveys = survey_all(groups, key)
-    if silent := [survey.group.name for survey in surveys if survey.is_silent]:
-        on_silence(silent)
-    reasons = {survey.group.name: _objection(survey, survey.group.name in all_up) for survey in surveys}
-    return {name: why for name, why in reasons.items() if why}
+_OR_OFFLINE = "or go on regardless with --offline"
 
 
-def _objection(survey: Survey, needs_all: bool) -> str:
-    if why := survey.why_stale:
-        return f"{why}. Another epoch could split the group, so first restore the rollout's latest copy"
-    if needs_all and not survey.is_silent:
-        status = assess(survey)
-        if status.epoch != status.rollout_epoch or not all(member.up for member in status.members):
+class Heard(NamedTuple):
+    """What a group's controllers have shown. A text is empty unless it holds."""
+
+    stale: str = ""  # how the rollout is out of date
+    unheard: str = ""  # too few have answered to rule that out
+    not_up: str = ""  # not all are up in the latest epoch
+    epochs: tuple[int, ...] = ()  # that the group may be running
+    taken: tuple[str, ...] = ()  # the addresses at which another group's controllers answer
+    outdated: tuple[str, ...] = ()  # those that answer with a key that has been replaced
+
+
+Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
+
+
+def hear(groups: Sequence[Group], key: Keys) -> dict[str, Heard]:
+    return {survey.group.name: _heard(survey) for survey in survey_all(groups, key)}
+
+
+def _heard(survey: Survey) -> Heard:
+    group, status, answers = survey.group, assess(survey), survey.answers
+    keys, problems = {answer.key for answer in answers.values()}, "; ".join(status.problems)
+    epochs = [one.number for one in possible_epochs(survey)]
+    if status.epoch is None:  # Those that refuse the status key still show which certificates they have.
+        epochs += [answer.newest for answer in answers.values() if answer.key]
+    is_heard = any(
+        Quorums(one).is_quorum(mask(at for key, at in one.index.items() if key in keys))
+        for one in filter(None, map(survey.chain.get, epochs))
+    )
+    are_up = status.epoch == status.rollout_epoch and all(member.up for member in status.members)
+    taken = [one.address for one in group.members if one.name in answers and answers[one.name].is_stranger]
+    outdated = [name for name, one in answers.items() if one.key and one.key not in group.certificate.index]
+    texts = survey.why_stale, problems * (not is_heard), problems * (not are_up)
+    return Heard(*texts, tuple(epochs), tuple(taken), tuple(outdated))
+
+
+def staleness(heard: Heard) -> str:
+    return heard.stale and (
+        f"{heard.stale}. Another epoch could split the group, so first restore the rollout's latest copy"
+    )
+
+
+def against_first(taken: Sequence[str]) -> str:
+    """`taken` has the addresses at which a group answers that the rollout does not know."""
+    if not taken:
+        return ""
+    return (
+        f"a controller runs at {taken[0]}, in a group that the rollout lacks, and new files would replace "
+        f"its key. Restore the rollout's latest copy, stop that controller, {_OR_OFFLINE}"
+    )
+
+
+def against_next(heard: Heard, coming: Group, keys: Sequence[Keys], before: Group, needs_all_up: bool) -> str:
+    if heard.stale:
+        return staleness(heard)
+    if heard.unheard:
+        return (
+            f"too few of its controllers answer to show which epoch it runs: {heard.unheard}. "
+            f"Reach them, {_OR_OFFLINE}"
+        )
+    if needs_all_up and heard.not_up:
+        return (
+            f"this step needs every controller up in epoch {before.epoch}, but {heard.not_up}. "
+            f"Wait for that, {_OR_OFFLINE}"
+        )
+    for name in heard.outdated:
+        if name in coming.names and name not in (own.member for own in keys):
             return (
-                f"this step needs every controller up in epoch {status.rollout_epoch}, but "
-                f"{'; '.join(status.problems)}. Wait for that, or go on regardless with --offline"
+                f"{name} runs with a key that was replaced, and its new one is not here. Restart it with that "
+                f"one, or if it never got it, pass --new-key {coming.name} {name}"
+            )
+    for running in before.chain.after(min(heard.epochs, default=before.epoch) - 1):
+        try:
+            check_change(running, coming.certificate)
+        except UnsafeChange:
+            return (
+                f"its controllers may still run epoch {running.number}, from which this change could lose "
+                f"confirmed broadcasts. Wait until all are up in epoch {before.epoch}"
             )
     return ""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from rbfoundry.controller.addresses import split_address
-from rbfoundry.controller.channel import Channel, Owner
+from rbfoundry.controller.channel import ANOTHER_GROUP, Channel, Owner
 from rbfoundry.controller.keys import Keys
 from rbfoundry.controller.queries import MAX_REPORT_BYTES, MONITOR, Report
 from rbfoundry.system import names
@@ -23,6 +23,10 @@ class Answer(NamedTuple):
     newest: int = 0  # the number of its newest certificate, as it says
     certificates: tuple[bytes, ...] = ()  # unchecked
     report: Report | None = None
+
+    @property
+    def is_stranger(self) -> bool:
+        return ANOTHER_GROUP in self.problem
 
 
 class _Caller(Owner):
