@@ -80,8 +80,8 @@ def against_next(heard: Heard, coming: Group, keys: Sequence[Keys], before: Grou
     for name in heard.outdated:
         if name in coming.names and name not in (own.member for own in keys):
             return (
-                f"{name} runs with a key that was replaced, and its new one is not here. Restart it with that "
-                f"one, or if it never got it, pass --new-key {coming.name} {name}"
+                f"{name} runs with a key that was replaced, and its new one is not here. Restart it with "
+                f"that one, or if it never got it, pass --new-key {coming.name} {name}"
             )
     for running in before.chain.after(min(heard.epochs, default=before.epoch) - 1):
         try:
