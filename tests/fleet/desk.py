@@ -4,6 +4,7 @@ import json
 from contextlib import nullcontext
 from functools import cache
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
@@ -57,6 +58,9 @@ class Desk:
 
     def request(self, request_id):
         return self._requests[request_id]
+
+    def status(self):
+        return SimpleNamespace(counts={}, builds=())
 
     def show(self, key):
         return api.KeyReport(key, 4, "crash:1", "", self.standing, ())

@@ -71,5 +71,5 @@ def roll(tmp_path):
         return {one.group: (one.state, one.folder and one.folder.name, one.why) for one in decision.changes}
 
     unprovable = roll.unprovable = set()
-    roll.ask = lambda groups, key: {}
+    roll.ask = lambda *_: {}
     return roll

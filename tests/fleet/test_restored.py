@@ -52,6 +52,15 @@ def test_a_roll_back_that_is_run_again_does_not_undo_itself(roll, tmp_path, is_r
     assert latest(tmp_path).bundle == good
 
 
+@pytest.mark.parametrize("epoch", ["1", "previous"])
+def test_a_roll_back_to_the_present_protocol_signs_no_other(roll, tmp_path, epoch):
+    roll(NORTH, "eager")
+    good = latest(tmp_path).bundle
+    assert roll([*NORTH[:3], NORTH[3] + "9"], roll_back=[("North", epoch)])["North"][0] == "changed"
+    assert latest(tmp_path).bundle == good
+    assert roll(NORTH[:3], roll_back=[("North", epoch)])["North"][0] == "blocked"
+
+
 def test_a_closing_that_was_cut_short_is_finished_by_the_same_command(roll):
     roll(NORTH), roll(NORTH, close=["all"], is_reported=False)
     assert roll(NORTH, close=["all"])["North"][:2] == ("changed", "epoch-2")

@@ -122,9 +122,14 @@ class Decider:
         others += _ordered(before, orders, is_changing=bool(reasons))
         if not (reasons or others or is_renewing or orders.new_keys):
             return joined(_hints(result, before, choice, trusts, len(due), orders))
-        may_stay = record.is_pinned and not orders.renew
+        may_stay = (record.is_pinned or orders.roll_back is not None) and not orders.renew
         if isinstance(before, Certified) and not (home or put_back) and (may_stay or not reasons):
-            choice = self._found_again(result, before)._replace(is_pinned=record.is_pinned)
+            choice = self._found_again(result, before)._replace(is_pinned=may_stay)
+        elif orders.roll_back is not None and not put_back:
+            try:
+                choice = choice._replace(bundle=self._proved_for(group, bundle), is_pinned=True)
+            except InputError as error:
+                raise InputError(f"--roll-back leaves it with its present protocol, but {error}") from None
         elif reasons and not put_back:
             choice = self._serving(result, choice if may_stay else None, joined([*reasons, *others]))
         reasons += others
