@@ -181,6 +181,8 @@ class Chains:
         ):
             self.count_fork(lane, record)
         state.kept_bytes += record.weight
+        if lane.gap and not lane.is_in_gap(ref):
+            lane.piled_bytes += record.weight
         if lane.own:
             self._store.put(rows.OWN + ref.hash, pack((lane.id, ref)))
         lane.changed()

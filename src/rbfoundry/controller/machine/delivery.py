@@ -61,7 +61,7 @@ class Deliveries:
                 task.close()
             lane.tasks_done += len(lane.tasks)
             lane.tasks.clear()
-            lane.gap, lane.ancestor, lane.walks = None, None, False
+            lane.gap, lane.ancestor, lane.awaited, lane.walks = None, None, (), False
 
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
@@ -83,7 +83,8 @@ class Deliveries:
         if header and path.gap and not path.waypoints and lane.is_old(head):
             self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
         if path.gap and path.before and when_stable:
-            if not lane.is_old(path.before) or (yield from self._losses.await_witnesses(lane, path.before)):
+            is_old_fork = lane.is_old(path.before) and path.before.place <= lane.state.delivered
+            if not is_old_fork or (yield from self._losses.await_witnesses(lane, path.before)):
                 yield from self._fill(lane, head, path.before)
             path = yield from self._find(lane, head, header)
         if when_stable or not path.gap:
@@ -139,24 +140,18 @@ class Deliveries:
 
     def _fill(self, lane: Lane, head: Ref, last: Ref) -> Iterator[bool]:
         """Deliver what the peers still have of a gap. Voting goes on meanwhile."""
-        context, highest = self._context, lane.state.highest_header
-        lane.gap, lane.gap_since, lane.walks, filled = last, context.now, False, False
-        lane.outpaced_at = (highest.size if highest else 0) + max(
-            2 * context.share, context.limits.history_bytes // 4
-        )
+        lane.gap, lane.gap_since, lane.walks, lane.piled_bytes = last, self._context.now, False, 0
         for ref, length in reversed((yield from self._fetching.trace(lane, last))):
             if ref != head:  # as a head it could be named after the peers have dropped its hash
                 lane.ancestor = ref
                 self._chains.drop_head(lane, ref)
-            whole = yield from self._fetching.stretch(lane, ref, length)
-            if filled and not whole:  # the holders prune faster than they serve
-                break
+            yield from self._fetching.stretch(lane, ref, length)
             if self._chains.record(lane, ref):
-                filled = lane.walks = True
+                lane.walks = True
                 yield from self._follow(lane, (yield from self._find(lane, ref, None)))
                 self._age(lane, ref)
                 lane.walks = False
-        lane.gap, lane.ancestor, lane.walks = None, None, True
+        lane.gap, lane.ancestor, lane.awaited, lane.walks = None, None, (), True
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines)
@@ -216,7 +211,7 @@ class Deliveries:
     def _age(self, lane: Lane, ref: Ref) -> None:
         """If the window of a stable, delivered batch omits an ancestor, all places before it are old."""
         record = self._chains.record(lane, ref)
-        if record is None or not record.entry or record.header.size <= self._context.share:
+        if record is None or not record.entry or record.header.size < self._context.share:
             return
         edge = record.header.size - self._context.share  # the window has the batches whose totals exceed it
         while record and record.header.parent and not lane.is_old(ref):

@@ -14,6 +14,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.skipping import is_outpaced
 from rbfoundry.controller.machine.sources import Search, Sources
 from rbfoundry.controller.machine.wire import NOWHERE, Ref
 
@@ -125,7 +126,7 @@ class Fetching:
     def _walk(
         self, search: Search, target: Ref, most: int | None = None, starting: bool = False
     ) -> Generator[bool, None, tuple[bool, int]]:
-        """Get the target's window as far as it is not old, or else at `most` so many batches.
+        """Get the target's window as far as it is not old or skipped, or else at `most` so many batches.
 
         Returns whether all are on disk, and how many of them lead back from the target to what is held.
         """
@@ -134,7 +135,9 @@ class Fetching:
         child: Record | None = None
         filled, length, found = 0, 0, True
         while ref and found and length != most:
-            if most is None and (filled >= context.share or lane.is_old(ref)):
+            if most is None and (
+                filled >= context.share or lane.is_old(ref) or (child and lane.is_skipped(ref))
+            ):
                 break
             record = chains.record(lane, ref) or chains.staged(lane, ref)
             if lane.given_up or (record and child and not child.follows(record)):
@@ -156,11 +159,7 @@ class Fetching:
 
     def _ask(self, search: Search, ref: Ref, first: bool) -> bool:
         state = search.lane.state
-        if (
-            search.holders is None
-            and state.highest_header
-            and state.highest_header.size > search.lane.outpaced_at
-        ):
+        if search.holders is None and is_outpaced(self._context, search.lane):
             return False
         known = state.delivered if search.holders is None else max(state.delivered, state.reach)
         asks = self.sources.ask(search, ref, known if known < ref.place else ref.place if first else NOWHERE)
@@ -216,8 +215,7 @@ class Fetching:
         self.sources.leave(search)
         return stretches
 
-    def stretch(self, lane: Lane, last: Ref, length: int) -> Generator[bool, None, bool]:
-        """Keep as much of it as can be had. Returns whether that is all."""
-        found, length = yield from self._walk(Search(lane, None), last, length)
+    def stretch(self, lane: Lane, last: Ref, length: int) -> Iterator[bool]:
+        """Keep as much of it as can be had."""
+        _, length = yield from self._walk(Search(lane, None), last, length)
         yield from self._keep(lane, last, length)
-        return found

@@ -54,6 +54,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     strays: int = 0  # the broadcasts that have been delivered or skipped, beyond `lines`
     unsure: bool = False  # the folder's first handovers named a closed batch here
     believed: int = 0  # the part of `strays` that rests on the peers' word
+    conceded: Place = NOWHERE  # it has had evidence that a batch there is gone
 
 
 class Lane:
@@ -68,7 +69,8 @@ class Lane:
         self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
         self.gap_since = 0.0
         self.ancestor: Ref | None = None  # the batch that it is fetching, if that leads to a head
-        self.outpaced_at = 0  # the running total of bytes past which it stops, since they wait behind it
+        self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it
+        self.awaited: tuple[str, ...] = ()  # the peers without whose answer it may not skip
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then

@@ -62,9 +62,9 @@ class Losses:
     # Rule 5.
 
     def await_witnesses(self, lane: Lane, fork: Ref) -> Generator[bool, None, bool]:
-        """Whether an honest set will count an old fork. If not, delivering it would be a silent split.
+        """Whether to fetch an old fork. Not if so many have skipped its place that it might go uncounted.
 
-        Members that have skipped its place take their count from the others, whose liars may keep silent.
+        They take their count from the others, whose liars may keep silent. They get a while to say so.
         """
         context, timing = self._context, self._context.timing
         quorums, due = context.running.quorums, context.now + 2 * timing.stall + timing.redial
@@ -73,8 +73,10 @@ class Losses:
             skipping = sum(link.peer.bit for link, loss in heard.items() if fork.place <= loss.skipped)
             if quorums.is_quorum(self.handed_over() & ~skipping):
                 break
-            if context.now >= due or not quorums.is_quorum(quorums.everyone & ~skipping):
+            if not quorums.is_quorum(quorums.everyone & ~skipping):
                 return False
+            if context.now >= due:
+                break
             lane.wake(min(due, context.now + timing.retry))
             yield True
         return True

@@ -40,6 +40,8 @@ class Peer:
         self.liar = False
         self.refused = False
         self.rate, self.rate_at = math.inf, -math.inf  # at which it last served, in bytes a second, and when
+        self.slow_at = -math.inf  # when it last failed to make progress as a source
+        self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.away_since = now
         self.traffic = Traffic()
 
@@ -59,8 +61,6 @@ class Link:
         self.bundle = b""
         self.status_due = False
         self.pinged: int | None = None  # the nonce that it waits to get back
-        self.slow_at = -math.inf  # when it last failed to make progress as a source
-        self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.begin_epoch(common=False)
 
     def begin_epoch(self, common: bool) -> None:

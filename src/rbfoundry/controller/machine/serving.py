@@ -19,7 +19,8 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
+from rbfoundry.controller.machine.skipping import denial
+from rbfoundry.controller.machine.wire import Answer, Batch, Cancel, Fetch, Ping, Received, Ref, Served, pack
 
 _MOST_WAITING = 1024  # for one link; past it the oldest is dropped, and whoever wants it asks again
 _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
@@ -136,7 +137,7 @@ class Serving:
         if self._chains.record(lane, fetch.ref):
             self._add(link, lane, fetch.ref, self._answer(self._flows[link], lane, fetch))
         else:
-            link.say(Served(lane.id, fetch.ref))
+            link.say(Served(lane.id, fetch.ref, denial(self._chains, lane, fetch.ref)))
 
     def on_cancel(self, link: Link, cancel: Cancel) -> None:
         self._flows[link].queues[cancel.lane & 1].pop((cancel.lane, cancel.ref), None)
@@ -201,7 +202,7 @@ class Serving:
             left -= record.weight if fetch.bodies else LEAST_WEIGHT
             parent = record.header.parent
             ref, offset = parent if parent and parent.place > fetch.above else None, 0
-        yield Served(lane.id, fetch.ref)
+        yield Served(lane.id, fetch.ref, denial(self._chains, lane, ref) if ref == fetch.ref else Answer.SENT)
 
     def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch]:
         if record := self._chains.record(lane, ref):

@@ -2,11 +2,13 @@
 
 A source starts with a stall's credit, and earns more as long as it makes progress. When the credit runs out,
 the next is asked. What has arrived stays, even half a body, so a later request goes on from there.
+Credit and marks belong to the peer, so a new connection earns nothing.
 """
 
 import math
 from collections.abc import Callable
 
+from rbfoundry.controller.machine import skipping
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
@@ -15,6 +17,7 @@ from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.wire import (
     ANSWER_BYTES,
     MAX_ANSWER_BYTES,
+    Answer,
     Batch,
     Cancel,
     Fetch,
@@ -48,7 +51,9 @@ class Search:
         self.got = 0  # bytes from this source
         self.timed = 0, 0.0  # those, and the time, when its rate was last measured
         self.until = 0.0  # when its credit runs out
-        self.served: dict[Link, int] = {}  # the bytes from each source that has been left, or _LACKS
+        self.served: dict[Peer, int] = {}  # the bytes from each source that has been left, or _LACKS
+        self.denials: dict[Peer, tuple[Ref, Answer]] = {}  # what each last said that it lacks
+        self.broken: dict[Peer, tuple[int, float]] = {}  # a source's bytes and credit, when its link ended
         self.is_patient: Callable[[], bool] = lambda: True  # whether a slow holder is better than none
         self.last_resort = False
         self.second_round = False
@@ -77,10 +82,11 @@ class Sources:
     def ask(self, search: Search, ref: Ref, above: Place) -> bool:
         """See that the batch is being asked for, and call again by `search.until`. False: nobody is left."""
         context = self._context
-        if search.link and search.link not in context.links:
+        if search.link and search.link not in context.links and context.now < search.until:
+            search.broken[search.link.peer] = search.got, search.until - context.now
             self.leave(search)
         if search.link and context.now >= search.until:
-            search.served[search.link], search.link.slow_at = search.got, context.now
+            search.served[search.link.peer], search.link.peer.slow_at = search.got, context.now
             self.leave(search)
         if search.link and search.asked and search.expected == ref:
             return True
@@ -101,6 +107,9 @@ class Sources:
             if isinstance(choice, bool):
                 return choice
             link = choice
+            if broken := search.broken.pop(link.peer, None):
+                search.got, search.until = broken[0], context.now + broken[1]
+                search.timed = search.got, context.now
         self.leave(search)
         offset, search.asked_at = self._progress(link, search.lane, ref), context.now
         link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
@@ -126,8 +135,8 @@ class Sources:
             return False
         return link.peer.rate < _FAST and any(
             self._rate(other) > 2 * link.peer.rate
-            and other.slow_at <= link.slow_at
-            and other not in search.served
+            and other.peer.slow_at <= link.peer.slow_at
+            and other.peer not in search.served
             for other in self._context.links
             if not other.peer.liar and (search.holders is None or other.peer in search.holders)
         )
@@ -142,11 +151,11 @@ class Sources:
         )
 
     def _best(self, search: Search, links: list[Link], ref: Ref) -> Link | None:
-        untried = [link for link in links if link not in search.served]
+        untried = [link for link in links if link.peer not in search.served]
         return max(
             untried,
             key=lambda link: (
-                -link.slow_at,
+                -link.peer.slow_at,
                 self._progress(link, search.lane, ref),
                 min(self._rate(link), _FAST),
                 -len(self._asked.get(link, ())),
@@ -159,45 +168,64 @@ class Sources:
         links = [peer.link for peer in search.holders or () if peer.link and not peer.liar]
         if link := self._best(search, links, ref):
             return link
-        if not links or search.last_resort or any(search.served[link] == _LACKS for link in links):
+        if not links or search.last_resort or any(search.served[link.peer] == _LACKS for link in links):
             return False
         if not search.is_patient():
             return False
         search.last_resort = True
         search.until = self._context.now + _PATIENCE * self._context.timing.stall
-        return max(links, key=search.served.__getitem__)
+        return max(links, key=lambda link: search.served[link.peer])
 
     def _choose(self, search: Search, ref: Ref) -> Link | bool:
-        """Giving up means a skip, so it takes care that the fault is not this member's own, or a passing one.
+        """Giving up means a skip, so it goes on asking until `skipping` allows one.
 
-        A slow source is asked twice, each time beside a quorum that answers. An absent one is waited for.
+        Even then a slow source is asked twice, and an absent one gets a moment: each may have a longer history.
         """
-        context, timing = self._context, self._context.timing
+        context, timing, lane = self._context, self._context.timing, search.lane
         epoch = context.running
-        links = [link for link in context.links if not link.peer.liar and link.shunned_until <= context.now]
+        links = [
+            link for link in context.links if not link.peer.liar and link.peer.shunned_until <= context.now
+        ]
+        if context.now >= search.look_at:
+            search.look_at, search.served = math.inf, {}
+        search.served = {
+            peer: got
+            for peer, got in search.served.items()
+            if got != _LACKS or search.denials[peer][0] == ref
+        }
         if link := self._best(search, links, ref):
             return link
-        slow = [link for link in links if search.served[link] != _LACKS]
-        answering = epoch.quorums.is_quorum(
-            epoch.bit | sum(link.peer.bit for link in links if search.served[link])
-        )
-        if not answering:
-            for link in context.links:
-                link.shunned_until = -math.inf
-        if slow and not (answering and search.second_round):
-            search.second_round, search.served = answering, {}
-            return self._best(search, links, ref) or True
+        served = {link.peer: search.served[link.peer] for link in links}
+        denials = {peer: search.denials[peer][1] for peer, got in served.items() if got == _LACKS}
+        slow = [peer for peer in served if peer not in denials]
+        answering = epoch.quorums.is_quorum(epoch.bit | sum(peer.bit for peer, got in served.items() if got))
+        is_gone = answering and skipping.has_evidence(context, lane, ref, denials)
+        retries = bool(slow) and not (is_gone and search.second_round)
         patience = 2 * timing.stall + timing.redial
         away = [max(peer.away_since, context.quorum_since) for peer in epoch.peers if peer.link is None]
-        if not answering or (away and context.now < max(away) + patience and search.waited < patience):
-            if context.now >= search.look_at:
-                search.look_at = context.now + timing.retry
-                search.waited += timing.retry if answering else 0
-            search.until = search.look_at
-            return True
-        for link in slow:
-            link.shunned_until = context.now + _MEMORY * timing.stall
-        return False
+        is_patient = away and context.now < max(away) + patience and search.waited < patience
+        if is_gone and not (retries or is_patient):
+            if skipping.concede(context, lane, ref, denials):
+                for peer in slow:
+                    peer.shunned_until = context.now + _MEMORY * timing.stall
+                lane.awaited = ()
+                return False
+            self._await(lane, denials)
+        elif not is_gone:
+            self._await(lane, denials)
+        if retries:
+            search.second_round, search.served, search.look_at = is_gone, {}, math.inf
+            return self._best(search, links, ref) or True
+        if search.look_at == math.inf:
+            search.look_at = context.now + timing.retry
+            search.waited += timing.retry if is_gone else 0
+        search.until = search.look_at
+        return True
+
+    def _await(self, lane: Lane, denials: dict[Peer, Answer]) -> None:
+        lane.awaited = tuple(peer.name for peer in self._context.running.peers if peer not in denials)
+        for peer in self._context.peers.values():
+            peer.shunned_until = -math.inf
 
     def leave(self, search: Search) -> None:
         if search.link:
@@ -249,6 +277,8 @@ class Sources:
                 search.expected = batch.header.parent if search.allowed > 0 else None
                 if not bodies:
                     search.headers[ref] = batch.header
+                if search.holders is None:
+                    lane.awaited = ()
             lane.stir()
         return True
 
@@ -256,7 +286,10 @@ class Sources:
         for search in list(self._asked.get(link, ())):
             if search.lane.id == served.lane and search.asked == served.ref:
                 if search.expected == search.asked:
-                    search.served[link], search.link = _LACKS, None
+                    if served.answer is Answer.SENT:  # it ends the answer to an earlier request
+                        continue
+                    search.served[link.peer], search.link = _LACKS, None
+                    search.denials[link.peer] = served.ref, served.answer
                 search.asked = search.expected = None
                 del self._asked[link][search]
                 search.lane.stir()

@@ -6,6 +6,7 @@ is urgent. Keys are numbered in the order in which they first appear in the grou
 """
 
 from collections.abc import Sequence
+from enum import IntEnum
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -181,11 +182,18 @@ class Batch(_Message, frozen=True, tag=8):
     data: bytes
 
 
+class Answer(IntEnum):
+    LACKS = 0
+    GONE = 1  # the sender has pruned the batch, or has skipped or conceded its place
+    SENT = 2
+
+
 class Served(_Message, frozen=True, tag=9):
-    """Ends the answer to the `Fetch` for this batch. With no `Batch` before it, the sender lacks it."""
+    """Ends the answer to the `Fetch` for this batch."""
 
     lane: Small
     ref: Ref
+    answer: Answer = Answer.LACKS
 
 
 class Hello(_Message, frozen=True, tag=10):
