@@ -88,8 +88,8 @@ def test_a_liar_that_keeps_redialling_cannot_put_off_a_skip():
     world, lines = lagging(keepers="")
     liar = liar_in(world, "d", quiet=False)
     liar.manners.serves = liar.manners.refuses = ()
-    world.every(1, lambda: world.reset("c", "d"))
     world.start("c")
+    world.every(1, lambda: world.network._shake_hands(world["c"], liar))
     gets_the_last(world, lines, 20)
 
 
@@ -116,10 +116,10 @@ def test_a_liar_that_answers_only_one_member_cannot_let_it_skip_alone():
     assert [world.got(label) for label in "abcde"] == [payloads(world, *chain)] * 5
 
 
-def share_from_nothing(liar, parent):
+def share_from_nothing(liar, parent, share=SHARE):
     """Its totals are those of a lane's first share."""
     first = liar.sign(parent, (1, 0), false={"lines": 1, "size": 512})
-    return [first, *liar.chain(SHARE // 512 - 1, first, (1, 0))]
+    return [first, *liar.chain(share // 512 - 1, first, (1, 0))]
 
 
 def test_totals_that_start_again_with_each_share_fill_no_disk():
@@ -134,21 +134,21 @@ def test_totals_that_start_again_with_each_share_fill_no_disk():
 
 
 def test_a_branch_on_a_batch_that_only_some_have_delivered_reaches_all():
-    world = World.running("liar-4", share=SHARE)
+    world = World.running("liar-4", share=4 * SHARE)
     liar = past_liar(world, "d")
     hidden, root = liar.chain(2, None, (1, 0))
     del world.tap.bodies[hidden.ref.hash]
     body = world.tap.bodies.pop(root.ref.hash)
     world.hold("d", "ab", trap=lambda message: is_a(wire.Served)(message) and message.ref == root.ref)
-    liar.name("abc", share_from_nothing(liar, root)[-1])
+    liar.name("abc", share_from_nothing(liar, root, 4 * SHARE)[-1])
     world.run(1)
     world.tap.bodies[root.ref.hash], liar.manners.serves = body, "ab"
     world.mend()
     world.run(10)
-    branch = liar.chain(2, root, (1, 0))
+    branch = liar.chain(8, root, (1, 0))
     liar.name("abc", branch[-1])
     world.run(30)
-    commands = liar.chain(20, branch[-1], (1, 0))
+    commands = liar.chain(4, branch[-1], (1, 0))
     liar.name("abc", commands[-1])
     world.rest()
-    assert world.got("c")[-4:] == payloads(world, *commands[-4:])
+    assert world.got("c")[-4:] == payloads(world, *commands)
