@@ -49,6 +49,7 @@ class Liar:
     def __init__(self, label, world):
         self.label, self.key, self.links = label, Key(label), {}
         self.manners = Manners()
+        self.denial = wire.Answer.LACKS  # what it says of a batch that it refuses
         self.epochs = {}  # by peer, as it last said
         self._world, self._tap = world, world.tap
         self._group = world.operator.chain.first.group
@@ -126,7 +127,7 @@ class Liar:
                 break
         if pieces or peer in manners.refuses:
             pipe = self.links[peer]
-            for index, message in enumerate([*pieces, wire.Served(fetch.lane, fetch.ref)]):
+            for index, message in enumerate([*pieces, wire.Served(fetch.lane, fetch.ref, self.denial)]):
                 self._world.timeline.after(index * manners.piece_seconds, self._say_on, pipe, message)
 
     def _pieces(self, batch, offset=0):

@@ -254,7 +254,7 @@ def test_a_removed_keys_closed_lines_are_all_counted_though_an_old_copy_names_a_
     world.run(1)
     world.crash("b")
     world.run(30)
-    assert world.missed("c") == [("d", 3)]
+    assert not world.missed("c")  # a and e may have them
     world.rest()
     assert len(world.got("c", "d", "replayed")) + sum(count for _, count in world.missed("c")) == 23
 

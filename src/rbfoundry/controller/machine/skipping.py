@@ -5,8 +5,7 @@ conceded or passed that place. The correct ones among them are then evidence for
 cannot let one member go on and leave another waiting.
 """
 
-from collections.abc import Collection
-
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
@@ -32,10 +31,13 @@ def is_outpaced(context: Context, lane: Lane) -> bool:
 
 
 def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
-    """Whether an honest set is past the batch, or so many lack it that no quorum can have held it."""
-    return context.running.quorums.is_honest(_past(denials)) or not possible_holders(
-        context, lane, ref, denials
-    )
+    """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can."""
+    past, running = _past(denials), context.running
+    if any(peer.key == lane.key for peer in past) or running.quorums.is_honest(sum(p.bit for p in past)):
+        return True
+    first = max(ref.certificate, running.certificate.closed_before)
+    passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])
+    return all(_is_gone_from(context, lane, certificate, denials) for certificate in passed)
 
 
 def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
@@ -43,22 +45,20 @@ def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer])
     if ref.place > lane.state.conceded:
         lane.state.conceded = ref.place
         lane.changed()
-    return context.running.quorums.is_quorum(context.running.bit | _past(denials))
+    return context.running.quorums.is_quorum(context.running.bit | sum(peer.bit for peer in _past(denials)))
 
 
-def possible_holders(context: Context, lane: Lane, ref: Ref, lacking: Collection[Peer]) -> set[Peer]:
-    """The peers that have not answered, under each open certificate whose quorums may have had the batch."""
-    running, holders = context.running.certificate, set()
-    for certificate in context.chain.after(max(ref.certificate, running.closed_before) - 1):
-        if certificate.number > running.number:
-            break
-        peers = (context.peers[key] for key in certificate.keys if key in context.peers)
-        silent = [peer for peer in peers if peer.bit and peer not in lacking]
-        quorums = Quorums(certificate)
-        if not quorums.is_enough(quorums.everyone - sum(1 << certificate.index[peer.key] for peer in silent)):
-            holders.update(silent)
-    return holders
+def _is_gone_from(
+    context: Context, lane: Lane, certificate: Certificate, denials: dict[Peer, Answer]
+) -> bool:
+    """A removed member counts as lacking the batch."""
+    quorums, index = Quorums(certificate), certificate.index
+    bits = {peer: 1 << index[key] for key, peer in context.peers.items() if key in index}
+    silent = sum(bit for peer, bit in bits.items() if peer.bit and peer not in denials)
+    past = sum(bits.get(peer, 0) for peer in _past(denials))
+    return quorums.is_honest(past) or quorums.is_enough(quorums.everyone & ~silent)
 
 
-def _past(denials: dict[Peer, Answer]) -> int:
-    return sum(peer.bit for peer, answer in denials.items() if answer is Answer.GONE)
+def _past(denials: dict[Peer, Answer]) -> list[Peer]:
+    """A removed key may have been stolen."""
+    return [peer for peer, answer in denials.items() if answer is Answer.GONE and peer.bit]
