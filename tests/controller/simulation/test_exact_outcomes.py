@@ -153,7 +153,7 @@ def a_lagging_member_gets_a_fork():
     world.cut("a")
     chain, fork = liar.chain(12, None, (1, 0)), liar.sign(None, (1, 0))
     hidden = {each.ref.hash: world.tap.bodies.pop(each.ref.hash) for each in chain[:8]}
-    liar.manners.denial = wire.Answer.GONE
+    liar.denial = wire.Answer.GONE
     liar.name("bc", chain[-1])
     world.run(30)
     world.tap.bodies |= hidden

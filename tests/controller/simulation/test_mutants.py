@@ -13,6 +13,7 @@ from tests.controller.simulation import test_handover as handover
 from tests.controller.simulation import test_liars as liars
 from tests.controller.simulation import test_lost_folders as lost
 from tests.controller.simulation import test_removal as removal
+from tests.controller.simulation import test_skipping as skipping
 
 FORK = liars.test_a_fork_that_a_liar_hands_over_reaches_all_or_is_missed
 LAGGING_FORK = removal.test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_lagging_member
@@ -32,7 +33,10 @@ CAUGHT = {
         "totality",
         handover.test_the_newer_history_does_not_push_out_what_a_lagging_member_alone_has,
     ),
-    "vouch-without-holding": ("needless miss", FORK, "a", 1, 2),
+    "vouch-without-holding": (
+        "needless miss",
+        skipping.test_a_batch_that_a_liar_names_and_never_serves_is_not_missed,
+    ),
     "skipped-is-refused": ("totality", LAGGING_FORK, 1, False, True),
     "old-must-be-held": ("totality", LAGGING_FORK, 1, False, True),
     "deliver-on-honest-set": (

@@ -249,3 +249,84 @@ def test_a_liar_in_an_epoch_that_allowed_none_splits_nothing_once_it_is_allowed(
     world.rest()
     assert [sorted(world.got(label)) for label in "abc"] == [sorted(payloads(world, *sides))] * 3
     assert delay(world, "a") < 0.1
+
+
+def b_alone_has_confirmed_lines(design, count=5, **settings):
+    """The operator has replaced b by d, and the last member has been away."""
+    world = World.running(design, **settings)
+    holder, away = ("a", "c") if design == "crash-3" else ("", "a")
+    world.stop(away)
+    lines = world.send("b", count, 600, confirm=True)
+    world.run(1)
+    world.crash(holder)
+    world.certify(design, holder + away + "d")
+    world.give_files(away)
+    return world, lines, away
+
+
+@pytest.mark.parametrize("design", ["crash-3", "pair"])
+@pytest.mark.parametrize("count", [5, 200])
+def test_a_removed_member_hands_over_before_it_stops(design, count):
+    world, lines, away = b_alone_has_confirmed_lines(design, count, share=20_000)
+    world.start(away + "d")
+    world.run_until(lambda: not world["b"].is_running)
+    assert [(world.got(label), world.missed(label)) for label in away + "d"] == [(lines, [])] * 2
+    world.rest()
+
+
+@pytest.mark.parametrize("fault", ["cut", "crash"])
+def test_a_fault_in_the_middle_of_a_removed_members_handover_costs_only_time(fault):
+    world, lines, _ = b_alone_has_confirmed_lines("pair", 400, share=20_000)
+    world.throttle("b", None, Throttle(250_000))
+    world.start("ad")
+    world.run_until(lambda: world.got("a"))
+    getattr(world, fault)("b")
+    world.run(60)
+    world.mend()
+    world.start("b" * (fault == "crash"))
+    world.run_until(lambda: not world["b"].is_running)
+    assert [(world.got(label), world.missed(label)) for label in "ad"] == [(lines, [])] * 2
+    world.start("b")
+    assert world["b"].machine.removed
+
+
+def test_a_removed_member_stays_until_a_holder_must_survive_and_says_for_whom():
+    world, lines, _ = b_alone_has_confirmed_lines("pair")
+    world.start("a")
+    world.run(30)
+    assert world.got("a") == lines
+    assert world["b"].alarms[-1].endswith("waits to hand its broadcasts over to d")
+    world.crash("a")
+    world.start("d")
+    world.run_until(lambda: not world["b"].is_running)
+    assert world.got("d") == lines
+
+
+def test_a_replaced_key_does_not_wait_for_its_successor():
+    world = World.running("pair")
+    world.send("b")
+    world.certify("pair", ["a", "b2"])
+    world.give_files("a")
+    world.run_until(lambda: not world["b"].is_running, 1)
+
+
+def test_a_stolen_key_has_one_say_at_each_member_and_is_served_nothing():
+    world = World.running("liar-4")
+    thief = liar_in(world, "d", quiet=False)
+    world.change("liar-4", "abce")
+    world.send("a", size=2000)
+    [secret] = world.record.lane(("a", False))
+    first, second = thief.chain(2, None, (1, 0))
+    for batch in first, second:
+        thief.name("a", batch)
+        thief.say("a", wire.Fetch(world.tap.lane("a"), thief.batch(secret.hash).ref, 0, wire.NOWHERE))
+        sent = world.network.route("a", "d").bytes
+        world.run(2)
+        assert "a" in thief.links
+        assert world.network.route("a", "d").bytes - sent < 2000
+        world.crash("a")
+        thief.dialled.clear()
+        world.rest()
+    assert [world.got(label, "d") for label in "abce"] == [payloads(world, first)] * 4
+    world.change(close=True)
+    assert not thief.links

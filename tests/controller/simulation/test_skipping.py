@@ -116,6 +116,16 @@ def test_a_liar_that_answers_only_one_member_cannot_let_it_skip_alone():
     assert [world.got(label) for label in "abcde"] == [payloads(world, *chain)] * 5
 
 
+def test_a_batch_that_a_liar_names_and_never_serves_is_not_missed():
+    world = World.running("liar-4")
+    liar = past_liar(world, "d")
+    liar.manners.serves = ()
+    liar.name("abc", liar.sign(None, (1, 0)))
+    world.run(30)
+    world.rest()
+    assert not any(map(world.missed, "abc"))
+
+
 def share_from_nothing(liar, parent, share=SHARE):
     """Its totals are those of a lane's first share."""
     first = liar.sign(parent, (1, 0), false={"lines": 1, "size": 512})

@@ -54,6 +54,10 @@ class Named:
         self.vouchers = 0
         self.probes, self.probe_at = 0, math.inf
 
+    @property
+    def is_being_inherited(self) -> bool:
+        return not self.vouchers and not self.want.tried and self.want.has_source()
+
     def awaits(self, peer: Peer) -> bool:
         """Whether it has yet to be tried on that peer's word, which ends with the connection."""
         return bool(self.vouchers & peer.bit) and not self.want.tried and self.probes <= 1
@@ -126,7 +130,7 @@ class Handovers:
             for ref, named in list(waiting.items()):
                 named.vouchers &= ~link.peer.bit
                 named.want.sources.pop(link.peer, None)
-                if not named.vouchers:
+                if not named.want.sources:
                     del waiting[ref]
         link.wake()
 
@@ -265,9 +269,18 @@ class Handovers:
         waiting = self.named.setdefault(lane, {})
         if sum(each.first is link.peer for each in waiting.values()) >= self._context.limits.heads:
             self._note_rest(link, lane, ref)
-            return
+        else:
+            self._await(link, lane, ref, header)
+
+    def inherit(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
+        """A removed member's head is followed like any other, but its word adds to no set."""
+        if not self.on_covered(link, lane, ref):
+            self._await(link, lane, ref, header)
+            self._context.levels_changed = True
+
+    def _await(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
         self._chains.check_header(lane, ref, header)
-        waiting[ref] = Named(header, Want(ref, self._context.now), link.peer)
+        self.named.setdefault(lane, {})[ref] = Named(header, Want(ref, self._context.now), link.peer)
         self.on_covered(link, lane, ref)
 
     def on_covered(self, link: Link, lane: Lane, ref: Ref) -> bool:
@@ -433,10 +446,10 @@ class Handovers:
             if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):
                 return False
         return not any(
-            named.since <= due and named.vouchers & link.peer.bit and self.may_follow(ref, named)
+            (named.since <= due and named.vouchers & link.peer.bit) or named.is_being_inherited
             for lane, waiting in self.named.items()
             for ref, named in waiting.items()
-            if not lane.is_in_gap(ref)
+            if self.may_follow(ref, named) and not lane.is_in_gap(ref)
         )
 
     # Rule 10.

@@ -10,7 +10,7 @@ from collections import deque
 from msgspec import Raw
 
 from rbfoundry.controller.machine.effects import Traffic
-from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, pack
+from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, Ref, pack
 
 FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
 MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
@@ -42,6 +42,7 @@ class Peer:
         self.rate, self.rate_at = math.inf, -math.inf  # at which it last served, in bytes a second, and when
         self.slow_at = -math.inf  # when it last failed to make progress as a source
         self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
+        self.bequest: list[tuple[int, Ref]] = []  # the lanes and heads that it named after its removal
         self.away_since = now
         self.traffic = Traffic()
 
@@ -52,6 +53,7 @@ class Link:
         self.known = known  # the number of the latest certificate that it is known to have
         self.has_rival = False  # of a certificate, so it is ignored like a liar while this link lasts
         self.congested = False
+        self.is_former = False  # the peer has been removed, so it may only hand over
         self.closing = False  # it is closed once the queue is empty
         self.queue: deque[bytes] = deque()
         self.queued_bytes = 0

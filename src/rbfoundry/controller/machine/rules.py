@@ -5,9 +5,9 @@
 | 1, accept | `origin` |
 | 2, decide | `voting`, `instance`, `pacing` |
 | 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
-| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `serving` |
+| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `skipping`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
-| 7 and 11, change and ask | `epochs`, `bundles` |
+| 7 and 11, change and ask | `epochs`, `bundles`, `leaving` |
 | 8 and 10, hand over and close | `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
 """
@@ -29,6 +29,7 @@ from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import Watch
 from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.leaving import Bequests, Leaving, has_left
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import Marks
@@ -46,6 +47,8 @@ from rbfoundry.controller.machine.wire import Hello, Malformed, Message, Ref, St
 
 _STEPS = 128  # rows that one lane may work through in a tick
 _PASSES = 8  # over the lanes in a tick
+_TO_THE_REMOVED = wire.Fetch, wire.Cancel, wire.Ping, wire.Received, wire.Certified, wire.FetchBundle
+_FROM_THE_REMOVED = wire.Batch, wire.Served, wire.Ping
 
 
 class Rules:
@@ -86,7 +89,9 @@ class Rules:
         self.watch = Watch(
             context, self.epochs, self.vouching, self.handovers, self.losses, self.origin, self.log
         )
-        self.removed = self.epochs.removed  # an epoch without this key has begun, so the runtime should stop
+        self.bequests = Bequests(context, chains, self.handovers)
+        self.leaving = Leaving(context, chains) if self.epochs.removed else None
+        self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
         if epoch := self.epochs.open(self.epochs.proof):
             self._set_epoch(epoch)
@@ -120,11 +125,14 @@ class Rules:
     def _change_epoch(self) -> None:
         """Rule 7. All of it is in one commit."""
         context, epochs = self.context, self.epochs
-        if epochs.coming is epochs.proof or self.removed:
+        if epochs.coming is epochs.proof or self.leaving:
             return
         if epochs.removed:
             epochs.save_removal()
-            self.removed = True
+            self.leaving = Leaving(context, self.chains)
+            for link in context.links:
+                link.begin_epoch(common=False)
+                self._greet(link)
         elif epoch := epochs.open(epochs.coming):
             self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
             self.deliveries.end_epoch()
@@ -149,26 +157,30 @@ class Rules:
     def regroup(self) -> None:
         """Work out whom to keep links with."""
         context = self.context
-        if self._grouped == (grouped := (context.chain, context.epoch, self.removed)):
+        if self._grouped == (grouped := (context.chain, context.epoch, self.leaving and self.epochs.coming)):
             return
         self._grouped, context.effects.regrouped = grouped, True
         mine = [each.number for each in context.chain if context.keys.public in each.index]
         first = context.epoch.id[0] if context.epoch else mine[-1]
-        certificates = () if self.removed else context.chain.after(first - 1)
+        certificates = context.chain.after((self.epochs.coming.epoch[0] if self.leaving else first) - 1)
         self.roster = {entry.key: entry for each in certificates for entry in each.members}
         self.roster.pop(context.keys.public, None)
         for link in context.links:
-            if link.peer.key not in self.roster:
-                link.closing = True
-                link.wake()
+            self._admit(link)
+
+    def _admit(self, link: Link) -> None:
+        link.is_former = link.peer.key not in self.roster
+        if link.is_former and (self.leaving or not self.bequests.is_open(link)):
+            link.closing = True
+            link.wake()
 
     def open_link(self, peer: Peer, known: int) -> None:
         context = self.context
         if (known := min(known, context.chain.latest.number)) > 1:
             known -= 1  # the peer may have a rival of the same number, which only the certificate shows
         link = peer.link = Link(peer, known, context.busy_links)
-        link.closing, peer.refused = peer.key not in self.roster, False
-        context.links[link] = None
+        context.links[link], peer.refused = None, False
+        self._admit(link)
         self._greet(link)
         self.serving.on_connect(link)
         for urgent in (False, True):
@@ -196,7 +208,7 @@ class Rules:
 
     def _greet(self, link: Link) -> None:
         context, identity = self.context, self.starting.identity
-        proof = self.epochs.proof
+        proof = self.epochs.coming if self.leaving else self.epochs.proof
         lanes = sorted(context.lanes.values(), key=lambda lane: lane.key not in context.chain.latest.index)
         highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
         met = identity.met.get(link.peer.key)
@@ -244,6 +256,20 @@ class Rules:
     # Messages.
 
     def dispatch(self, link: Link, message: Message) -> None:
+        if self.leaving:
+            if isinstance(message, wire.Covered):
+                self.leaving.on_covered(link, message)
+            elif isinstance(message, Hello):
+                self.epochs.on_hello(message)
+                self.regroup()
+            elif isinstance(message, _TO_THE_REMOVED):
+                self._dispatch(link, message)
+        elif link.is_former and isinstance(message, wire.Handover):
+            self.bequests.on_handover(link, message)
+        elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
+            self._dispatch(link, message)
+
+    def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context
         match message:
             case wire.Vote():
@@ -311,7 +337,10 @@ class Rules:
         context = self.context
         context.due = math.inf
         self.readers.advance()
-        if not self.removed:
+        if self.leaving and not self.removed:
+            self.removed = self.leaving.advance(self.epochs.certificate(self.epochs.coming.epoch[0]))
+            context.effects.regrouped |= self.removed
+        elif not self.leaving:
             if beats:
                 self._beat()
             self._apply_rules()
@@ -319,7 +348,9 @@ class Rules:
                 self.watch.health()  # for its alarms
         for link in list(context.busy_links):
             self._write(link)
-        if context.agenda.stirred and not self.removed:
+        if self.leaving:
+            return context.due
+        if context.agenda.stirred:
             return context.now
         return min([context.due, *(lane.due for lane in context.lanes.values())])
 
@@ -339,12 +370,12 @@ class Rules:
         for turn in range(_PASSES):
             if not (turn and context.heard) or self.vouching.stuck:
                 self._advance_epoch()
-            if not stirred or self.removed:
+            if not stirred or self.leaving:
                 break
             for lane in sorted(stirred, key=lambda lane: not lane.urgent):
                 del stirred[lane]
                 self._advance_lane(lane)
-        if context.epoch and not self.removed:
+        if context.epoch and not self.leaving:
             self._tidy(context.epoch)
 
     def _advance_epoch(self) -> None:
@@ -356,7 +387,7 @@ class Rules:
         )
         before = context.epoch
         self._change_epoch()
-        if context.epoch is not before:
+        if context.epoch is not before or self.leaving:
             context.wake(context.now)
         if context.epoch:
             self.starting.listen()

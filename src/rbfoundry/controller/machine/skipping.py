@@ -37,7 +37,7 @@ def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Ans
         return True
     first = max(ref.certificate, running.certificate.closed_before)
     passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])
-    return all(_is_gone_from(context, lane, certificate, denials) for certificate in passed)
+    return all(_is_gone_from(context, lane, ref, certificate, denials) for certificate in passed)
 
 
 def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
@@ -49,14 +49,19 @@ def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer])
 
 
 def _is_gone_from(
-    context: Context, lane: Lane, certificate: Certificate, denials: dict[Peer, Answer]
+    context: Context, lane: Lane, ref: Ref, certificate: Certificate, denials: dict[Peer, Answer]
 ) -> bool:
-    """A removed member counts as lacking the batch."""
+    """A removed member counts as lacking the batch, unless it is in the middle of handing it over."""
     quorums, index = Quorums(certificate), certificate.index
     bits = {peer: 1 << index[key] for key, peer in context.peers.items() if key in index}
-    silent = sum(bit for peer, bit in bits.items() if peer.bit and peer not in denials)
-    past = sum(bits.get(peer, 0) for peer in _past(denials))
-    return quorums.is_honest(past) or quorums.is_enough(quorums.everyone & ~silent)
+    past = _past(denials)
+    leaving = [
+        peer for peer in bits for id, head in peer.bequest if id == lane.id and head >= ref and not past
+    ]
+    silent = sum(bit for peer, bit in bits.items() if (peer.bit or peer in leaving) and peer not in denials)
+    return quorums.is_honest(sum(bits.get(peer, 0) for peer in past)) or quorums.is_enough(
+        quorums.everyone & ~silent
+    )
 
 
 def _past(denials: dict[Peer, Answer]) -> list[Peer]:

@@ -179,7 +179,7 @@ class Sources:
     def _choose(self, search: Search, ref: Ref) -> Link | bool:
         """Giving up means a skip, so it goes on asking until `skipping` allows one.
 
-        Even then a slow source is asked twice, and an absent one gets a moment: each may have a longer history.
+        Even then a slow source is asked twice, and an absent one gets a moment, as each may have more.
         """
         context, timing, lane = self._context, self._context.timing, search.lane
         epoch = context.running
