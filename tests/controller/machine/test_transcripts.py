@@ -204,7 +204,8 @@ def test_one_member_is_given_a_certificate_and_a_new_one_gets_the_history():
         b > a  Covered a:1.0/0
         """
     )
-    assert rig["a"].removed
+    assert rig["a"].leaving
+    assert not rig["a"].removed
     rig.start("c", first_start=True)
     rig.connect("bc")
     rig.run()
@@ -220,6 +221,9 @@ def test_one_member_is_given_a_certificate_and_a_new_one_gets_the_history():
         c > b  Handover a:1.0/0
         """
     )
+    rig.connect("ac")
+    rig.run()
+    assert rig["a"].removed
 
 
 def test_a_slot_that_a_lost_folder_has_split_is_cured_by_a_round():

@@ -80,7 +80,9 @@ class Leaving:
         return mask(
             at
             for at, member in enumerate(certificate.members)
-            if member.key in linked and member.name != last.names[me]
+            if member.key in linked
+            and member.name != last.names[me]
+            and member.address != last.members[me].address
         )
 
 
