@@ -83,6 +83,7 @@ class Certificate(
     share: int  # in bytes; the first certificate fixes it
     closed_before: int = 0  # every epoch of a certificate with a lower number is closed
     monitor: bytes | None = None  # the public key that may ask the members for their health
+    follows: tuple[str, ...] = ()  # the key sets of the group of release 0.5.0 or earlier that this continues
     signature: bytes = b""
 
     def __post_init__(self) -> None:

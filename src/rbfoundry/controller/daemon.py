@@ -66,7 +66,7 @@ class Daemon:
             loop.add_signal_handler(number, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload.set)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
-        controller.expiry_of_resent = options.marks.expiry_of
+        controller.expiry_of_resent, controller.required_position = options.marks.expiry_of, options.after
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)
@@ -97,8 +97,6 @@ class Daemon:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller))
-        if options.after is not None:
-            controller.check_position(options.after)  # Refuse a position before any input is read.
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 following = asyncio.create_task(printer.follow_reader(self._stop))

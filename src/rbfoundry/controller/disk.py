@@ -29,7 +29,8 @@ from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
-FORMAT = 5
+FORMAT = 6
+OLDEST_FORMAT = 5  # that opens without a conversion; its first commit raises it to `FORMAT`
 DATABASE = "history.db"
 
 _FILES = DATABASE, f"{DATABASE}-wal", f"{DATABASE}-redo"
@@ -40,12 +41,12 @@ _FILE_HEADER = struct.Struct("!16s2xBB24xI12xI4xI")
 _SQLITE = b"SQLite format 3\0"
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
 _TABLE = "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER)"
+_STAMP = f"PRAGMA user_version = {FORMAT}; PRAGMA application_id = {FORMAT};"
 _SCHEMA = f"""
 PRAGMA page_size = 8192;
 PRAGMA journal_mode = OFF;
 PRAGMA synchronous = OFF;
-PRAGMA user_version = {FORMAT};
-PRAGMA application_id = {FORMAT};
+{_STAMP}
 {_TABLE};
 """
 _PRAGMAS = """
@@ -127,7 +128,7 @@ class Disk:
             self._move_files_aside()
         if not path.exists():
             _create(path)
-        self._check_format(path)
+        self._format = self._check_format(path)
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(self._db.close)
@@ -151,16 +152,23 @@ class Disk:
         self.set_aside = self._folder / f"{_DAMAGED}-{time.time_ns()}"
         move(self._folder / _DAMAGED, self.set_aside)
 
-    def _check_format(self, path: Path) -> None:
+    def _check_format(self, path: Path) -> int:
         if (version := format_of(path)) is None:
             raise self._damaged()
-        if version < FORMAT:
+        if version < OLDEST_FORMAT:
             raise Outdated(
                 f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
                 f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
             )
         if version > FORMAT:
             raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
+        return version
+
+    def _raise_format(self) -> None:
+        """Before anything is written that the earlier release would misread."""
+        with self._naming_errors():
+            self._db.executescript(f"BEGIN; {_STAMP} COMMIT; PRAGMA wal_checkpoint(TRUNCATE);")
+        self._format = FORMAT
 
     def _replay(self) -> Rows:
         """Each record is synced before the next is written, so only the last can be torn."""
@@ -228,6 +236,8 @@ class Disk:
         return [(key[len(prefix) :], value) for key, value in rows]
 
     def commit(self) -> None:
+        if self._format < FORMAT:
+            self._raise_format()
         if self._unsynced is not None:
             self.sync()
         fits = sum(map(len, filter(None, self._fresh.values()))) < CAPACITY

@@ -65,6 +65,7 @@ class Driver:
         self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has
         # In seconds, for each payload that an upgrade has left to send again. The start asks.
         self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
+        self.required_position: int | None = None  # the start is refused unless a reader can go on from it
         self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
         self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
         self._resources = ExitStack()
@@ -89,8 +90,27 @@ class Driver:
                 raise InputError(f"{folder} has been used, so this is not a first start") from None
         from rbfoundry.controller.upgrade.folder import upgrade_folder  # A running member never needs it.
 
-        upgrade_folder(folder, self._keys.member, self._group.name)
+        upgrade_folder(folder, self._keys.member, self._group.name, rehearse=self._rehearse)
         return Disk(folder)
+
+    def _rehearse(self, draft: Store) -> None:
+        """A start that will be refused must leave an earlier release's folder as it is."""
+        machine = self._open_machine(draft, first_start=False)
+        if not isinstance(self._listening, socket.socket):
+            self._listen(machine).close()
+
+    def _open_machine(self, store: Store, first_start: bool) -> Machine:
+        given = self._keys, self._group.chain, self._bundle
+        machine = self.machine_class(*given, store, self.surroundings, self._limits, first_start=first_start)
+        if self.required_position is not None:
+            machine.open_reader(self.required_position)
+        return machine
+
+    def _listen(self, machine: Machine) -> socket.socket:
+        if isinstance(self._listening, socket.socket):
+            return self._listening
+        address = self._group.address_of(machine.chain.latest.entry(self._keys.public) or self._entry)
+        return listen(self._listening or address, own_name=not self._listening)
 
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
@@ -110,18 +130,8 @@ class Driver:
             self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
             damaged = store.set_aside if isinstance(store, Disk) else None
-            self.machine = self.machine_class(
-                keys,
-                group.chain,
-                self._bundle,
-                store,
-                self.surroundings,
-                self._limits,
-                first_start=first_start and not damaged,
-            )
-            address = group.address_of(self.machine.chain.latest.entry(keys.public) or self._entry)
-            if not isinstance(listening := self._listening, socket.socket):
-                listening = listen(listening or address, own_name=not listening)
+            self.machine = self._open_machine(store, first_start and not damaged)
+            listening = self._listen(self.machine)
             resources.callback(listening.close)
             self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)

@@ -142,6 +142,7 @@ def make_group(
     close: bool = False,
     operator: Ed25519PrivateKey | None = None,
     monitor: bytes | None = None,
+    follows: Sequence[str] = (),
 ) -> tuple[Group, list[Keys]]:
     """A group, and its members' keys in order, except those that are only on their devices.
 
@@ -149,7 +150,7 @@ def make_group(
     Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
     `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
     A group that runs plans needs its `network` in every epoch. `monitor` replaces the public key that may
-    ask the members for their health.
+    ask the members for their health. `follows` names the key sets of an earlier release's group file.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
     prefixes, enrolled = prefixes or {}, enrolled or {}
@@ -188,6 +189,7 @@ def make_group(
         share=share if share is not None else last.share if last else DEFAULT_SHARE,
         closed_before=0 if not last else last.number if close else last.closed_before,
         monitor=monitor or (last.monitor if last else None),
+        follows=tuple(follows),
     ).signed(signer)
     if last:
         check_change(last, certificate)

@@ -1,6 +1,7 @@
 """Earlier releases' folders that are full, or were left in the middle of their work, open whole too."""
 
 import json
+import shutil
 import sqlite3
 import struct
 import zlib
@@ -14,7 +15,7 @@ from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade import folder as upgrading
 from rbfoundry.controller.upgrade.folder import upgrade_folder
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
-from tests.controller.certificates.test_upgrade import alone, every_release, history, unpack
+from tests.controller.certificates.test_upgrade import LATER, alone, every_release, history, recorded, unpack
 from tests.controller.runtime.rig import Rig, until
 
 
@@ -77,7 +78,7 @@ async def test_a_history_that_0_3_0_kept_whole_is_not_pruned_under_the_same_limi
 async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member():
     unpack("0.3.0-unconfirmed")
     resent = sum(upgrade_folder(Path(name), name, resend=True).resent for name in "abc")
-    rig = Rig(Path(), "eager", "abc", "crash:1")
+    rig = Rig(Path(), "eager", "abc", "crash:1", epoch=LATER)
 
     def new(name):
         return [event for event in rig.events[name] if getattr(event, "version", "").startswith("v")]
@@ -89,7 +90,11 @@ async def test_a_broadcast_that_is_sent_again_is_a_delivery_once_at_each_member(
     finally:
         await rig.__aexit__()
     for name in "abc":
-        had = {event.payload for event in rig.events[name][:-resent] if not isinstance(event, Missed)}
+        had = {
+            event.payload
+            for event in rig.events[name]
+            if isinstance(event, Delivery) and event not in new(name)
+        }
         assert [type(each) for each in new(name)] == [
             Replayed if each.payload in had else Delivery for each in new(name)
         ]
@@ -113,3 +118,19 @@ async def test_a_broadcast_that_is_sent_again_keeps_its_time_and_its_rank(releas
     recorded_at = max(getattr(event, "time", 0) for event in old)
     assert all(abs(event.time - recorded_at) < 60 for event in resent)
     assert [event.payload[:5] for event in resent] == [b"uncon", b"large", b"ALARM"]
+
+
+@every_release
+async def test_a_member_that_loses_its_folder_after_the_upgrade_gets_the_old_history(release):
+    unpack(release)
+    upgrade_folder(Path("a"), "a", resend=True)
+    shutil.rmtree("d")
+    old = {event["id"] for event in recorded("c")} & {event["id"] for event in recorded("a")}
+    rig = Rig(Path(), epoch=LATER)
+    try:
+        for name in "abcd":
+            await rig.start(name, resume=False)
+        await until(lambda: old <= {event.id for event in rig.events["d"] if isinstance(event, Replayed)})
+    finally:
+        await rig.__aexit__()
+    assert len(old) == 18

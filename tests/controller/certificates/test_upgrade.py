@@ -25,7 +25,7 @@ from rbfoundry.controller.bundle import load_bundle
 from rbfoundry.controller.certificate import DEFAULT_SHARE
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.disk import FORMAT, format_of
+from rbfoundry.controller.disk import OLDEST_FORMAT, format_of
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.upgrade import folder as upgrading
@@ -37,6 +37,7 @@ from testbed.known import source
 from testbed.record_controllers import FIXTURES, RELEASES
 from tests.controller.certificates.commands import follow, group_in, run
 
+LATER = 100  # than any epoch that these folders have run
 every_release = pytest.mark.parametrize("release", RELEASES.values())
 
 
@@ -53,7 +54,7 @@ def recorded(name, file="events.json"):
 def alone(folder, name, group="group", share=DEFAULT_SHARE, **options):
     """A member whose peers are all away."""
     operator, bundle = Operator(name=group, share=share), unproven(source("eager"), 1, ["crash:0"])
-    operator.certify([name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"})
+    operator.certify([name], ["crash:0"], bundle, addresses={name: "127.0.0.1:0"}, number=LATER)
     return Controller(bundle, operator.group, operator.keys(name), Path(folder), **options)
 
 
@@ -257,7 +258,7 @@ def test_a_folder_that_is_in_use_or_anothers_is_left_as_it_is(release):
     for member, group in ("b", None), ("c", "other"):
         with pytest.raises(InputError, match="belongs to c of group group"):
             upgrade_folder(Path("c"), member, group)
-    assert format_of(Path("c/history.db")) < FORMAT
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
 
 
 @pytest.mark.parametrize(
@@ -280,7 +281,7 @@ def test_a_damaged_folder_is_not_converted(release, damage):
         db.execute(damage)
     with pytest.raises(InputError, match="is damaged, and has not been converted"):
         upgrade_folder(Path("c"), "c")
-    assert format_of(Path("c/history.db")) < FORMAT
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
     assert not Path("c/upgrade-draft").exists()
 
 

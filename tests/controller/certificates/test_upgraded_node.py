@@ -4,7 +4,7 @@ import json
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
 
@@ -12,7 +12,7 @@ import pytest
 
 from rbfoundry.cli.commands.node import load_member
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.disk import FORMAT, format_of
+from rbfoundry.controller.disk import OLDEST_FORMAT, format_of
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.certificates.commands import LIAR, follow, run
@@ -50,25 +50,32 @@ def test_a_broadcast_that_is_sent_again_expires_by_its_prefix_and_its_first_time
     assert got == {"ALARM": ("expired", 0.5), "large": ("expired", 0.25), "uncon": ("delivery", None)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A refused start can convert an old folder.")
 @pytest.mark.parametrize("option", ["--after", "--listen"])
 def test_a_refused_start_leaves_the_folder_to_the_earlier_release(members, option):
     with socket.create_server(("127.0.0.1", 0)) as taken:
         value = "999" if option == "--after" else f"127.0.0.1:{taken.getsockname()[1]}"
         done = subprocess.run(node("c", option, value), stdin=subprocess.DEVNULL, capture_output=True)
     assert done.returncode == 2
-    assert format_of(Path("c/history.db")) < FORMAT
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="The wrong group's files can claim an old folder.")
-async def test_the_right_files_still_serve_after_a_start_with_another_groups(members):
+@pytest.mark.parametrize("is_converted", [False, True])
+@pytest.mark.parametrize("other", ["new", "upgraded"])
+async def test_the_right_files_still_serve_after_a_start_with_another_groups(members, other, is_converted):
     def member(files):
         given = load_member(Path("bracha.bundle"), Path(files, "group.json"), Path(files, "c.keys"))
         return Controller(*given, Path("c"))
 
-    run("keys", "other", *members, *LIAR, "--foundry", "foundry.key.pub")
-    with suppress(InputError):
-        async with member("other"):
-            pass
+    if other == "new":
+        run("keys", "other", *members, *LIAR, "--foundry", "foundry.key.pub")
+    else:
+        twin = json.loads(Path("now/group.json").read_text()) | {"key_set": "0" * 32, "earlier": []}
+        Path("now/group.json").write_text(json.dumps(twin))
+        follow("other", "now", *members, "--bundle", "bracha.bundle")
+    if is_converted:
+        run("enrol", "c", "--keys", "next/c.keys", "--data", "c")
+    with pytest.raises(InputError, match="these files do not follow"):
+        await member("other").__aenter__()
+    assert (format_of(Path("c/history.db")) >= OLDEST_FORMAT) == is_converted
     async with member("next") as right:
         assert right.machine.chain.latest.number == 3

@@ -1,8 +1,8 @@
-"""An earlier release's events have the same claim on the history as later ones."""
+"""An earlier release's events have the same claim on the history as later ones, and reach every member."""
 
 import pytest
 
-from rbfoundry.controller.events import Delivery, Missed
+from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.store import MemoryStore
 from tests.controller.machine.rig import Rig
@@ -10,14 +10,18 @@ from tests.controller.machine.rig import Rig
 NOISE = b"noise".ljust(872)  # counts as 1,000 bytes
 
 
-def upgraded(broadcasts, **limits):
-    """A pair, of which a has this history."""
+def converted(broadcasts):
     log = Import(store := MemoryStore())
     for position, (origin, payload, urgent) in enumerate(broadcasts, 1):
         log.add(Delivery(position, origin, f"{position:048x}", payload, False, "0", 0.0), urgent)
     log.finish(0)
+    return store
+
+
+def upgraded(broadcasts, **limits):
+    """A pair, of which a has this history."""
     rig = Rig(share=10_000, **limits)
-    rig.start("a", store, after=0)
+    rig.start("a", converted(broadcasts), after=0)
     rig.connect("ab")
     rig.run(5)
     return rig
@@ -47,3 +51,59 @@ def test_a_quiet_lanes_old_broadcast_outlasts_the_noise_of_another(origin, urgen
 def test_each_old_lane_keeps_its_share_of_a_short_history():
     rig = upgraded([(origin, NOISE, False) for origin in "ab" * 100], history_bytes=1)
     assert [event.position for event in kept(rig)] == list(range(181, 201))
+
+
+def settings(count, size=0):
+    return [("a", (b"tap=%d" % number).ljust(size), False) for number in range(count)]
+
+
+def four(histories, **options):
+    rig = Rig("abcd", "byzantine:1", "bracha", **options)
+    for name in "abcd":
+        rig.start(name, converted(histories[name]) if name in histories else None)
+    rig.connect("abcd")
+    return rig
+
+
+def missed(rig, name):
+    return [event.count for event in rig.events[name] if isinstance(event, Missed)]
+
+
+def replayed(rig, name):
+    return [event.payload for event in rig.events[name] if isinstance(event, Replayed)]
+
+
+@pytest.mark.parametrize(("count", "size"), [(700, 0), (4, 1 << 20)])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_members_that_were_behind_or_have_lost_their_folders_get_the_rest_once(count, size, restarts):
+    whole = settings(count, size)
+    rig = four({"a": whole, "b": whole, "c": whole[:2]})
+    for _ in range(5 * restarts):
+        for _ in range(9):
+            rig.step()
+        rig.restart("c")
+        rig.cut("d")
+        rig.connect("abcd")
+    rig.run(30)
+    for name in "abcd":
+        assert (replayed(rig, name), missed(rig, name)) == ([payload for _, payload, _ in whole], [])
+
+
+def test_a_liar_adds_nothing_to_the_old_history_or_to_its_count():
+    whole = settings(3)
+    rig = four({"a": [("a", b"forged", False)] * 50, "b": whole, "c": whole})
+    rig.run(30)
+    assert (replayed(rig, "d"), missed(rig, "d")) == ([payload for _, payload, _ in whole], [])
+
+
+def test_what_the_peers_have_pruned_of_the_old_history_is_reported_once():
+    whole = settings(100, len(NOISE))
+    rig = four(dict.fromkeys("abc", whole), share=10_000, history_bytes=1)
+    rig.run(30)
+    rig.events["d"].clear()
+    rig.start("d")
+    for _ in range(2):
+        rig.connect("abcd")
+        rig.run(30)
+        assert (len(replayed(rig, "d")), missed(rig, "d")) == (10, [90])
+        rig.restart("d")

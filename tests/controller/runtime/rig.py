@@ -39,12 +39,19 @@ class Rig:
     """Members are called a, b, c... `events[name]` holds what its program got, over all its runs."""
 
     def __init__(
-        self, folder, protocol="bracha", names="abcd", fault="byzantine:1", share=DEFAULT_SHARE, **limits
+        self,
+        folder,
+        protocol="bracha",
+        names="abcd",
+        fault="byzantine:1",
+        share=DEFAULT_SHARE,
+        epoch=1,
+        **limits,
     ):
         self.folder, self.fault, self.limits = folder, fault, Limits(**{"timing": QUICK} | limits)
         self.operator, self.sockets, self.nodes, self.readers = Operator(share=share), {}, {}, {}
         self.events, self.alarms = defaultdict(list), defaultdict(list)
-        self.new_epoch(protocol, names)
+        self.new_epoch(protocol, names, number=epoch)
 
     def listen(self, name):
         """Returns the member's address."""

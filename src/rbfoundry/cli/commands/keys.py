@@ -17,7 +17,7 @@ from rbfoundry.controller.group import Group, Keys, Member, make_group, save_gro
 from rbfoundry.controller.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.keys import key_from_hex
 from rbfoundry.controller.signing_keys import read_public_key, signing_key
-from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, load_any_group
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, EarlierGroup, key_sets, load_any_group
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import Network
 from rbfoundry.core.network_file import read_network
@@ -128,6 +128,7 @@ def command(
         new_keys=new_keys,
         close=close,
         operator=signing_key(next_key) if next_key else None,
+        follows=key_sets(last),
     )
     check_servable(group.certificate)
     try:
@@ -176,7 +177,8 @@ def _once(texts: Iterable[str], form: str) -> dict[str, str]:
 
 
 def _roster(last: Group | EarlierGroup | None, listed: Iterable[str], remove: Iterable[str]) -> list[Member]:
-    addresses = {member.name: member.address for member in last.members} if last else {}
+    signed = last.certificate if isinstance(last, Group) else last  # a copy's addresses may have been edited
+    addresses = {member.name: member.address for member in signed.members} if signed else {}
     added = _once(listed, "NAME=HOST:PORT")
     for gone in remove:
         if addresses.pop(gone, None) is None:

@@ -15,12 +15,13 @@ from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.positions import Doubt, Positions
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import Ref, pack
+from rbfoundry.controller.machine.wire import ANSWER_BYTES, MAX_HEADERS, Cursor, Ref, pack
 
 _RECENT = 96  # entries that are also in memory
 # No more than an earlier release counted beside a payload, so that what fitted in a history then still does.
 _IMPORTED_OVERHEAD = 128
 _IMPORTED_IN_A_ROW = 64
+_MARK_BYTES = 8
 
 FormerLane = tuple[str, bool]  # of an earlier release: the origin's name, and whether it is urgent
 
@@ -54,10 +55,10 @@ def _imported_key(lane: FormerLane) -> bytes:
     return rows.IMPORTED + pack(lane)
 
 
-def _former(origin: str, id: bytes) -> tuple[bytes, bytes]:
+def _former(origin: str, id: bytes, table: bytes = rows.FORMER) -> tuple[bytes, bytes]:
     """The row and the short hash for an id of an earlier release."""
     digest = sha256(origin.encode() + b"\0" + id[:FORMER_BYTES]).digest()
-    return rows.FORMER + bytes([digest[0], digest[1] >> 4]), digest[2:10]
+    return table + bytes([digest[0], digest[1] >> 4]), digest[2 : 2 + _MARK_BYTES]
 
 
 class Log:
@@ -68,15 +69,18 @@ class Log:
         self.missed: set[Lane] = set()  # those with a `Missed` that health has yet to see
         self.readings: dict[object, tuple[int, float]] = {}  # how far each reader has got, and when
         self.imported_bytes = rows.read_note(store, "imported", dict[FormerLane, int], {})
+        self.imported_total = rows.read_note(store, "imported total", int, 0) or sum(
+            len(marks) // _MARK_BYTES for _, marks in store.scan(rows.FORMER)
+        )
         self._recent: dict[int, Entry] = {}  # by their first number
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
         stray = lane.own and not record.signed_here
         return self._add(Lines(record.count, lane.id, ref, lane.state.newest, stray))
 
-    def add_missed(self, lane: Lane, count: int) -> None:
+    def add_missed(self, lane: Lane | None, count: int) -> None:
         self.missed.add(lane)
-        self._add(Whole(1, Missed(0, lane.name, max(count, 1))))
+        self._add(Whole(1, Missed(0, lane.name if lane else None, max(count, 1))))
 
     def _add(self, entry: Entry) -> int:
         self._recent[self.last + 1] = entry
@@ -112,6 +116,46 @@ class Log:
         key, mark = _former(origin, id)
         return mark in (self._store.get(key) or b"")
 
+    def has_earlier(self, origin: str, id: bytes) -> bool:
+        """The same, or whether a peer has supplied it since."""
+        key, mark = _former(origin, id, rows.FETCHED)
+        return self.has_imported(origin, id) or mark in (self._store.get(key) or b"")
+
+    def add_earlier(self, event: Replayed, urgent: bool) -> None:
+        """From then on it is served and pruned like an imported one."""
+        store, number = self._store, self._add(Whole(1, event))
+        key, mark = _former(event.origin, bytes.fromhex(event.id), rows.FETCHED)
+        store.put(key, (store.get(key) or b"") + mark)
+        lane, size = (event.origin, urgent), len(event.payload) + _IMPORTED_OVERHEAD
+        store.put(_imported_key(lane) + number.to_bytes(8), pack([(number, size)]))
+        self.imported_bytes[lane] = self.imported_bytes.get(lane, 0) + size
+        self.imported_total += 1
+        rows.write_note(store, "imported", self.imported_bytes)
+        rows.write_note(store, "imported total", self.imported_total)
+
+    def imported_page(self, after: Cursor) -> tuple[Cursor, list[Replayed]]:
+        """The next events of one lane, as every member would state them, and where they end."""
+        end, left = after, ANSWER_BYTES
+        events: list[Replayed] = []
+        for lane in sorted(lane for lane in self.imported_bytes if lane >= after[:2]):
+            first = after.number + 1 if lane == after[:2] else 0
+            for _, data in self._store.scan(_imported_key(lane), first.to_bytes(8), MAX_HEADERS):
+                for number, size in msgspec.msgpack.decode(data, type=list[tuple[int, int]]):
+                    if left <= 0 or len(events) == MAX_HEADERS:
+                        return end, events
+                    if number >= first:
+                        events.append(self._replayed(number))
+                        end, left = Cursor(*lane, number), left - size
+            if events:
+                break
+        return end, events
+
+    def _replayed(self, number: int) -> Replayed:
+        entry = _entries.decode(self._store.get(_key(number)) or b"")
+        if isinstance(entry, Lines) or isinstance(event := entry.event, Missed):
+            raise RuntimeError("an imported broadcast is not in the log")
+        return Replayed(0, event.origin, event.id, event.payload, event.version, event.time)
+
     def prune_imported(self, lane: FormerLane, wanted: int, most: int, last_event: int) -> bool:
         """Drop its oldest events to free `wanted` bytes, but not over `most`. Returns whether it did."""
         prefix, freed = _imported_key(lane), 0
@@ -134,7 +178,7 @@ class Log:
 
 
 class Import:
-    """Writes an earlier release's history into an empty store. Peers are never served from it."""
+    """Writes an earlier release's history into an empty store."""
 
     def __init__(self, store: Store) -> None:
         self._store = store

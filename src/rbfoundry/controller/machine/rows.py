@@ -31,6 +31,8 @@ UNCONFIRMED = b"u"  # lane, ref
 UNSENT = b"w"  # number: a payload that an upgrade has left for the origin
 IMPORTED = b"j"  # origin, lane, number of the last: the numbers and sizes of events from before an upgrade
 FORMER = b"e"  # a hash's first bits: the short hashes of the broadcasts from before an upgrade
+FETCHED = b"y"  # the same, for those that peers have supplied since
+SIGHTED = b"x"  # digest: the keys that have listed such a broadcast, as a mask over their numbers
 
 _PLACE = struct.Struct(">IIQ")
 _LANE_PLACE = struct.Struct(">cIIIQ")

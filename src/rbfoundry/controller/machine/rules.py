@@ -28,6 +28,7 @@ from rbfoundry.controller.machine.epochs import Epochs, stored_chain
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import Watch
+from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.leaving import Bequests, Leaving, has_left
 from rbfoundry.controller.machine.log import Log
@@ -70,6 +71,7 @@ class Rules:
         self.epochs = Epochs(context, Bundles(context))
         self.epochs.give(given, bundle)
         self.log = Log(store)
+        self.imported = Imported(context, self.log)
         chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
         self.readers = Readers(context, chains, self.log, first_start)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
@@ -194,6 +196,7 @@ class Rules:
         self.context.busy_links.pop(link, None)
         for part in (self.voting, self.vouching, self.handovers, self.losses, self.sources, self.serving):
             part.on_disconnect(link)
+        self.imported.on_disconnect(link)
         self.on_links_changed()
 
     def _hang_up(self, link: Link) -> None:
@@ -248,6 +251,7 @@ class Rules:
                 link.status_due = True
                 for part in (self.handovers, self.voting, self.vouching, self.losses):
                     part.on_common(link)
+                self.imported.on_common(link)
             else:
                 self.context.alarm(f"{link.peer.name} runs another bundle in this epoch")
         self.epochs.repeat(link)
@@ -329,6 +333,14 @@ class Rules:
                 self.losses.on_loss(link, message)
             case wire.Ask():
                 self.epochs.on_ask(link, message)
+            case wire.HasImported():
+                self.imported.on_total(link, message)
+            case wire.AskImported():
+                self.imported.on_ask(link, message)
+            case wire.ImportedList():
+                self.imported.on_list(link, message)
+            case wire.ImportedPiece():
+                self.imported.on_piece(link, message)
 
     # A tick.
 
@@ -422,6 +434,7 @@ class Rules:
 
     def _tidy(self, epoch: Epoch) -> None:
         context, handovers = self.context, self.handovers
+        self.imported.advance()
         self.pruning.make_room()
         if not self.watch.started and self.starting.is_over():
             self.watch.started = True

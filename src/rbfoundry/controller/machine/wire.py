@@ -278,6 +278,39 @@ class Loss(_Message, frozen=True, tag=20):
     skipped: Place = NOWHERE  # up to here, it cannot tell a fork from an ancestor
 
 
+class Cursor(NamedTuple):
+    """A point in the sender's history from before release 0.6.0, which is listed lane by lane."""
+
+    origin: Annotated[str, Meta(max_length=256)]
+    urgent: bool
+    number: Count
+
+
+class HasImported(_Message, frozen=True, tag=30):
+    """The sender has had so many broadcasts from before release 0.6.0, and may since have pruned some."""
+
+    total: Count
+
+
+class AskImported(_Message, frozen=True, tag=31):
+    """Asks for the next page of those: for its list, or for the broadcasts themselves from `offset` on."""
+
+    after: Cursor
+    offset: Count | None = None
+
+
+class ImportedList(_Message, frozen=True, tag=32):
+    """How each id on the page begins, and the broadcast's digest. An empty page is the last."""
+
+    end: Cursor
+    listed: Annotated[list[tuple[bytes, Hash]], Meta(max_length=MAX_HEADERS)]
+
+
+class ImportedPiece(_Message, frozen=True, tag=33):
+    length: Count
+    data: bytes
+
+
 Message = (
     Vote
     | Status
@@ -299,6 +332,10 @@ Message = (
     | CaughtUp
     | Received
     | Ping
+    | HasImported
+    | AskImported
+    | ImportedList
+    | ImportedPiece
     | Loss
 )
 

@@ -8,16 +8,19 @@ import os
 import shutil
 import sqlite3
 import struct
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from rbfoundry.controller.disk import DATABASE, FORMAT, Disk, format_of
+from rbfoundry.controller.disk import DATABASE, OLDEST_FORMAT, Disk, format_of
 from rbfoundry.controller.events import Missed
+from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.origin import leave_unsent
+from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.upgrade.history import TAG_BYTES, Damaged, History, events_of, position_of
 from rbfoundry.controller.upgrade.rows import read_rows
 from rbfoundry.controller.upgrade.tables import read_tables
@@ -32,6 +35,9 @@ _BAD_ROWS = Damaged, msgspec.DecodeError, struct.error, ValueError, TypeError, L
 _BAD_DATABASE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 
 
+Rehearse = Callable[[Store], None]
+
+
 class Converted(NamedTuple):
     events: int
     resent: int
@@ -41,16 +47,24 @@ class Converted(NamedTuple):
 
 
 def upgrade_folder(
-    folder: Path, member: str, group: str | None = None, *, resend: bool = False
+    folder: Path,
+    member: str,
+    group: str | None = None,
+    *,
+    resend: bool = False,
+    rehearse: Rehearse | None = None,
 ) -> Converted | None:
-    """None if no earlier release wrote the folder. Raises InputError if it cannot be converted."""
+    """None if no earlier release wrote the folder. Raises InputError if it cannot be converted.
+
+    `rehearse` is given the draft, and may refuse it. What it writes is dropped.
+    """
     try:
         with locked(folder):
             path = folder / DATABASE
             version = format_of(path) if path.exists() else None
-            if version is None or version >= FORMAT:
+            if version is None or version >= OLDEST_FORMAT:
                 return None
-            return _convert(folder, member, group, resend)
+            return _convert(folder, member, group, resend, rehearse)
     except InputError:
         raise
     except (OSError, sqlite3.DatabaseError, *_BAD_ROWS) as error:
@@ -67,7 +81,9 @@ def upgrade_folder(
         ) from None
 
 
-def _convert(folder: Path, member: str, group: str | None, resend: bool) -> Converted:
+def _convert(
+    folder: Path, member: str, group: str | None, resend: bool, rehearse: Rehearse | None
+) -> Converted:
     path, draft = folder / DATABASE, folder / _DRAFT
     with closing(sqlite3.connect(path, timeout=0)) as db:
         db.execute("PRAGMA locking_mode = EXCLUSIVE")
@@ -76,12 +92,15 @@ def _convert(folder: Path, member: str, group: str | None, resend: bool) -> Conv
         shutil.rmtree(draft, ignore_errors=True)
         try:
             done = _write(history, draft)
+            with closing(
+                _open(draft)
+            ) as disk:  # A start moves all that the other files hold into the database.
+                if rehearse:
+                    rehearse(disk)
             # Any page that stayed in the old log would be laid over the new database.
             db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        except BaseException as error:
+        except BaseException:
             shutil.rmtree(draft, ignore_errors=True)
-            if isinstance(error, InputError):  # The draft could not be opened.
-                raise OSError(str(error)) from None
             raise
     for name in f"{DATABASE}-wal", f"{DATABASE}-shm", "scratch.db":
         (folder / name).unlink(missing_ok=True)
@@ -113,9 +132,16 @@ def _check(history: History, folder: Path, member: str, group: str | None, resen
         )
 
 
+def _open(draft: Path) -> Disk:
+    try:
+        return Disk(draft)
+    except InputError as error:
+        raise OSError(str(error)) from None
+
+
 def _write(history: History, draft: Path) -> Converted:
     count = size = 0
-    with closing(Disk(draft)) as disk:
+    with closing(_open(draft)) as disk:
         log = Import(disk)
         for event, urgent in events_of(history):
             log.add(event, urgent)
@@ -124,12 +150,12 @@ def _write(history: History, draft: Path) -> Converted:
             if size > _COMMIT_BYTES:
                 disk.commit()
                 size = 0
+        rows.write_note(disk, "lineage", history.lineage)
         log.finish(position_of(history, history.handled))
         for payload, urgent, tag in sorted(history.unconfirmed, key=lambda each: each[2]):
             leave_unsent(disk, payload, urgent, tag[:TAG_BYTES], int.from_bytes(tag[:8]))
         disk.commit()
         disk.sync()
-    Disk(draft).close()  # A start moves all that the other files hold into the database.
     return Converted(count, len(history.unconfirmed))
 
 

@@ -8,6 +8,7 @@ from rbfoundry.controller.files import format_of, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.core.model import Model
 
+_MOST_KEY_SETS = 64
 UPGRADE_STEPS = (
     "wait until all members are up with nothing unconfirmed, stop them all, and start each with this release "
     "and its new files on its old data folder"
@@ -21,12 +22,18 @@ class EarlierMember(msgspec.Struct, frozen=True):
     address: str
 
 
+class _EarlierEpoch(msgspec.Struct, frozen=True):
+    key_set: str
+
+
 class EarlierGroup(msgspec.Struct, frozen=True):
     name: str
     epoch: int
     faults: tuple[str, ...]
     members: tuple[EarlierMember, ...]
     foundry: str | None = None
+    key_set: str = ""
+    earlier: tuple[_EarlierEpoch, ...] = ()
 
     @property
     def names(self) -> list[str]:
@@ -35,6 +42,13 @@ class EarlierGroup(msgspec.Struct, frozen=True):
     @property
     def models(self) -> list[Model]:
         return [Model.parse(len(self.members), fault) for fault in self.faults]
+
+
+def key_sets(group: Group | EarlierGroup | None) -> tuple[str, ...]:
+    """By which a folder of release 0.5.0 knows the certificate that follows its own group."""
+    if not isinstance(group, EarlierGroup) or not group.key_set:
+        return ()
+    return (*(each.key_set for each in group.earlier), group.key_set)[-_MOST_KEY_SETS:]
 
 
 def load_any_group(path: Path) -> Group | EarlierGroup:

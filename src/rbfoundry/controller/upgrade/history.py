@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
+from rbfoundry.controller.machine.imported import Lineage
 
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
@@ -52,6 +53,7 @@ class History(NamedTuple):
     offsets: list[tuple[int, int]]  # after which entry the positions lie how far above the entries' numbers
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
     unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
+    lineage: Lineage = Lineage()
 
 
 def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:

@@ -16,6 +16,7 @@ from typing import Any
 
 from msgspec.msgpack import decode
 
+from rbfoundry.controller.machine.imported import Lineage
 from rbfoundry.controller.upgrade.history import (
     TAG_BYTES,
     Blank,
@@ -90,6 +91,9 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
         offsets=[(entry, offset) for entry, offset in rows.note("offsets", [])],
         undelivered=+undelivered,
         unconfirmed=[(decode(data)[1], key[0] == _URGENT, key[1:]) for key, data in rows.scan(_PENDING)],
+        lineage=Lineage(
+            owner[2] if owner else 0, tuple(each["key_set"] for each in rows.note("rosters", []))
+        ),
     )
 
 

@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from rbfoundry.controller.machine.imported import Lineage
 from rbfoundry.controller.upgrade.history import Blank, Broadcast, Gap, History, redo_records, version_of
 
 _NEW, _LATE, _REPLAYED, _REPEAT, _MISSED, _UNSURE = range(6)
@@ -56,6 +57,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         offsets=[],
         undelivered=Counter(origin for (origin,) in held),
         unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
+        lineage=Lineage(notes["epoch"][2] if "epoch" in notes else 0),
     )
 
 

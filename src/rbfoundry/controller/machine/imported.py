@@ -1,0 +1,191 @@
+"""Levels the history from before release 0.6.0, which is in no lane and bears no signature.
+
+A member that has some says so on each connection. Each peer reads its list once, a page at a time, and takes
+as `replayed` each broadcast that it lacks and that an honest set has listed. It reports as `missed` any
+further ones that an honest set has had.
+"""
+
+import math
+from hashlib import sha256
+
+import msgspec
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.events import Replayed
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import FORMER_BYTES
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
+from rbfoundry.controller.machine.wire import (
+    MAX_ANSWER_BYTES,
+    AskImported,
+    Cursor,
+    HasImported,
+    ImportedList,
+    ImportedPiece,
+    Malformed,
+    pack,
+)
+from rbfoundry.core.errors import InputError
+
+_SPARE_SIGHTINGS = 1 << 17  # that one peer may add, beyond the number of broadcasts that an honest set has
+
+
+class Lineage(msgspec.Struct, frozen=True, array_like=True):
+    """The last epoch that an earlier release ran on a folder, and the names of the keys that it has known."""
+
+    epoch: int = 0
+    key_sets: tuple[str, ...] = ()
+
+    def check(self, first: Certificate) -> None:
+        is_related = not (self.key_sets and first.follows) or set(self.key_sets) & set(first.follows)
+        if first.number <= self.epoch or not is_related:
+            raise InputError(
+                f"the data folder ran epoch {self.epoch} of a group that these files do not follow: "
+                "expected files that were made with `rbfoundry keys --after` that group's last file"
+            )
+
+
+class _Saved(msgspec.Struct, array_like=True):
+    read: dict[bytes, int] = {}  # by key: its total when its list was read to the end
+    sightings: dict[bytes, int] = {}  # by key: the broadcasts that it has listed and this member lacked
+    reported: int = 0
+
+
+class _Reading:
+    def __init__(self, total: int) -> None:
+        self.total = total
+        self.cursor = self.page_end = Cursor("", False, 0)
+        self.wanted: set[bytes] = set()  # digests on the present page
+        self.data = bytearray()
+
+
+def _digest(event: Replayed, urgent: bool) -> bytes:
+    return sha256(pack((event, urgent))).digest()
+
+
+class Imported:
+    def __init__(self, context: Context, log: Log) -> None:
+        rows.read_note(context.store, "lineage", Lineage, Lineage()).check(context.chain.first)
+        self._context, self._log = context, log
+        self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
+        self._readings: dict[Peer, _Reading] = {}
+        self._asking: set[Link] = set()
+        self._pages: dict[Link, bytes] = {}  # the one that each is being sent
+        self._announced = log.imported_total
+        self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
+
+    def on_common(self, link: Link) -> None:
+        self._asking.discard(link)
+        if total := self._log.imported_total:
+            link.say(HasImported(total))
+
+    def on_disconnect(self, link: Link) -> None:
+        self._asking.discard(link)
+        self._pages.pop(link, None)
+
+    def on_ask(self, link: Link, ask: AskImported) -> None:
+        if ask.offset is None:
+            end, events = self._log.imported_page(ask.after)
+            listed = [(bytes.fromhex(each.id)[:FORMER_BYTES], _digest(each, end.urgent)) for each in events]
+            link.say(ImportedList(end, listed))
+            return
+        if not ask.offset:
+            self._pages[link] = pack(self._log.imported_page(ask.after)[1])
+        page = self._pages.pop(link, b"")
+        link.say(ImportedPiece(len(page), page[ask.offset : ask.offset + FRAME_BYTES]))
+        if ask.offset + FRAME_BYTES < len(page):
+            self._pages[link] = page
+
+    def on_total(self, link: Link, message: HasImported) -> None:
+        reading = self._readings.get(link.peer)
+        if reading is None or (reading.total != message.total and link not in self._asking):
+            self._readings[link.peer] = _Reading(message.total)
+        for peer, reading in self._readings.items() if self._honest_total() else ():
+            is_unread = self._saved.read.get(peer.key) != reading.total
+            if is_unread and peer.link and peer.link.common and peer.link not in self._asking:
+                self._asking.add(peer.link)
+                peer.link.say(AskImported(reading.cursor))
+
+    def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
+        """The most broadcasts that an honest set has had."""
+        context, members = self._context, 0
+        totals = {peer.key: each.total for peer, each in self._readings.items()} if totals is None else totals
+        for key in sorted(totals, key=totals.__getitem__, reverse=True):
+            members |= context.peers[key].bit
+            if context.running.quorums.is_honest(members):
+                return totals[key]
+        return 0
+
+    def on_list(self, link: Link, page: ImportedList) -> None:
+        if link not in self._asking:
+            return
+        context, reading = self._context, self._readings[link.peer]
+        lacking = (digest for id, digest in page.listed if not self._log.has_earlier(page.end.origin, id))
+        reading.wanted = {digest for digest in lacking if self._is_attested(link.peer, digest)}
+        reading.page_end, reading.data = page.end, bytearray()
+        if reading.wanted:
+            link.say(AskImported(reading.cursor, 0))
+        elif page.listed:
+            self._turn_page(link, reading)
+        else:
+            self._asking.discard(link)
+            self._saved.read[link.peer.key] = reading.total
+            self._report_at = min(self._report_at, context.now + context.timing.overdue)
+        rows.write_note(context.store, "levelling", self._saved)
+
+    def _turn_page(self, link: Link, reading: _Reading) -> None:
+        reading.cursor, reading.data = reading.page_end, bytearray()
+        link.say(AskImported(reading.cursor))
+
+    def _is_attested(self, peer: Peer, digest: bytes) -> bool:
+        context, sightings = self._context, self._saved.sightings
+        keys = int.from_bytes(context.store.get(rows.SIGHTED + digest) or b"")
+        if (
+            not keys >> peer.number & 1
+            and sightings.get(peer.key, 0) < self._honest_total() + _SPARE_SIGHTINGS
+        ):
+            keys |= 1 << peer.number
+            sightings[peer.key] = sightings.get(peer.key, 0) + 1
+            context.store.put(rows.SIGHTED + digest, keys.to_bytes(keys.bit_length() // 8 + 1))
+        epoch = context.running
+        return epoch.quorums.is_honest(sum(each.bit for each in epoch.peers if keys >> each.number & 1))
+
+    def on_piece(self, link: Link, piece: ImportedPiece) -> None:
+        if link not in self._asking:
+            return
+        context, log, reading = self._context, self._log, self._readings[link.peer]
+        reading.data += piece.data
+        if len(reading.data) < min(piece.length, MAX_ANSWER_BYTES):
+            link.say(AskImported(reading.cursor, len(reading.data)))
+            return
+        try:
+            events = msgspec.msgpack.decode(bytes(reading.data), type=list[Replayed])
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            raise Malformed("a page of history that cannot be read") from None
+        for event in events:
+            digest = _digest(event, reading.page_end.urgent)
+            if digest in reading.wanted and not log.has_earlier(event.origin, bytes.fromhex(event.id)):
+                log.add_earlier(event, reading.page_end.urgent)
+                context.store.put(rows.SIGHTED + digest, None)
+                self._report_at = context.now + context.timing.overdue
+        self._turn_page(link, reading)
+
+    def advance(self) -> None:
+        """Once nothing more is arriving. A broadcast that it has reported may still come later."""
+        context, saved, total = self._context, self._saved, self._log.imported_total
+        if self._report_at == math.inf:
+            return
+        if context.now < (due := max(self._report_at, context.quorum_since + context.timing.overdue)):
+            context.wake(due)
+            return
+        self._report_at = math.inf
+        if total != self._announced:
+            self._announced = total
+            for link in context.common_links():
+                link.say(HasImported(total))
+        if (count := self._honest_total(saved.read) - total - saved.reported) > 0:
+            self._log.add_missed(None, count)
+            saved.reported += count
+            rows.write_note(context.store, "levelling", saved)
