@@ -8,7 +8,8 @@ start writes again all that the last run may have left unsynced, before anything
 
 Each row of the database has a checksum of its key and value. A damaged key could hide rows, but a search that
 it misleads ends beside it, so neighbours are checked too. A member that finds damage stops, and leaves an
-empty folder named `damaged`. Its next start moves the files in there, and begins with none.
+empty folder named `damaged`. A read that merely failed looks the same, so its next start checks every row.
+Only if that fails too does it move the files in there, and begin with none.
 """
 
 import os
@@ -21,6 +22,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from hashlib import file_digest
 from pathlib import Path
 
 import msgspec
@@ -125,9 +127,18 @@ class Disk:
 
     def _open(self, path: Path, files: ExitStack) -> None:
         if (self._folder / _DAMAGED).is_dir():
-            self._move_files_aside()
+            self._examine(path)
         if not path.exists():
             _create(path)
+        self._connect(path, files)
+        self._writer = files.enter_context(ThreadPoolExecutor(1))
+        self._save(self._replay(), 0, None)
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
+        self._redo.allocate()
+        sync_path(self._folder)
+
+    def _connect(self, path: Path, files: ExitStack) -> None:
         self._format = self._check_format(path)
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
@@ -138,12 +149,27 @@ class Disk:
             raise self._damaged()
         self._redo = Redo(Path(f"{path}-redo"))
         files.callback(self._redo.close)
-        self._writer = files.enter_context(ThreadPoolExecutor(1))
-        self._save(self._replay(), 0, None)
-        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
-        self._redo.allocate()
-        sync_path(self._folder)
+
+    def _examine(self, path: Path) -> None:
+        """SQLite calls a failed read damage, so that counts only if it outlasts a plain read of the files."""
+        marker = self._folder / _DAMAGED
+        for _ in range(2) if path.exists() else ():
+            with suppress(Damaged), ExitStack() as files, self._naming_errors():
+                self._connect(path, files)
+                self._check_all()
+                return marker.rmdir()
+            for name in _FILES:
+                with suppress(FileNotFoundError), (self._folder / name).open("rb") as file:
+                    file_digest(file, "sha256")
+        return self._move_files_aside()
+
+    def _check_all(self) -> None:
+        if self._db.execute("PRAGMA integrity_check(1)").fetchall() != [(b"ok",)]:
+            raise self._damaged()
+        with closing(self._db.execute("SELECT key, value, sum FROM rows")) as rows:
+            for row in rows:
+                self._checked(*row)
+        self._replay()
 
     def _move_files_aside(self) -> None:
         for name in _FILES:
@@ -185,8 +211,8 @@ class Disk:
         with suppress(OSError):
             make_folder(self._folder / _DAMAGED)
         return Damaged(
-            f"{self._folder} is damaged. Start the member again: it will move the damaged files aside, "
-            "and fetch the history from its peers"
+            f"{self._folder} is damaged, or a read has failed. Start the member again: it will check its "
+            "files, and if they are damaged, move them aside and fetch the history from its peers"
         )
 
     @contextmanager

@@ -45,12 +45,17 @@ def busy_group():
     for size in 1, 3000:
         rig["d"].broadcast(b"x" * size, confirm=True)
         rig.run(3)
+    rig["a"].receive(rig.key("b"), wire.encode([wire.HasImported(3)]))  # so that a reads the list of d
     ref = rig["d"].context.own_lane(False).state.highest
     others = [
         *(kind(6, ref) for kind in (wire.Probe, wire.Covered, wire.More, wire.Cancel, wire.Served)),
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
         wire.Ask(2, 1),
+        wire.HasImported(3),
+        *(wire.AskImported(wire.Cursor("d", False, 1), offset) for offset in (None, 0)),
+        wire.ImportedList(wire.Cursor("d", False, 1), [(bytes(24), bytes(32))]),
+        wire.ImportedPiece(1, wire.pack([])),
         wire.Loss(6, True, 5),
         wire.Certified(rig.operator.chain.latest.to_bytes()),
         wire.FetchBundle(rig.bundle.digest, 0),

@@ -1,5 +1,6 @@
 """What a data folder has after a crash or with damage: all that was synced, or an error, and never a lie."""
 
+import errno
 import os
 import random
 import shutil
@@ -231,6 +232,37 @@ def test_a_damaged_page_is_named_and_the_next_start_keeps_the_files_aside(tmp_pa
         assert disk.set_aside is None
 
 
+def test_a_read_that_fails_once_costs_no_history(tmp_path, monkeypatch):
+    def fail(_):
+        error = sqlite3.DatabaseError("database disk image is malformed")  # as SQLite reports EIO
+        error.sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+        raise error
+
+    write(tmp_path)
+    with closing(Disk(tmp_path)) as disk:
+        monkeypatch.setattr(disk, "_read", fail)
+        with pytest.raises(Damaged):
+            disk.get(KEYS[0])
+    with closing(Disk(tmp_path)) as disk:
+        assert [disk.get(key) for key in KEYS] == [b"value of " + key.upper() for key in KEYS]
+    assert not list(tmp_path.glob("damaged*"))
+
+
+def test_files_that_cannot_be_read_are_not_set_aside(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    write(tmp_path)
+    (tmp_path / "damaged").mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(Disk, "_check_all", lambda disk: disk._checked(None, None, None))
+        patch.setattr("rbfoundry.controller.disk.file_digest", fail)
+        with pytest.raises(InputError, match="Input/output error"):
+            Disk(tmp_path)
+    with closing(Disk(tmp_path)) as disk:
+        assert disk.get(KEYS[0])
+
+
 def test_no_flipped_bit_in_the_header_or_schema_stops_a_member_for_good(tmp_path):
     write(tmp_path / "sound")
     Disk(tmp_path / "sound").close()
@@ -253,7 +285,7 @@ def test_a_copy_of_an_open_folder_does_not_unlock_it(tmp_path):
     assert "another controller is running" in second.stderr
 
 
-@pytest.mark.parametrize(("version", "advice"), [(1, "rbfoundry enrol"), (4, "rbfoundry enrol"), (6, "is 6")])
+@pytest.mark.parametrize(("version", "advice"), [(1, "rbfoundry enrol"), (4, "rbfoundry enrol"), (7, "is 7")])
 def test_a_folder_of_another_format_is_refused_untouched(tmp_path, version, advice):
     with closing(sqlite3.connect(tmp_path / "history.db")) as database:
         database.executescript(f"PRAGMA user_version = {version}; PRAGMA journal_mode = WAL")

@@ -186,6 +186,7 @@ class Imported:
             for link in context.common_links():
                 link.say(HasImported(total))
         if (count := self._honest_total(saved.read) - total - saved.reported) > 0:
-            self._log.add_missed(None, count)
+            self._log.add_missed_earlier(count)
+            context.alarm(f"{count:,} broadcasts from before the upgrade are gone from its peers")
             saved.reported += count
             rows.write_note(context.store, "levelling", saved)

@@ -78,9 +78,12 @@ class Log:
         stray = lane.own and not record.signed_here
         return self._add(Lines(record.count, lane.id, ref, lane.state.newest, stray))
 
-    def add_missed(self, lane: Lane | None, count: int) -> None:
+    def add_missed(self, lane: Lane, count: int) -> None:
         self.missed.add(lane)
-        self._add(Whole(1, Missed(0, lane.name if lane else None, max(count, 1))))
+        self._add(Whole(1, Missed(0, lane.name, max(count, 1))))
+
+    def add_missed_earlier(self, count: int) -> None:
+        self._add(Whole(1, Missed(0, None, count)))
 
     def _add(self, entry: Entry) -> int:
         self._recent[self.last + 1] = entry

@@ -1,4 +1,4 @@
-"""The only two questions that the rules ask of a fault model. A set of members is a mask over the roster."""
+"""The only questions that the rules ask of a fault model. A set of members is a mask over the roster."""
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.core.families import family_of, has, subsets
@@ -18,6 +18,7 @@ class Quorums:
         self._most_liars = max((model.liars for model in models), default=0)
         self._may_fail = subsets(family_of((one.faulty for one in placements), n), n) if placements else 0
         self._may_lie = subsets(family_of((one.liars for one in placements), n), n) if placements else 0
+        self._models, self._placements = models, placements
         self.has_liars = bool(self._most_liars or any(one.liars for one in placements))
         self.uniform = any(one.uniform for one in models) or any(one.uniform for one in placements)
 
@@ -33,3 +34,26 @@ class Quorums:
         if self._may_lie:
             return not has(self._may_lie, members)
         return members.bit_count() > self._most_liars
+
+    def may_all_fail(self, members: int) -> bool:
+        if self._may_fail:
+            return has(self._may_fail, members)
+        return members.bit_count() <= self._most_faults
+
+    def is_lasting(self, members: int) -> bool:
+        """Whether they are a quorum of which one must survive. Nothing is more lasting than everyone."""
+        return members == self.everyone or (self.is_quorum(members) and not self.may_all_fail(members))
+
+    def is_enough(self, answered: int, witnesses: int = 0) -> bool:
+        """Whether these include a member of every quorum that has neither lied nor forgotten, or are all.
+
+        The `witnesses` may lie, but cannot have forgotten.
+        """
+        if not (absent := self.everyone & ~answered):
+            return True
+        if self._placements:
+            unreliable = (one.liars | one.faulty & ~witnesses for one in self._placements)
+            return not any(self.is_quorum(absent | each) for each in unreliable)
+        forgetful = (answered & ~witnesses).bit_count()
+        most = max((min(model.f, model.liars + forgetful) for model in self._models), default=0)
+        return answered.bit_count() - most > self._most_faults
