@@ -21,7 +21,7 @@ from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.saver import Saver
-from rbfoundry.controller.sending import Sending
+from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 
@@ -75,7 +75,7 @@ class Driver:
         self._timer_at = math.inf
         self._saver: Saver | None = None
         self._syncs = 0  # that have ended
-        self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
+        self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
 
@@ -180,6 +180,14 @@ class Driver:
         self._halt()
         self._release_callers()
 
+    def _fail_in_a_step(self, error: BaseException) -> None:
+        """A signal's handler can raise between any two lines. That too leaves half a step, and goes on."""
+        if isinstance(error, Exception):
+            self.fail(error)
+        else:
+            self.fail(RuntimeError(f"{type(error).__name__} has interrupted it"))
+            raise error
+
     def alarm(self, text: str) -> None:
         self._run(self.machine.alarm, text)
 
@@ -207,14 +215,22 @@ class Driver:
         self._progress.clear()
         await self._progress.wait()
 
+    async def _wait_for_room(self, broadcast: Broadcast) -> None:
+        try:
+            async with self._turns[broadcast.urgent]:
+                while self.sending.lacks_room(broadcast):
+                    await self._wait_for_progress()
+        finally:
+            self.sending.cancel(broadcast)
+
     # Driving the machine.
 
     def _run(self, action: Callable[..., object], *arguments: object) -> None:
         if self._running:
             try:
                 action(*arguments)
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
             self.wake()
 
     @contextmanager
@@ -225,6 +241,10 @@ class Driver:
         except OSError as error:
             self.fail(error)
             raise self._stopped() from error
+        except BaseException as error:
+            if not isinstance(error, Exception):
+                self._fail_in_a_step(error)
+            raise
 
     def wake(self) -> None:
         """Give the machine a turn, once this round of the event loop has given it all its inputs."""
@@ -246,8 +266,8 @@ class Driver:
                     self._saver.start()
                     if self._syncing:
                         self._perform()
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._syncs, self._syncing = self._syncs + 1, False
@@ -258,8 +278,8 @@ class Driver:
             if self._failure is None:
                 self.machine.synced()
                 self._perform()
-        except Exception as failure:
-            self.fail(failure)
+        except BaseException as failure:
+            self._fail_in_a_step(failure)
 
     def _perform(self) -> None:
         effects = self.machine.effects()
