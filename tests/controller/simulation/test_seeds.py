@@ -35,12 +35,15 @@ USEFUL = {
     "a change of model",
     "plans that differ",
 }
+# No seed has a converted folder. tests/controller/machine/test_imported.py has.
+AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 
 
 @pytest.mark.parametrize("first", range(0, 1000, SEEDS_IN_A_TEST))
 def test_every_promise_holds_and_the_runs_reach_useful_states(first):
     reached = sum(map(simulate, range(first, first + SEEDS_IN_A_TEST)), Counter())
-    assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in get_args(wire.Message)}) - set(reached)
+    kinds = set(get_args(wire.Message)) - AFTER_AN_UPGRADE
+    assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in kinds}) - set(reached)
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
