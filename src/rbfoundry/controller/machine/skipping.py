@@ -1,0 +1,69 @@
+"""Rule 5's one test of whether a member may stop asking for a batch, and skip it. No time enters into it.
+
+A member first *concedes* the batch's place, on evidence that the batch is gone. It skips once a quorum has
+conceded or passed that place. The correct ones among them are then evidence for everyone else, so liars
+cannot let one member go on and leave another waiting.
+"""
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.wire import Answer, Ref
+
+
+def denial(chains: Chains, lane: Lane, ref: Ref) -> Answer:
+    """What a member says of a batch that it cannot serve."""
+    is_gone = (
+        chains.has_passed(lane, ref)
+        or chains.marks.may_have_forgotten(lane, ref)
+        or ref.place <= lane.state.conceded
+        or (lane.is_old(ref) and ref.place <= lane.state.delivered)
+    )
+    return Answer.GONE if is_gone else Answer.LACKS
+
+
+def is_outpaced(context: Context, lane: Lane) -> bool:
+    """What waits behind a gap cannot be pruned, so it must not grow without end."""
+    return lane.piled_bytes > max(2 * context.share, context.limits.history_bytes // 4)
+
+
+def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
+    """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can."""
+    past, running = _past(denials), context.running
+    if any(peer.key == lane.key for peer in past) or running.quorums.is_honest(sum(p.bit for p in past)):
+        return True
+    first = max(ref.certificate, running.certificate.closed_before)
+    passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])
+    return all(_is_gone_from(context, lane, ref, certificate, denials) for certificate in passed)
+
+
+def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
+    """For a member that has evidence. Returns whether it may skip the batch."""
+    if ref.place > lane.state.conceded:
+        lane.state.conceded = ref.place
+        lane.changed()
+    return context.running.quorums.is_quorum(context.running.bit | sum(peer.bit for peer in _past(denials)))
+
+
+def _is_gone_from(
+    context: Context, lane: Lane, ref: Ref, certificate: Certificate, denials: dict[Peer, Answer]
+) -> bool:
+    """A removed member counts as lacking the batch, unless it is in the middle of handing it over."""
+    quorums, index = Quorums(certificate), certificate.index
+    bits = {peer: 1 << index[key] for key, peer in context.peers.items() if key in index}
+    past = _past(denials)
+    leaving = [
+        peer for peer in bits for id, head in peer.bequest if id == lane.id and head >= ref and not past
+    ]
+    silent = sum(bit for peer, bit in bits.items() if (peer.bit or peer in leaving) and peer not in denials)
+    return quorums.is_honest(sum(bits.get(peer, 0) for peer in past)) or quorums.is_enough(
+        quorums.everyone & ~silent
+    )
+
+
+def _past(denials: dict[Peer, Answer]) -> list[Peer]:
+    """A removed key may have been stolen."""
+    return [peer for peer, answer in denials.items() if answer is Answer.GONE and peer.bit]
