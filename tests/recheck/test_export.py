@@ -215,6 +215,13 @@ def test_drat_trim_accepts_the_proof_and_no_other(tmp_path):
     assert sat(tmp_path) == NO_ANSWER
 
 
+def test_a_proof_is_whole_though_the_temporary_folder_takes_nothing(monkeypatch):
+    claim = source("bracha"), 4, Faults(1, 0, False), 600
+    whole = claim_files(*claim)["proof.drat"]
+    monkeypatch.setattr("tempfile.TemporaryFile", lambda: Path(os.devnull).open("w+b"))  # noqa: SIM115
+    assert claim_files(*claim)["proof.drat"] == whole
+
+
 def test_a_wrong_protocol_gets_no_proof():
     with pytest.raises(RefutedError):
         claim_files(source("wrong-single-value"), 4, Faults(1, 0, False), 600)

@@ -89,6 +89,14 @@ def test_a_director_that_hears_nobody_leaves_the_shards_to_the_next():
     assert len(before) == 3 and world.shards == before
 
 
+def test_a_check_ends_though_two_links_between_workers_stay_broken():
+    world = World(GRAPH, 5, slice_states=4)
+    a, b, c, d, _ = world.addresses
+    half_way(world, lambda: (world.cut([a], [b], 1e9), world.cut([c], [d], 1e9)))
+    assert_like_one_process(world)
+    assert world.director.progress().fenced == 2
+
+
 def test_another_check_does_not_take_the_shards_between_two_directors():
     world, before = World(GRAPH, 3, slice_states=4), {}
 

@@ -172,7 +172,15 @@ def test_a_killed_or_paused_process_changes_no_tally(fault, large_alone):
     assert seen[-1].fenced >= 1
 
 
-def test_a_second_director_finishes_what_a_lost_one_began(large_alone):
+def test_a_second_director_finishes_what_a_lost_one_began(large_alone, monkeypatch):
+    splits, direct_from = [], ShardHost._direct
+
+    def noting_the_split(host, start, *rest):
+        splits.append(start.split)
+        return direct_from(host, start, *rest)
+
+    monkeypatch.setattr(ShardHost, "_direct", noting_the_split)
+
     async def never_prepare(name, compute, kind):
         """Choosing the orders again could take longer than the shards wait."""
         await asyncio.sleep(600 if kind is Start else 0)
@@ -196,6 +204,7 @@ def test_a_second_director_finishes_what_a_lost_one_began(large_alone):
     with local_pool(3, 1 << 30, TIMING) as pool:
         verdict = uvloop.run(hand_over(pool))
     assert totals(verdict.accounts) == totals(large_alone.accounts)
+    assert splits[0].key and splits == [splits[0]] * 2  # A further try needs no more memory than the first.
 
 
 @pytest.mark.parametrize(

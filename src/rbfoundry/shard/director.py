@@ -111,6 +111,8 @@ class Director:
         self._founders: set[int] = set()
         self._fenced: set[int] = set()
         self._lost: set[int] = set()
+        self._broken_links: set[frozenset[str]] = set()
+        """Pairs of addresses that could not reach each other. No plan of this director has both again."""
         self._polls = 0
         self._is_deserted = False
         self._begin_by = timing.gather
@@ -236,7 +238,7 @@ class Director:
         self._replan_at = self._clock + self._poll_interval
         recalled = self._recalled(self.plan)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
-        lost = self._lost | self._silent() | self._cut_off() | {member.incarnation for member in recalled}
+        lost = self._lost | self._silent() | self._cut_off(self.plan) | {member.incarnation for member in recalled}
         return ends + self._replace(self.plan, lost)
 
     def _recalled(self, plan: Plan) -> list[Member]:
@@ -299,13 +301,15 @@ class Director:
             silent = quiet if borders_are_thin(self._reports) else silent
         return set() if len(silent) == len(self._watches) else silent
 
-    def _cut_off(self) -> set[int]:
+    def _cut_off(self, plan: Plan) -> set[int]:
         """Of the shards that answer the director but not each other, the one with the most broken links."""
+        addresses = {member.incarnation: member.address for member in plan.members}
         broken: Counter[int] = Counter()
         for incarnation, watch in self._watches.items():
             for peer in watch.report.unreachable if watch.report else ():
                 if peer in self._watches:
                     broken.update((peer, incarnation))
+                    self._broken_links.add(frozenset((addresses[peer], addresses[incarnation])))
         return {incarnation for incarnation, _ in broken.most_common(1)}
 
     def _sort_offers(self, members: Sequence[Member]) -> tuple[list[Member], list[Offer]]:
@@ -316,7 +320,11 @@ class Director:
         outcasts = [
             o for o in offers if o.plan or o.incarnation in self._fenced or o.incarnation in self._watches
         ]
-        fresh = [Member(offer.incarnation, offer.address) for offer in offers if offer not in outcasts]
+        fresh: list[Member] = []
+        for offer in offers:
+            links = (frozenset((offer.address, other.address)) for other in (*members, *fresh))
+            if offer not in outcasts and not (self._broken_links and self._broken_links.intersection(links)):
+                fresh.append(Member(offer.incarnation, offer.address))
         return fresh[: MAX_SHARDS - len(members)], outcasts
 
     def _announce(

@@ -69,8 +69,8 @@ class Host:
     def _receive(self, message: Seek | Invite | Assign | Poll | End | Batch, now: float) -> Outgoing:
         shard = self.shard if self.shard and self.shard.check == message.check else None
         if isinstance(message, Seek):
-            job = self._job if self.shard and self.shard.plan and self._subject == message.check else None
-            return [(message.reply_to, Found(message.check, job))] if job else []
+            job, plan = self._job, self.shard.plan if self.shard and self._subject == message.check else None
+            return [(message.reply_to, Found(message.check, job, plan.split))] if job and plan else []
         if isinstance(message, Invite):
             return [(message.reply_to, self._answer(message, now))]
         if isinstance(message, End):

@@ -12,7 +12,7 @@ import msgspec
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.shard.counters import Counters
-from rbfoundry.shard.plan import Epoch, Plan
+from rbfoundry.shard.plan import Epoch, Plan, Split
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +64,7 @@ class Seek(_Message, frozen=True):
 
 class Found(_Message, frozen=True):
     job: Job
+    split: Split
 
 
 class Invite(_Message, frozen=True):

@@ -62,6 +62,10 @@ class Plan(msgspec.Struct, frozen=True):
         if len(self.tenures) != len(self.owners):
             raise ValueError(f"a plan has {len(self.tenures)} tenures for {len(self.owners)} ranges")
 
+    @property
+    def split(self) -> Split:
+        return Split(self.key, max(len(self.owners) // len(self.members), 1))
+
     def continues(self, earlier: Self) -> bool:
         """Whether every range is in a later tenure, or in the same one with the same owner and key."""
         rows = zip(

@@ -1,5 +1,6 @@
 """The folder's SAT part: the claim as CNF, a DRAT proof of it, and the encoder that makes the CNF again."""
 
+import os
 import time
 from pathlib import Path
 
@@ -30,7 +31,10 @@ class RefutedError(Exception):
 
 def _proof(clauses: list[list[int]], seconds: float) -> str | None:
     deadline = time.monotonic() + seconds
-    with Cadical195(bootstrap_with=clauses, with_proof=True) as solver:
+    with Cadical195(with_proof=True) as solver, open(os.memfd_create("proof"), "rb") as memory:
+        # The solver reports no error in writing its temporary file, so a full disk would cut the proof short.
+        os.dup2(memory.fileno(), solver.prfile.fileno(), inheritable=False)
+        solver.append_formula(clauses)
         while time.monotonic() < deadline:
             solver.conf_budget(CONFLICTS_BETWEEN_CLOCK_CHECKS)
             solved = solver.solve_limited()

@@ -137,7 +137,7 @@ class ShardHost:
         self._timing = timing or Timing()
         self._machine = Host(self._open_shard, self._timing)
         self._directors: dict[str, Director] = {}
-        self._sought: dict[str, asyncio.Future[Job]] = {}
+        self._sought: dict[str, asyncio.Future[Found]] = {}
         self._building: tuple[Job, asyncio.Future[Space]] | None = None
         self._invite: Invite | None = None
         self._dropped = ""
@@ -253,7 +253,9 @@ class ShardHost:
             if self._sought.get(subject) is found:
                 del self._sought[subject]
             self._stirred.set()
-        return Start(replace(draft, orders=found.result().orders)) if found.done() else preparing.result()
+        if not found.done():
+            return preparing.result()
+        return Start(replace(draft, orders=found.result().job.orders), found.result().split)
 
     async def _direct(
         self,
@@ -332,7 +334,7 @@ class ShardHost:
                 director.receive(message)
         elif isinstance(message, Found):
             if (found := self._sought.get(message.check)) and not found.done():
-                found.set_result(message.job)
+                found.set_result(message)
         elif not (isinstance(message, Invite) and self._is_dropped(message)):
             self._invite = message if isinstance(message, Invite) else self._invite
             self._run(lambda now: self._machine.receive(message, now))
