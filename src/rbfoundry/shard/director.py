@@ -238,7 +238,12 @@ class Director:
         self._replan_at = self._clock + self._poll_interval
         recalled = self._recalled(self.plan)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
-        lost = self._lost | self._silent() | self._cut_off(self.plan) | {member.incarnation for member in recalled}
+        lost = (
+            self._lost
+            | self._silent()
+            | self._cut_off(self.plan)
+            | {member.incarnation for member in recalled}
+        )
         return ends + self._replace(self.plan, lost)
 
     def _recalled(self, plan: Plan) -> list[Member]:
