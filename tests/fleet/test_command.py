@@ -45,6 +45,7 @@ def run(tmp_path, monkeypatch):
 
         report = api.KeyReport("", 4, "crash:1", "", "withdrawn" if refusal else "verified", ())
         client = Mock(submit=submit, request=request, cancel=cancel, show=lambda key: report)
+        client.status().builds = ()
         monkeypatch.setattr(fleet, "connected", lambda *_, **__: nullcontext(client))
         return CliRunner().invoke(fleet.command, ["fleet.csv", "--out", "report", "--offline", *options])
 
