@@ -11,6 +11,8 @@ import sys
 def main() -> None:
     if sys.argv[1:2] == ["node"]:  # A reload that comes during the start waits until the node can obey it.
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+        for number in (signal.SIGTERM, signal.SIGINT):  # until the node has something to save
+            signal.signal(number, lambda *_: sys.exit(0))
     _open_closed_streams()
     _buffer_output()
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.

@@ -197,4 +197,6 @@ class Controller(Driver):
         raise self._stopped()
 
     def health(self) -> Health:
+        """Raises `ControllerStopped` once it has stopped, since it then knows nothing of the group."""
+        self._check_running()
         return self.machine.health()

@@ -49,7 +49,7 @@ class Daemon:
             )  # or each thread keeps the memory of the largest payloads that it has had
         self._load, self._options = load, options
         self._stop, self._reload = asyncio.Event(), asyncio.Event()
-        self._errors = Output(2)
+        self._errors = Output(2, is_log=True)
 
     def tell_operator(self, text: str) -> None:
         """A line on standard error."""
@@ -86,12 +86,13 @@ class Daemon:
             intake.finish()
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
-            if not await printer.drain() and printer.error is None:
-                self.tell_operator("the reader took no more output, so some lines got no answer")
+            has_answered = await printer.drain()
         if printer.error is not None:
             raise ControllerStopped(
                 f"the controller stopped, as its output cannot be written: {printer.error.strerror}"
             )
+        if not has_answered:
+            raise ControllerStopped("the reader took no more output, so some lines got no answer")
 
     async def _serve(self, controller: Controller, printer: Printer, intake: Intake) -> None:
         options = self._options

@@ -144,8 +144,11 @@ class Driver:
             try:
                 self._readable = False
                 self._halt()
+                known = self._failure
                 while self._syncing:
                     await self._wait_for_progress()
+                if self._failure and not known:
+                    raise self._failure
                 if self._failure is None:
                     self.machine.close()
                     self._store.sync()

@@ -4,7 +4,6 @@ import asyncio
 import base64
 import binascii
 import threading
-from collections.abc import Callable
 from concurrent.futures import CancelledError
 from contextlib import suppress
 
@@ -25,8 +24,9 @@ _MAX_HELD_ANSWERS = 50_000
 class _Answers:
     """Holds each line's answer back until the earlier lines have theirs."""
 
-    def __init__(self, reply: Callable[[Answer], None]) -> None:
-        self._reply = reply
+    def __init__(self, printer: Printer) -> None:
+        self._printer, self._reply = printer, printer.reply
+        self._unconfirmed: set[str] = set()
         self._answered = 0  # lines
         self._held: dict[int, list[Answer]] = {}  # by line
         self._held_lines: dict[str, int] = {}  # by id
@@ -35,6 +35,8 @@ class _Answers:
         return len(self._held)
 
     def give(self, answer: Accepted | Refused, _: bool) -> None:
+        if isinstance(answer, Accepted):
+            self._unconfirmed.add(answer.id)
         if answer.line > self._answered + 1:
             self._held[answer.line] = [answer]
             if isinstance(answer, Accepted):
@@ -56,6 +58,9 @@ class _Answers:
             self.give(Refused(self._answered + 1, "the node stopped before it had room for this line"), False)
 
     def confirm(self, broadcast_id: str) -> None:
+        if broadcast_id not in self._unconfirmed and self._printer.is_behind:
+            return  # Only the input waits for the reader, so other writers could fill the memory.
+        self._unconfirmed.discard(broadcast_id)
         if (line := self._held_lines.get(broadcast_id)) is None:
             self._reply(Confirmed(broadcast_id))
         else:
@@ -69,7 +74,7 @@ class Intake:
         self, controller: Controller, printer: Printer, marks: Marks, *, binary: bool, confirm: bool
     ) -> None:
         self._controller, self._printer, self._binary, self._confirm = controller, printer, binary, confirm
-        self._answers, self._loop = _Answers(printer.reply), asyncio.get_running_loop()
+        self._answers, self._loop = _Answers(printer), asyncio.get_running_loop()
         ahead = _AHEAD_BYTES if marks.urgent is None else _URGENT_AHEAD_BYTES
         self._feed = Feed(controller, marks, self._answers.give, ahead, _PAYLOAD_BYTES)
         self._input = Input(0, controller.folder / "input", is_timed=bool(marks.expiries))

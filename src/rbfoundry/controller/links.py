@@ -118,7 +118,7 @@ class Links(Owner):
         return total
 
     def _close_silent_channels(self) -> None:
-        silence = self._limits.silence_seconds
+        silence = max(self._limits.silence_seconds, 2 * self._limits.timing.heartbeat)  # or idle links drop
         self._watch = asyncio.get_running_loop().call_later(silence / 10, self._close_silent_channels)
         for channel in [*self._dialled, *self.channels.values()]:
             if channel.heard_at < time.monotonic() - silence:

@@ -145,7 +145,7 @@ class _Client:
                 await self._take_requests()
             except InputError as error:
                 self._give_up(error)
-            except (asyncio.IncompleteReadError, ConnectionError):
+            except (asyncio.IncompleteReadError, ConnectionError, ControllerStopped):
                 pass
             while (self._owed or self._following) and not (self._feed.is_empty and self.has_hung_up()):
                 self._settled.clear()

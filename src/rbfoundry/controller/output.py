@@ -23,9 +23,19 @@ _DRAIN_SECONDS = 2.0
 
 
 class Output:
-    """Nothing is written after a write has failed, so what the reader gets has no hole."""
+    """Nothing is written after a write has failed, so what the reader gets has no hole.
 
-    def __init__(self, descriptor: int, on_error: Callable[[OSError], object] = lambda error: None) -> None:
+    A log goes on instead, since a later alarm matters more than a hole.
+    """
+
+    def __init__(
+        self,
+        descriptor: int,
+        on_error: Callable[[OSError], object] = lambda error: None,
+        *,
+        is_log: bool = False,
+    ) -> None:
+        self._is_log = is_log
         self.given = self.written = 0  # bytes
         self._descriptor, self._on_error = descriptor, on_error
         status = os.fstat(descriptor)
@@ -141,6 +151,10 @@ class Output:
         except BlockingIOError:
             select.select([], [self._descriptor], [])
             return 0
+        except OSError:
+            if not self._is_log:
+                raise
+            return len(data)
 
     def _on_written(self, end: int) -> None:
         self.written = end

@@ -11,7 +11,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rbfoundry.controller import messages
-from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.output import Output
 
 _UNWRITTEN_EVENT_BYTES, _UNWRITTEN_REPLY_BYTES = 256 << 10, 1 << 20
@@ -29,16 +29,24 @@ class Printer:
         self._untaken: deque[tuple[int, int]] = deque()  # each event's end in the output, and its position
         self._handled = self._before_last_read = 0  # positions
         self._replied = self._last_reply_end = 0  # bytes of answers; where the last ends in the output
-        self._replied_when_written = 0
+        self._replied_when_written = self._last_verdict_end = 0
 
     def reply(self, answer: messages.Answer) -> None:
         if self._last_reply_end <= self._output.written:
             self._replied_when_written = self._replied
         self._output.write(line := messages.encode(answer) + b"\n")
         self._replied, self._last_reply_end = self._replied + len(line), self._output.given
+        if isinstance(answer, messages.Accepted | messages.Refused):
+            self._last_verdict_end = self._output.given
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether many answers wait for the reader."""
+        is_waiting = self._last_reply_end > self._output.written
+        return is_waiting and self._replied - self._replied_when_written > _UNWRITTEN_REPLY_BYTES
 
     async def wait_for_reader(self) -> None:
-        if self._replied - self._replied_when_written > _UNWRITTEN_REPLY_BYTES:
+        if self.is_behind:
             replied = self._replied
             await self._output.wait_until_written(self._last_reply_end)
             self._replied_when_written = replied
@@ -55,7 +63,10 @@ class Printer:
     async def print_health(self) -> None:
         shown = None
         while True:
-            health = self._controller.health()
+            try:
+                health = self._controller.health()
+            except ControllerStopped:
+                await asyncio.Event().wait()  # The last events are still being printed.
             state = replace(health, backlog_bytes=0, messages_sent=0, messages_received=0)
             if shown != state:
                 shown = state
@@ -81,9 +92,9 @@ class Printer:
                 self._controller.handled(self._before_last_read)
 
     async def drain(self) -> bool:
-        """For as long as the reader goes on reading. Returns whether every answer was written."""
+        """For as long as the reader goes on reading. Returns whether every line's answer was written."""
         await self._output.drain()
-        return self._last_reply_end <= self._output.written
+        return self._last_verdict_end <= self._output.written
 
     async def _note_taken(self) -> None:
         taken = await self._output.taken()

@@ -248,13 +248,17 @@ class Record:
         absent = [member for member, program in self.programs.items() if program.is_down]
         if not any(terms.faults.may_hide(terms.roster, absent) for terms in passed):
             return False
-        held = {
-            event.line.batch
-            for each, event, _ in self.lines()
-            if each in correct and self.programs[each].still_has(event.at)
-        }
+        holders = {}
+        for member, event, batch in self.lines():
+            if member in correct and self.programs[member].still_has(event.at):
+                holders.setdefault(batch.hash, set()).add(member)
         old_before = self.old_before(self.lane(lane)).get(lane, ())
-        return any(each.hash not in held for each in self.lane(lane) if each.place < old_before)
+        # Those that have pruned it are believed only if they cannot all be liars.
+        return any(
+            each.hash not in holders or (self.is_cramped and passed[-1].faults.allow(holders[each.hash]))
+            for each in self.lane(lane)
+            if each.place < old_before
+        )
 
     def is_closed(self, batch):
         return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())

@@ -5,17 +5,23 @@ import os
 import queue
 import signal
 import subprocess
+import threading
 import time
 from asyncio import to_thread
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
+import psutil
 import pytest
 
+from rbfoundry.controller.controller import ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
+from rbfoundry.controller.intake import _Answers
 from rbfoundry.controller.messages import Accepted, Refused
-from tests.controller.runtime.pair import Pair, answers, ended, read_until, verdicts
+from rbfoundry.controller.output import Output
+from rbfoundry.controller.reading import ReadingTime
+from tests.controller.runtime.pair import WATCHED, Pair, answers, ended, read_until, verdicts
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
 
 
@@ -126,3 +132,106 @@ async def test_a_reader_with_a_position_makes_no_command_a_replay_for_another(tm
         await rig.send("b", [b"open"])
         await until(lambda: rig.payloads("a"))
         assert type(await anext(rig.nodes["a"].deliveries())) is Delivery
+
+
+async def test_a_controller_that_has_stopped_does_not_say_that_it_is_up(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        rig.nodes["a"].fail(OSError("the disk is full"))
+        with pytest.raises(ControllerStopped, match="full"):
+            rig.nodes["a"].health()
+
+
+async def test_a_stop_is_not_clean_if_the_sync_that_it_waits_for_fails(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        node, syncing, stopping = rig.nodes["a"], threading.Event(), threading.Event()
+
+        def sync():
+            syncing.set()
+            stopping.wait(PATIENCE_SECONDS)
+            raise OSError("timed out")
+
+        rig.stop_reading("a")
+        node._saver._sync = sync
+        (await node.submit(b"line")).cancel()
+        await until(syncing.is_set)
+        asyncio.get_running_loop().call_soon(stopping.set)
+        with pytest.raises(ControllerStopped, match="timed out"):
+            await rig.stop("a")
+
+
+async def test_a_stop_is_not_clean_if_an_answer_is_stuck_behind_an_unread_event(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.start("--first-start", stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        await pair.send([bytes(1 << 20)])
+        data = b""
+        while b"u0000" not in data:
+            data += await to_thread(node.stdout.read, 1000)
+        node.stdin.write(b"RAISE\n")
+        await until(lambda: b"RAISE" in pair.got)
+        node.terminate()
+        assert await ended(node) == 1
+
+
+def test_an_unread_output_keeps_only_the_confirmations_of_its_own_input():
+    given = _Answers(printer := Mock(is_behind=True))
+    given.give(Accepted(1, "own"), False)
+    for each in "other", "own":
+        given.confirm(each)
+    assert [call.args[0].id for call in printer.reply.mock_calls] == ["own", "own"]
+
+
+async def test_a_log_goes_on_after_a_write_has_failed(tmp_path):
+    with open("/dev/full", "wb") as full, open(tmp_path / "log", "wb") as file:
+        log = Output(full.fileno(), is_log=True)
+        for line in b"lost\n", b"kept\n":
+            log.write(line)
+            await log.wait_until_written(log.given)
+            os.dup2(file.fileno(), full.fileno())
+    assert (tmp_path / "log").read_bytes() == b"kept\n"
+
+
+async def test_zeros_at_the_end_of_an_events_file_are_blanked(tmp_path):
+    (tmp_path / "events").write_bytes(b"{}\n\0\0\0")
+    with open(tmp_path / "events", "ab") as file:
+        Output(file.fileno()).blank_torn_event()
+    assert (tmp_path / "events").read_bytes() == b"{}\n   "
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+async def test_a_node_that_is_stopped_while_it_reads_its_files_exits_with_0(tmp_path, number):
+    async with Pair(tmp_path) as pair:
+        code = "import signal, rbfoundry.controller.group as g\n"
+        code += f"g.Group.load = lambda _: signal.raise_signal({number:d})"
+        with patch("tests.controller.runtime.pair.WATCHED", code + WATCHED):
+            assert await ended(pair.spawn()) == 0
+
+
+async def test_all_readers_together_get_one_slice_of_a_turn_and_each_gets_its_share(monkeypatch):
+    reads, reading = [], ReadingTime()
+    monkeypatch.setattr("rbfoundry.controller.reading.time", Mock(monotonic=lambda: 0.003 * len(reads)))
+
+    async def read(reader):
+        for _ in range(20):
+            await reading.wait(was_idle=False)
+            reads.append(reader)
+
+    readers = asyncio.gather(*map(read, range(50)))
+    while not readers.done():
+        before = len(reads)
+        await asyncio.sleep(0)
+        assert len(reads) - before <= 8
+    assert len(set(reads[:200])) == 50
+
+
+async def test_readers_that_stall_take_little_memory_and_lose_nothing(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = psutil.Process((await pair.serve("--first-start")).pid)
+        await pair.send(files := numbered(3, "file", 1_000_000))
+        before, readers = node.memory_info().rss, [pair.client.follow(0) for _ in range(100)]
+        for reader in readers:
+            await to_thread(next, reader)
+        assert node.memory_info().rss - before < 100 << 20
+        for reader in readers:
+            assert [(await to_thread(next, reader)).payload for _ in range(2)] == files[1:]
+            reader.close()

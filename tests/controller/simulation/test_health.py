@@ -5,9 +5,10 @@ from unittest.mock import patch
 import pytest
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Missed
 from rbfoundry.controller.layout import Layout
 from rbfoundry.controller.machine import wire
-from rbfoundry.controller.machine.health import UNCOVERED
+from rbfoundry.controller.machine.health import MISSED, UNCOVERED
 from rbfoundry.core.network import Link
 from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.network import Throttle
@@ -197,3 +198,36 @@ def test_health_names_the_last_of_a_site_whose_partial_loss_is_not_proven():
         world.crash(label)
         world.run(4)
         assert list(world["d"].health().warnings) == warnings
+
+
+def with_a_full_history():
+    world = World.running("crash-3", share=2048, limits=Limits(history_bytes=1))
+    world.send("a", 30, 1000)
+    world.rest()
+    world.run(60)
+    return world
+
+
+def test_a_visitor_that_finds_history_gone_spoils_no_health():
+    world = with_a_full_history()
+    reader = world["b"].machine.open_reader(None, from_oldest=True)
+    world["b"].wake()
+    world.run(1)
+    assert isinstance(reader.read()[0], Missed)
+    assert is_quiet(world, "b")
+
+
+def test_what_was_gone_before_a_member_joined_is_no_warning_and_a_loss_is_one_for_an_hour():
+    world = with_a_full_history()
+    world.change("crash-4", "abcd")
+    world.rest()
+    assert world.missed("d")
+    assert is_quiet(world, "d")
+    for losses in 1, 2:
+        world.cut("d")
+        world.send("a", 30, 1000)
+        world.run(60)
+        world.rest()
+        assert (world["d"].health().warnings, world["d"].machine.health().alarms.count(MISSED)) == ((MISSED,), losses)
+    world.run(3600)
+    assert is_quiet(world, "d")

@@ -22,6 +22,7 @@ OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
+AWAITED = "some broadcasts are held up until it can fetch earlier ones from a member that may have them: "
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 FLOODED = "a key has flooded a lane with forks, so nothing more is delivered from it: replace that key"
@@ -157,7 +158,7 @@ class Watch:
         """What was gone before this member joined is no loss. A further loss raises the alarm again."""
         context, lanes = self._context, self._log.missed
         closed = context.chain.latest.closed_before - 1
-        if any(max(lane.state.skipped[0], closed, 1) >= context.joined for lane in lanes):
+        if any(not lane or max(lane.state.skipped[0], closed, 1) >= context.joined for lane in lanes):
             if context.now >= self._missed_at + context.timing.overdue:
                 self._raised.discard(MISSED)
             self._missed_at = context.now
@@ -173,12 +174,14 @@ class Watch:
             and max(next(iter(tally.unsettled.values())), tally.settled_at) <= due
             for lane, tally in self._vouching.tallies.items()
         )
+        awaited = sorted({name for lane in lanes if lane.has_had_gap(due) for name in lane.awaited})
         conditions = {
             OUTSIDE: faults_left < 0,
             UNCOVERED + ", ".join(uncovered): bool(uncovered),
             OVERDUE: self._origin.waiting_since <= due,
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
+            AWAITED + ", ".join(awaited): bool(awaited),
             HUNG: self.syncing_since <= due,
             MISSED: self._has_missed_lately(),
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),
@@ -190,9 +193,13 @@ class Watch:
         self._since = {text: self._since.get(text, context.now) for text in warnings}
         self._raised &= set(warnings)
         for text in warnings:
-            if text not in self._raised | {CHANGING, FLOODED} and (
-                not text.startswith(OF_THE_MARGIN) or self._since[text] <= due
-            ):
+            # A process that was paused has not yet had the time to finish its write.
+            lasting = (
+                context.timing.overdue
+                if text.startswith(OF_THE_MARGIN)
+                else context.timing.retry * (text == HUNG)
+            )
+            if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:
                 self._raised.add(text)
                 context.alarm(text)
         return warnings

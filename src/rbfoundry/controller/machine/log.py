@@ -65,7 +65,7 @@ class Log:
         self._store = store
         self.last = self._saved = rows.read_note(store, "log", int, 0)
         self.durable = 0
-        self.missed: set[Lane] = set()  # those with a `Missed` that health has yet to see
+        self.missed: set[Lane | None] = set()  # lanes with a `Missed` that health has yet to see
         self.readings: dict[object, tuple[int, float]] = {}  # how far each reader has got, and when
         self.imported_bytes = rows.read_note(store, "imported", dict[FormerLane, int], {})
         self._recent: dict[int, Entry] = {}  # by their first number

@@ -239,6 +239,8 @@ class Reader:
 
     def _pruned(self, last: int) -> Missed:
         count, self._done = last - self._done, last
+        if not self._visits:
+            self._log.missed.add(None)
         return Missed(self.position, None, count)
 
     def _event(self, number: int, entry: Lines, index: int, line: FullLine) -> Delivery | Replayed:
