@@ -57,12 +57,7 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert f"delivered {text} again" in judged(4, [*events, last])
     assert "out of order" in judged(5, [*(event for event in events if event is not earlier), earlier])
     missed = {"event": "missed", "origin": printed["origin"], "count": 1}
-    # A member that has lost its disk may rightly miss the closed epochs.
-    emptied = {start.node for start in history.of(h.NodeStarted) if start.disk == "empty"}
-    intact = next(one.node for one in reversed(deliveries) if one.node not in emptied)
-    assert "missed" in judged(6, [*events, h.NodeOutput(intact, missed)])
-    sent = sum(len(one.lines) for one in history.of(h.NodeInput) if one.node == printed["origin"])
-    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, missed | {"count": sent})])
+    assert "missed" in judged(6, [*events, h.NodeOutput(last.node, missed)])
     assert f"{text} was confirmed, and never reached {last.node}" in judged(7, without)
     silent = {"event": "health", "members": {}, "epoch": 1, "faults_left": -1, "warnings": []}
     assert "no warning" in judged(8, [*events, h.NodeOutput(last.node, silent)])
@@ -84,7 +79,7 @@ def test_every_promise_holds_and_the_judge_would_see_each_broken(tmp_path: Path)
     assert f"{early.printed['text']} was delivered, and never reached node-4" in judged(2, gap)
 
 
-def test_the_judge_excuses_only_a_closed_epoch_on_an_empty_disk_and_a_removed_members_refusal() -> None:
+def test_the_judge_excuses_only_a_removed_members_refusal() -> None:
     def out(node: str, event: str, **fields: object) -> h.NodeOutput:
         return h.NodeOutput(node, {"event": event, **fields})
 
@@ -100,7 +95,8 @@ def test_the_judge_excuses_only_a_closed_epoch_on_an_empty_disk_and_a_removed_me
     second, closing = out("a", "health", epoch=2, faults_left=0), h.Struck("close", ["a"])
     emptied, missed = h.NodeStarted("b", "empty"), out("b", "missed", origin="a", count=1)
     assert not judged(2, emptied, out("b", "replayed", **line))
-    assert not judged(2, second, closing, emptied, missed) + judged(6, second, closing, emptied, missed)
+    assert "never reached b" in judged(2, second, closing, emptied, missed)
+    assert "missed" in judged(6, second, closing, emptied, missed)
     assert "never reached b" in judged(2, emptied, missed)
     assert "never reached b" in judged(2, second, closing, emptied)
     assert "never reached b" in judged(2, closing, second, emptied, missed), "its epoch is still open"
@@ -113,6 +109,17 @@ def test_the_judge_excuses_only_a_closed_epoch_on_an_empty_disk_and_a_removed_me
     assert "refused" in judged(6, h.Struck("stop", ["a"]), out("a", "refused", line=2))
     assert "had refused" in judged(3, removal, out("a", "refused", line=1))
     assert "two versions" in judged(3, out("b", "replayed", **line | {"version": "v00000002"}))
+
+
+@pytest.mark.parametrize(("disk", "confirmed"), [("kept", False), ("empty", True), ("empty", False)])
+def test_only_an_unconfirmed_line_on_another_disk_may_rank_below_an_earlier_one(disk, confirmed) -> None:
+    events = []
+    for number, state in enumerate(["new", disk]):
+        line = {"id": str(number), "line": 1, "origin": "a", "text": f"a/{number}", "version": f"v{9 - number}"}
+        kinds = ["accepted", "delivery", *["confirmed"] * confirmed]
+        events += [h.NodeStarted("a", state), h.NodeInput("a", [line["text"]])]
+        events += [h.NodeOutput("a", line | {"event": kind}) for kind in kinds]
+    assert ("a/0 outranks the later a/1" in breaches(judge(h.History(events)), 5)) == (confirmed or disk == "kept")
 
 
 def setting(node: str, number: int) -> h.NodeOutput:

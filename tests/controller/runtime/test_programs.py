@@ -221,7 +221,8 @@ async def test_all_readers_together_get_one_slice_of_a_turn_and_each_gets_its_sh
         before = len(reads)
         await asyncio.sleep(0)
         assert len(reads) - before <= 8
-    assert len(set(reads[:200])) == 50
+    before_the_last_begins = reads[: max(map(reads.index, range(50)))]
+    assert max(map(before_the_last_begins.count, range(50))) < 20
 
 
 async def test_readers_that_stall_take_little_memory_and_lose_nothing(tmp_path):

@@ -228,6 +228,9 @@ def test_what_was_gone_before_a_member_joined_is_no_warning_and_a_loss_is_one_fo
         world.send("a", 30, 1000)
         world.run(60)
         world.rest()
-        assert (world["d"].health().warnings, world["d"].machine.health().alarms.count(MISSED)) == ((MISSED,), losses)
+        assert (world["d"].health().warnings, world["d"].machine.health().alarms.count(MISSED)) == (
+            (MISSED,),
+            losses,
+        )
     world.run(3600)
     assert is_quiet(world, "d")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import signal
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -53,6 +54,8 @@ class Group(Processes):
         """
         self._rosters: dict[str, dict[str, Member]] = {}
         (folder / "keys").mkdir()
+        self.sockets = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        """A socket's path must be short."""
 
     @property
     def honest(self) -> list[str]:
@@ -124,7 +127,7 @@ class Group(Processes):
             program.listen()
         command = program.begin(self.next_disks.pop(name, "kept"))
         command += [str(protocol), str(group), f"--keys={keys}"]
-        command += self.lying_options if program.lies else [f"--history={self.history_mib}"]
+        command += self.lying_options if program.lies else [f"--history={self.history_mib}", f"--socket={self.sockets / name}"]
         command += [f"--data={self.disks[name].folder}", f"--listen={self._addresses[name]}"]
         with program.output.open("ab") as output:
             program.pipe = self._launch(name, command, output).stdin

@@ -3,6 +3,7 @@
 All that it remembers comes from the history's events, so a later start can work it out again.
 """
 
+import asyncio
 import contextlib
 import hashlib
 from collections import Counter, defaultdict
@@ -13,6 +14,8 @@ from typing import IO, Any
 import msgspec
 
 from rbfoundry.chaos.history import DiskState, Event, NodeInput, NodeOutput, NodeStarted, Recorder
+from rbfoundry.chaos.judge.controllers import URGENT
+from rbfoundry.controller import messages
 
 TICK_SECONDS = 0.02
 QUIET_SECONDS = 1.0
@@ -45,29 +48,56 @@ class Program:
     missed: Counter[str | None] = field(default_factory=Counter)
     health: dict[str, Any] = field(default_factory=dict)
     pipe: IO[bytes] | None = None
+    is_paused: bool = False
     _read: int = 0
+    _piped: list[int] = field(default_factory=list)
+    """For each line of the pipe, its number among those of all writers, which is what the history has."""
 
     def begin(self, disk: DiskState) -> list[str]:
         """Returns the `rbfoundry` command for the controller's next start, without its files."""
         after = self.position if self.keeps_position and disk == "kept" and not self.lies else None
         self._add(NodeStarted(self.name, disk, after, self.lies))
         self.output.write_bytes(b"")
-        self._read = 0
+        self._read, self._piped = 0, []
         command = ["chaos", "liar"] if self.lies else ["node"]
         return command + ["--first-start"] * (disk == "new") + [f"--after={after}"] * (after is not None)
 
     def feed(self, rate: float) -> None:
         """Give one tick's lines, unless too many wait to be accepted."""
-        if not self.lies and len(self.sent) - len(self.accepted) < MAX_UNACCEPTED:
+        if not (self.lies or self.is_paused) and len(self.sent) - len(self.accepted) < MAX_UNACCEPTED:
             count = min(max(round(rate * TICK_SECONDS), 1), MAX_BURST)
             self.give([f"{self.name}/{self.given + offset}" for offset in range(count)])
 
     def give(self, lines: list[str]) -> None:
         """They are recorded first, so that no line is delivered that the history lacks."""
         if self.pipe:
+            self._piped += range(len(self.sent) + 1, len(self.sent) + len(lines) + 1)
             self._add(NodeInput(self.name, lines))
             with contextlib.suppress(BrokenPipeError):
                 self.pipe.write("".join(f"{line}\n" for line in lines).encode())
+
+    async def give_on_socket(self, path: Path, count: int, urgent: bool) -> asyncio.Task[None]:
+        """As a further writer. Returns once the node has read the lines, with a task for the other answers."""
+        reader, writer = await asyncio.open_unix_connection(path)
+        before, owed = len(self.sent), count + 1
+        lines = [f"{URGENT * urgent}{self.name}/{self.given + offset}" for offset in range(count)]
+        self._add(NodeInput(self.name, lines))
+        requests = *(messages.Send(line, urgent=urgent) for line in lines), messages.AskHealth()
+        writer.writelines(messages.prefixed(messages.encode(request)) for request in requests)
+
+        async def take_replies() -> None:
+            nonlocal owed
+            while owed:
+                length, owed = int.from_bytes(await reader.readexactly(messages.LENGTH_BYTES)), owed - 1
+                printed = msgspec.json.decode(await reader.readexactly(length))
+                if printed["event"] != "health":
+                    self._add(NodeOutput(self.name, printed | {"line": before + printed["line"]}))
+                elif owed:
+                    return
+            writer.close()
+
+        await take_replies()
+        return asyncio.create_task(take_replies())
 
     def listen(self) -> None:
         """Of a liar's long text, the history keeps the size and a hash."""
@@ -79,6 +109,8 @@ class Program:
             printed = msgspec.json.decode(line)
             if len(text := printed.get("text", "")) > _LONGEST_TEXT:
                 printed |= {"text": hashlib.sha256(text.encode()).hexdigest(), "size": len(text)}
+            if "line" in printed and not self.lies:
+                printed["line"] = self._piped[printed["line"] - 1]
             self._add(NodeOutput(self.name, printed))
 
     def _add(self, event: Event) -> None:

@@ -21,7 +21,7 @@ from rbfoundry.chaos.history import GroupSettled, Recorder, Struck, Stuck
 from rbfoundry.chaos.judge.controllers import CLOSING, REMOVAL, REPLACEMENT
 from rbfoundry.chaos.processes import CLOCK_JUMPS, NotRecovering
 from rbfoundry.chaos.record import Load
-from rbfoundry.controller.config import Timing
+from rbfoundry.controller.config import Limits, Timing
 
 FAULTS = (
     *("kill", "kill all", "stop", "pause", "cut off", "cut off one way", "clock jump", "new epoch", "storm"),
@@ -30,6 +30,8 @@ FAULTS = (
     *("clock set back, empty disk", "clock set back, old disk"),
     *(REPLACEMENT, f"{REPLACEMENT}, past a sleeper"),
 )
+TOGETHER = ("several writers", "old disk, past a closing", f"{REPLACEMENT}, amid restarts")
+"""Faults that meet. They come once, after the rounds."""
 _CHANGES = ("new epoch", CLOSING, REPLACEMENT)
 POWER_LOSSES = (
     "power loss",
@@ -81,6 +83,7 @@ class _Striker:
                 for _ in range(rounds):
                     await self._strike_each(faults)
                     await self._go_on_through_an_outage()
+                await self._strike_together()
                 if self._subject.most_liars:
                     await self._let_liars_attack(rounds)
                 feeding.cancel()
@@ -97,10 +100,51 @@ class _Striker:
             await self._strike(fault)
             await self._caught_up()
 
+    async def _strike_together(self) -> None:
+        """With a generator of their own, so that the other faults of a seed do not depend on them."""
+        usual, self._random = self._random, Random(f"{self._load.seed}/together")
+        strikes = self._crowd, self._restore_past_a_closing, self._shrink_and_grow
+        for fault, strike in zip(TOGETHER, strikes, strict=True):
+            await strike(fault)
+            await self._caught_up()
+        self._random = usual
+
+    async def _crowd(self, fault: str) -> None:
+        """Writers take turns at a member that is cut off, until ordinary lines wait and urgent ones pass."""
+        group = self._group
+        program = group.programs[name := self._random.choice(group.members)]
+        program.is_paused = True
+        await self._until("lines were not accepted", lambda: len(program.sent) == len(program.accepted))
+        self._history.add(Struck(fault, [name]))
+        async with group.suffering("cut off", [name], self._random):
+            turns = [(Limits().window + 100, False), *[(10, False), (1, True)] * 2]
+            answers = [await program.give_on_socket(group.sockets / name, *turn) for turn in turns]
+        await self._until("the writers got no answers", lambda: all(each.done() for each in answers))
+        await asyncio.gather(*answers)
+        last, everyone = set(program.sent[-2:]), [group.programs[each] for each in group.members]
+        await self._until(f"not all had {sorted(last)}", lambda: all(last <= each.got for each in everyone))
+        program.is_paused = False
+
+    async def _restore_past_a_closing(self, fault: str) -> None:
+        """The copies are of an epoch that has been closed since, and the clocks have gone back."""
+        group = self._group
+        victims = self._subject.draw_faulty(self._random, group.members)
+        await group.copy_disks(victims)
+        for change in "new epoch", CLOSING:
+            await self._strike(change)
+            await self._caught_up()
+        self._history.add(Struck(fault, victims))
+        group.next_disks |= dict.fromkeys(victims, "old")
+        with group.under(victims, clock_ahead=-abs(self._random.choice(CLOCK_JUMPS))):
+            async with group.suffering("old disk", victims, self._random):
+                pass
+            group.start(victims)
+            await self._caught_up()
+
     async def _finish(self) -> None:
         group = self._group
         programs = [group.programs[name] for name in group.honest]
-        await self._until("lines were not accepted", lambda: all(p.sent == p.accepted for p in programs))
+        await self._until("lines were not accepted", lambda: all(sorted(p.sent) == sorted(p.accepted) for p in programs))
         await self._caught_up()
         await group.kill(set(group.members) - set(group.honest))
         # The liars' last broadcasts may still be spreading.
@@ -220,10 +264,14 @@ class _Striker:
         self._history.add(Struck(REMOVAL, [leaver]))
         await self._shrink(group.names[-1], leaver, others)
 
-    async def _shrink(self, without: str, leaver: str, running: list[str]) -> None:
+    async def _shrink(self, without: str, leaver: str, running: list[str], restarts: bool = False) -> None:
         group = self._group
         group.make_epoch(without=without)
-        await self._reload(running, self._random.uniform(0.0, 2.0))
+        await self._reload(running, 0 if restarts else self._random.uniform(0.0, 2.0))
+        for name in running * restarts:
+            await group.kill([name])
+            await asyncio.sleep(self._random.uniform(0.0, 0.5))
+            group.start([name])
         programs = [group.programs[name] for name in running]
         await self._until(
             "the smaller group did not begin its epoch",
@@ -270,7 +318,7 @@ class _Striker:
         others = others[len(lagging) :]
         self._history.add(Struck(fault, [leaver, *lagging]))
         await group.kill(lagging)
-        await self._shrink(leaver, leaver, others)
+        await self._shrink(leaver, leaver, others, restarts=fault.endswith("restarts"))
         group.disks[leaver].empty()
         group.next_disks[leaver] = "empty"
         group.make_epoch()

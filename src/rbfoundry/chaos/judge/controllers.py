@@ -21,6 +21,8 @@ REPLACEMENT = "shrink and grow"
 """The first victim is removed, and returns with a new key and an empty disk."""
 CLOSING = "close"
 """A certificate closes the epochs before the one that runs."""
+URGENT = "!"
+"""How an urgent line begins."""
 
 
 class Got(NamedTuple):
@@ -57,10 +59,7 @@ class GroupFacts:
         self._starts: dict[str, NodeStarted] = {}
         self._lines: dict[str, list[str]] = {}
         self._leaving: set[str] = set()
-        self._epoch = self._closed_before = 0
-        self._emptied: dict[str, tuple[int, int]] = {}  # which disk began empty, and what was closed by then
-        self._skipped: defaultdict[str, Counter[str]] = defaultdict(Counter)  # since then, by origin
-        self._certificates: dict[str, int] = {}  # under which each line was signed
+        self._emptied: Counter[str] = Counter()  # the last of each member's disks that began empty
         for event in history.events:
             if isinstance(event, Struck):
                 self._note_fault(event)
@@ -75,8 +74,6 @@ class GroupFacts:
     def _note_fault(self, strike: Struck) -> None:
         if strike.fault.startswith((REMOVAL, REPLACEMENT)):
             self._leaving.add(strike.victims[0])
-        elif strike.fault == CLOSING:
-            self._closed_before = self._epoch
 
     def _note_start(self, start: NodeStarted) -> None:
         node = start.node
@@ -86,8 +83,7 @@ class GroupFacts:
         self.got.setdefault(node, [])
         self.lies.setdefault(node, [])
         if start.disk in ("new", "empty"):
-            self._emptied[node] = self.lost_disks[node], self._closed_before
-            self._skipped[node].clear()
+            self._emptied[node] = self.lost_disks[node]
 
     def _note_output(self, output: NodeOutput) -> None:
         printed, node, kind = output.printed, output.node, output.printed["event"]
@@ -98,42 +94,25 @@ class GroupFacts:
             self.complaints += [output] * (node not in self._leaving)
         elif kind == "confirmed":
             self.confirmed.add(printed["id"])
-        elif kind == "health":
-            self._epoch = max(self._epoch, printed["epoch"])
         elif kind == "missed":
             # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
             if self.liars and printed["origin"] in (None, *self.liars):
                 self.missed[node] += printed["count"]
             else:
-                self._skipped[node][printed["origin"]] += printed["count"]
-                self.complaints += [output] * (printed["count"] > self._closed_lines(node, printed["origin"]))
+                self.complaints.append(output)
         elif printed.get("origin") in self.liars:
             self.lies[node].append(printed)
         elif kind in ("delivery", "replayed"):
             text = printed.get("text", "")
             self.got[node].append(Got(text, printed, self._starts[node], self.lost_disks[node]))
-            self._certificates[text] = int(printed["version"][1:9], 16)
-
-    def _closed_lines(self, node: str, origin: str | None) -> int:
-        """How many lines of that origin were in closed epochs when the member's disk began empty."""
-        _, closed_before = self._emptied.get(node, (0, 0))
-        closed = (text for text, number in self._certificates.items() if number < closed_before)
-        return sum(text in self.sent and self.sent[text][0] == origin for text in closed)
 
     def lacking(self, node: str, texts: set[str]) -> set[str]:
-        """A member that has lost everything must get everything again, or report closed epochs as missed.
+        """A member that has lost everything must get everything again.
 
         A removed member is owed each origin's lines up to the last that it got.
         """
-        disk, closed_before = self._emptied.get(node, (0, 0))
-        got = {one.text for one in self.got[node] if one.disk >= disk}
-        lacking = texts - got
+        lacking = texts - {one.text for one in self.got[node] if one.disk >= self._emptied[node]}
         ever = {one.text for one in self.got[node]}
-        closed = {
-            text for text in lacking & ever & self.sent.keys() if self._certificates[text] < closed_before
-        }
-        counts = Counter(self.sent[text][0] for text in closed)
-        lacking -= {text for text in closed if counts[of := self.sent[text][0]] <= self._skipped[node][of]}
         if node not in self.removed:
             return lacking
         last: Counter[str] = Counter()
@@ -234,21 +213,36 @@ def nothing_comes_twice(facts: GroupFacts, finding: Finding) -> None:
 
 
 def each_origin_keeps_its_order(facts: GroupFacts, finding: Finding) -> None:
-    """Only a line that its origin took on a later disk may overtake another, which must then be marked."""
+    """Only a line that its origin took on a later disk may pass another of its lane, which is then marked."""
     for node, events in facts.got.items():
-        highest: dict[str, tuple[int, int]] = {}
+        highest: dict[tuple[str, bool], tuple[int, int]] = {}
         seen: set[str] = set()
         for text, printed, _, _ in events:
             if text in facts.sent and text not in seen:
                 seen.add(text)
                 (origin, disk), flagged = facts.sent[text], printed.get("late")
-                latest_disk, number = highest[origin] = max(
-                    highest.get(origin, (0, 0)), (disk, _number(text))
+                lane = origin, text.startswith(URGENT)
+                latest_disk, number = highest[lane] = max(
+                    highest.get(lane, (0, 0)), (disk, _number(text))
                 )
                 in_order = number == _number(text) and not flagged
                 excused = disk < latest_disk and flagged is not False
                 finding.demand(in_order or excused, f"{node} got {text} out of order: {printed}")
+    _versions_rise(facts, finding)
     finding.rests_on(facts.faults["new epoch"], "changes of epoch")
+
+
+def _versions_rise(facts: GroupFacts, finding: Finding) -> None:
+    """A line outranks all that its origin read before it on that disk, and if it is confirmed, on any."""
+    versions = {one.text: one.printed["version"] for events in facts.got.values() for one in events}
+    highest: dict[object, tuple[str, str]] = {}
+    for text, (origin, disk) in facts.sent.items():
+        if text in versions:
+            is_confirmed = facts.accepted.get(text) in facts.confirmed
+            version, earlier = highest.get(origin if is_confirmed else (origin, disk), ("", ""))
+            finding.demand(version < versions[text], f"{earlier} outranks the later {text}")
+            for scope in origin, (origin, disk):
+                highest[scope] = max(highest.get(scope, ("", "")), (versions[text], text))
 
 
 def the_group_recovers(facts: GroupFacts, finding: Finding) -> None:
