@@ -146,5 +146,5 @@ def simulate(seed, **options):
 
 if __name__ == "__main__":
     network_designs()  # before the workers are forked
-    with patch.object(runner, "simulate", simulate):
+    with patch.object(runner.fate, "simulate", simulate):
         runner.main()

@@ -115,11 +115,19 @@ def test_the_judge_excuses_only_a_removed_members_refusal() -> None:
 def test_only_an_unconfirmed_line_on_another_disk_may_rank_below_an_earlier_one(disk, confirmed) -> None:
     events = []
     for number, state in enumerate(["new", disk]):
-        line = {"id": str(number), "line": 1, "origin": "a", "text": f"a/{number}", "version": f"v{9 - number}"}
+        line = {
+            "id": str(number),
+            "line": 1,
+            "origin": "a",
+            "text": f"a/{number}",
+            "version": f"v{9 - number}",
+        }
         kinds = ["accepted", "delivery", *["confirmed"] * confirmed]
         events += [h.NodeStarted("a", state), h.NodeInput("a", [line["text"]])]
         events += [h.NodeOutput("a", line | {"event": kind}) for kind in kinds]
-    assert ("a/0 outranks the later a/1" in breaches(judge(h.History(events)), 5)) == (confirmed or disk == "kept")
+    assert ("a/0 outranks the later a/1" in breaches(judge(h.History(events)), 5)) == (
+        confirmed or disk == "kept"
+    )
 
 
 def setting(node: str, number: int) -> h.NodeOutput:

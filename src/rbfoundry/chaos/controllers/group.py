@@ -127,7 +127,11 @@ class Group(Processes):
             program.listen()
         command = program.begin(self.next_disks.pop(name, "kept"))
         command += [str(protocol), str(group), f"--keys={keys}"]
-        command += self.lying_options if program.lies else [f"--history={self.history_mib}", f"--socket={self.sockets / name}"]
+        command += (
+            self.lying_options
+            if program.lies
+            else [f"--history={self.history_mib}", f"--socket={self.sockets / name}"]
+        )
         command += [f"--data={self.disks[name].folder}", f"--listen={self._addresses[name]}"]
         with program.output.open("ab") as output:
             program.pipe = self._launch(name, command, output).stdin

@@ -77,7 +77,7 @@ class Program:
                 self.pipe.write("".join(f"{line}\n" for line in lines).encode())
 
     async def give_on_socket(self, path: Path, count: int, urgent: bool) -> asyncio.Task[None]:
-        """As a further writer. Returns once the node has read the lines, with a task for the other answers."""
+        """As a further writer. Returns once the node has read the lines, with a task for the answers."""
         reader, writer = await asyncio.open_unix_connection(path)
         before, owed = len(self.sent), count + 1
         lines = [f"{URGENT * urgent}{self.name}/{self.given + offset}" for offset in range(count)]

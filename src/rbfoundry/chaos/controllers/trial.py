@@ -144,7 +144,9 @@ class _Striker:
     async def _finish(self) -> None:
         group = self._group
         programs = [group.programs[name] for name in group.honest]
-        await self._until("lines were not accepted", lambda: all(sorted(p.sent) == sorted(p.accepted) for p in programs))
+        await self._until(
+            "lines were not accepted", lambda: all(sorted(p.sent) == sorted(p.accepted) for p in programs)
+        )
         await self._caught_up()
         await group.kill(set(group.members) - set(group.honest))
         # The liars' last broadcasts may still be spreading.

@@ -222,9 +222,7 @@ def each_origin_keeps_its_order(facts: GroupFacts, finding: Finding) -> None:
                 seen.add(text)
                 (origin, disk), flagged = facts.sent[text], printed.get("late")
                 lane = origin, text.startswith(URGENT)
-                latest_disk, number = highest[lane] = max(
-                    highest.get(lane, (0, 0)), (disk, _number(text))
-                )
+                latest_disk, number = highest[lane] = max(highest.get(lane, (0, 0)), (disk, _number(text)))
                 in_order = number == _number(text) and not flagged
                 excused = disk < latest_disk and flagged is not False
                 finding.demand(in_order or excused, f"{node} got {text} out of order: {printed}")
