@@ -20,6 +20,15 @@ class Hardship(Fate):
         self.world.rest()
         return states
 
+    def rest(self):
+        """A long queue on a slow link is left to drain, where a plain run's repair would reset the link."""
+        world, network = self.world, self.world.network
+        for route in network.routes.values():
+            route.throttle = None
+        arrivals = (pipe.last_arrival for each in network.endpoints.values() for pipe in each.links.values())
+        world.run(max(world.now, *arrivals, 0) - world.now)
+        super().rest()
+
     def _write(self, label, size=0):
         world, random = self.world, self.random
         if world[label].is_running:

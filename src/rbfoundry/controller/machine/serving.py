@@ -28,11 +28,12 @@ _LEAST_WINDOW, _MOST_WINDOW = 2 << 10, 2 << 20
 # window's in the receiver's until its next sync.
 _TICK_BYTES, _ALL_WINDOWS = 2 << 20, 6 << 20
 _SMALL_BYTES = 16 << 10
-_LONGEST_TRIP = 2.0  # seconds; the rest counts as a queue, so a feigned distance gains no more than a stall
+_LONGEST_TRIP = 2.0  # seconds; the rest counts as a queue, which bounds what a feigned distance gains
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
 _LONGEST_STALL = 2.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
 _AT_ONCE = 0.002  # seconds
-_TARGET = 0.05  # seconds by which bodies may lengthen the round trip
+_TARGET = 0.05  # seconds by which bodies may lengthen the round trip, or by half if that is more
+_LONGEST_SENDING = 0.3  # seconds for the least window, which it takes at about 56 kbit/s
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
 
@@ -52,6 +53,7 @@ class _Flow:
         self.window, self.in_flight = _LEAST_WINDOW, 0
         self.frames: dict[int, _Sent] = {}  # in flight, by nonce
         self.round_trip = _LONGEST_TRIP  # the shortest
+        self.laden_trip = math.inf  # the shortest of a full frame, which also takes time to send
         self.acknowledged: list[tuple[_Sent, float]] = []  # at once, with their round trips
         self.acknowledged_at = 0.0
         self.late_since = math.inf  # since when every round trip has been late
@@ -69,6 +71,8 @@ class _Flow:
         while nonce in self.frames:
             sent = self.frames.pop(next(iter(self.frames)))
             self.round_trip = min(self.round_trip, now - sent.at)
+            if sent.size >= _LEAST_WINDOW:
+                self.laden_trip = min(self.laden_trip, now - sent.at)
             self.acknowledged.append((sent, now - sent.at))
 
     def adjust(self, now: float) -> None:
@@ -78,10 +82,13 @@ class _Flow:
         self.in_flight, self.acknowledged = flight - size, []
         if not size:
             return
-        delay, stalled = trip - self.round_trip, 3 * (size - first.size) >= flight
-        if stalled or delay <= _TARGET:
+        base = self.round_trip
+        sending = min(self.laden_trip - base, base, _LONGEST_SENDING)
+        delay, stalled = trip - base - sending, 3 * (size - first.size) >= flight
+        target = max(_TARGET, base / 2)
+        if stalled or delay <= target:
             self.late_since = math.inf
-            if 2 * flight >= self.window and delay < _TARGET / 2:
+            if 2 * flight >= self.window and delay < target / 2:
                 self.window += size
             elif 2 * flight >= self.window and stalled:
                 most = int(last.flight * _LONGEST_STALL / trip)
@@ -122,15 +129,21 @@ class Serving:
 
     def _pushed(self, flow: _Flow, lane: Lane, ref: Ref) -> Iterator[Batch]:
         for piece in self._pieces(flow, lane, ref, 0):
-            key, context = (lane.id, ref), self._context
-            if ref.epoch != context.running.id or lane.is_old(ref):  # the peer would throw it away
+            if ref.epoch != self._context.running.id or lane.is_old(ref):  # the peer would throw it away
                 return
-            lacking = sum(
-                link.peer.bit for link, each in self._flows.items() if key in each.queues[lane.urgent]
-            )
-            if not context.running.quorums.is_quorum(~lacking & context.running.quorums.everyone):
-                lane.pushed_at = context.now
+            self._note_push(lane)
             yield piece
+
+    def _note_push(self, lane: Lane) -> None:
+        """An own batch is not stuck while its lane is still being sent to more members than may fail."""
+        quorums = self._context.running.quorums
+        lacking = sum(
+            link.peer.bit
+            for link, flow in self._flows.items()
+            if any(id == lane.id for id, _ in flow.queues[lane.urgent])
+        )
+        if not quorums.is_quorum(~lacking & quorums.everyone):
+            lane.pushed_at = self._context.now
 
     def on_fetch(self, link: Link, fetch: Fetch) -> None:
         lane = self._context.lane(fetch.lane)
@@ -196,7 +209,10 @@ class Serving:
         offset, left = fetch.offset, fetch.most
         while ref and left > 0 and (record := self._chains.record(lane, ref)):
             if fetch.bodies:
-                yield from self._pieces(flow, lane, ref, offset)
+                for piece in self._pieces(flow, lane, ref, offset):
+                    if lane.own and self._context.epoch and ref.epoch == self._context.epoch.id:
+                        self._note_push(lane)
+                    yield piece
             else:
                 yield Batch(record.header, 0, 0, b"")
             left -= record.weight if fetch.bodies else LEAST_WEIGHT
