@@ -156,3 +156,24 @@ def test_steady_traffic_and_restarts_need_no_round(design):
         world.start(label)
     world.rest()
     assert rounds(world) == 0
+
+
+@pytest.mark.parametrize("origin", "ad")
+@pytest.mark.parametrize("rate", [8000, 250_000])
+@pytest.mark.parametrize("round_trip", [0.05, 0.64, 1.5])
+def test_a_member_on_a_long_or_slow_link_keeps_up_with_half_its_rate_without_a_round(
+    round_trip, rate, origin
+):
+    world = World()
+    world.certify("liar-4", "abcd")
+    for near in "abc":
+        world.network.route(near, "d").latency = world.network.route("d", near).latency = round_trip / 2
+    world.throttle("abc", "d", Throttle(rate))
+    world.throttle("d", "abc", Throttle(rate))
+    world.start("abcd")
+    world.run(10)
+    copies = 3 if origin == "d" else 1
+    lines = world.send(origin, 100 if rate > 8000 else 20, 40_000, gap=copies * 40_000 / (rate / 2))
+    world.run(15)
+    assert [world.got(label) == lines for label in "abcd"] == [True] * 4
+    assert not rounds(world)

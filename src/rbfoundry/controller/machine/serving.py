@@ -32,7 +32,7 @@ _LONGEST_TRIP = 2.0  # seconds; the rest counts as a queue, which bounds what a 
 _JITTER = 0.1  # seconds; late round trips that end sooner are no queue
 _LONGEST_STALL = 2.0  # seconds; a peer that feigns stalls can keep a queue of no more than this
 _AT_ONCE = 0.002  # seconds
-_TARGET = 0.05  # seconds by which bodies may lengthen the round trip, or by half if that is more
+_TARGET = 0.05  # seconds by which bodies may lengthen the round trip, or by a quarter if that is more
 _LONGEST_SENDING = 0.3  # seconds for the least window, which it takes at about 56 kbit/s
 
 _Queue = dict[tuple[int, Ref], Iterator[Batch | Served]]
@@ -83,9 +83,10 @@ class _Flow:
         if not size:
             return
         base = self.round_trip
-        sending = min(self.laden_trip - base, base, _LONGEST_SENDING)
+        # On a slow link, the least frame alone would use up the target.
+        sending = max(0, min(self.laden_trip - base, base, _LONGEST_SENDING) - _TARGET / 4)
         delay, stalled = trip - base - sending, 3 * (size - first.size) >= flight
-        target = max(_TARGET, base / 2)
+        target = max(_TARGET, base / 4)
         if stalled or delay <= target:
             self.late_since = math.inf
             if 2 * flight >= self.window and delay < target / 2:
