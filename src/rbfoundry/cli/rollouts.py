@@ -23,7 +23,6 @@ from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.deployed import as_found, as_plans
 from rbfoundry.fleet.differences import Provers, Trust, trust_in
-from rbfoundry.fleet.early_survey import Ask
 from rbfoundry.fleet.epochs import Signer
 from rbfoundry.fleet.installed import as_nodes
 from rbfoundry.fleet.inventory import Group
@@ -32,7 +31,7 @@ from rbfoundry.fleet.proposal import Proposal, Refused
 from rbfoundry.fleet.records import Applied, Stamp, Step
 from rbfoundry.fleet.results import Result
 from rbfoundry.fleet.rollout import Change, Decision, Rollout
-from rbfoundry.fleet.status.objections import objections
+from rbfoundry.fleet.status.objections import Ask, hear
 
 REFUSED, INCOMPLETE = 10, 20
 
@@ -99,7 +98,7 @@ def make_rollout(
     signer: Signer,
     offline: bool,
     on_progress: Callable[[str], None],
-    ask: Ask = objections,
+    ask: Ask = hear,
 ) -> Rollout:
     withdrawn = cache(partial(withdrawn_here, client))
 
@@ -117,16 +116,8 @@ def make_rollout(
         signer,
         Provers(partial(unless_withdrawn, cache(prove_text)), partial(unless_withdrawn, prove_plans)),
         trust,
-        lambda groups, key, all_up: {} if offline else ask(groups, key, all_up, _note_silence),
+        lambda groups, key: {} if offline else ask(groups, key),
         on_progress,
-    )
-
-
-def _note_silence(groups: list[str]) -> None:
-    others = f" or {counted(len(groups) - 1, 'other group')}" * (len(groups) > 1)
-    click.echo(
-        f"note: no controller of {groups[0]}{others} answered, so a later epoch there would go unseen",
-        err=True,
     )
 
 
