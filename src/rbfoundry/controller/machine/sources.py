@@ -174,7 +174,10 @@ class Sources:
             return False
         search.last_resort = True
         search.until = self._context.now + _PATIENCE * self._context.timing.stall
-        return max(links, key=lambda link: search.served[link.peer])
+        # If all are about as slow, the narrow link is this member's own, and a second copy only wastes it.
+        most = max(search.served[link.peer] for link in links)
+        alike = [link for link in links if 3 * search.served[link.peer] >= most]
+        return max(alike, key=lambda link: (self._progress(link, search.lane, ref), search.served[link.peer]))
 
     def _choose(self, search: Search, ref: Ref) -> Link | bool:
         """Giving up means a skip, so it goes on asking until `skipping` allows one.
