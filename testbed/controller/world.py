@@ -337,6 +337,7 @@ class World:
         while True:
             self.run(step)
             step = self.limits.timing.heartbeat
+            self.record.is_overdue = self.now - began >= seconds / 4
             if not (violation := self._unrest(correct)):
                 break
             if self.now - began >= seconds:

@@ -79,9 +79,8 @@ def failures_are_told(record, correct):
 def waits_are_named(record, correct):
     """While a line waits, a warning names a member that it waits for."""
     for member in {member for member, each in _unconfirmed(record, correct) if each.failed_at is None}:
-        awaited = {record.programs[each].name for each in confirmation_awaits(record, member, correct)}
-        words = {word.strip(",.:;") for text in record.last_health(member).warnings for word in text.split()}
-        if awaited and not awaited & words:
+        awaited = confirmation_awaits(record, member, correct)
+        if awaited and not record.names_any(member, awaited):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 
 

@@ -81,10 +81,12 @@ def _lacking(record, correct):
     got = {member: {event.line for event in record.programs[member].events} for member in correct}
     down = [member for member, program in record.programs.items() if program.is_down]
     for origin, sent, batch in _confirmed(record):
-        members = [member for member in correct if sent.line not in got[member]]
-        if not members or record.awaits_a_holder(batch.lane, correct):
-            continue
-        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
+        members = [
+            member
+            for member in correct
+            if sent.line not in got[member] and not record.awaits_a_holder(member, batch.lane, correct)
+        ]
+        if members and _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 

@@ -170,6 +170,7 @@ class Record:
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
     is_cramped: bool = False  # some history may be full, or some link has been slow
+    is_overdue: bool = False  # the group has had time to rest, so a lane that waits will go on waiting
     asks: tuple[str, ...] = ()  # of the judge's `UNMET`
 
     def certificates_from(self, number):
@@ -239,14 +240,21 @@ class Record:
         later = (terms for terms in self.certificates.values() if terms.number > self.joined(member))
         return next((terms for terms in later if member not in terms.roster), None)
 
-    def awaits_a_holder(self, lane, correct):
+    def names_any(self, member, others):
+        """Whether one of the member's latest warnings does."""
+        words = {word.strip(",.:;") for text in self.last_health(member).warnings for word in text.split()}
+        return any(self.programs[each].name in words for each in others)
+
+    def awaits_a_holder(self, waiter, lane, correct):
         """Whether an old batch of the lane may be left only at absent members.
 
-        To go on would be to skip that batch for good, so the lane must wait for them.
+        To go on would be to skip that batch for good, so the lane must wait for them, and health say so.
         """
         passed = self.certificates_from(self.certificates[max(self.certificates)].closed_before)
         absent = [member for member, program in self.programs.items() if program.is_down]
-        if not any(terms.faults.may_hide(terms.roster, absent) for terms in passed):
+        if not (self.is_overdue and any(terms.faults.may_hide(terms.roster, absent) for terms in passed)):
+            return False
+        if not self.names_any(waiter, absent):
             return False
         holders = {}
         for member, event, batch in self.lines():

@@ -1,7 +1,11 @@
 """The judge passes a good record, and names the promise that each bad one breaks."""
 
+from contextlib import nullcontext
+from itertools import product
+
 import pytest
 
+from testbed.controller.judge.confirmed import order_across_folders, order_on_one_folder
 from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Violation, Vote
 from testbed.controller.judge.totality import counts_are_true
@@ -13,6 +17,7 @@ STORIES = []
 def ends_in(promise):
     def register(story):
         STORIES.append(pytest.param(story, promise, id=story.__name__))
+        return story
 
     return register
 
@@ -98,12 +103,18 @@ def a_liars_line_again_though_a_peer_has_shown_it(s):
     a_liars_line_again(s, shown={("a", False): (1, 0, 0)})
 
 
-@ends_in(None)
+@ends_in("confirmed twice")
 def a_line_again_after_its_origin_has_lost_its_folder_too(s):
     s.give("abc", batch := s.sign("a"))
     s.restart("a", kept_until=-1)
     s.restart("c", kept_until=-1)
     s.give("c", batch)
+
+
+@ends_in(None)
+def an_unconfirmed_line_again_after_its_origin_has_lost_its_folder_too(s):
+    a_line_again_after_its_origin_has_lost_its_folder_too(s)
+    s.a.sent[0].confirmed_at = None
 
 
 @ends_in("once")
@@ -299,6 +310,15 @@ def a_count_that_is_short(s):
     c_skips(s, 2, 1)
 
 
+@ends_in("uncounted")
+def a_count_of_confirmed_lines_that_is_short_after_a_fork(s):
+    s.sign("a")
+    s.a.sent[0].confirmed_at = None
+    s.restart("a", kept_until=-1)
+    s.record.votes.clear()
+    c_skips(s, 2, 1)
+
+
 @ends_in("missed count")
 def a_count_that_is_over(s):
     c_skips(s, 2, 3)
@@ -378,8 +398,8 @@ def a_line_is_never_confirmed(s):
     s.a.sent[0].confirmed_at = None
 
 
-@ends_in(None)
-def a_lost_folder_signs_at_an_old_place_and_reports_that(s):
+@ends_in("untold")
+def a_lost_folder_signs_at_an_old_place(s):
     s.give("bc", *(lost := s.chain("a", 4)))
     s.restart("a", kept_until=-1)
     s.sign("a", voters="a")
@@ -387,6 +407,80 @@ def a_lost_folder_signs_at_an_old_place_and_reports_that(s):
     for member in "abc":
         s.miss(member, "a", 3)
     s.give("a", *lost[2:])
+
+
+@ends_in(None)
+def a_lost_folder_signs_at_an_old_place_and_tells_its_writer(s):
+    a_lost_folder_signs_at_an_old_place(s)
+    s.a.sent[-1].failed_at = s.tick()
+
+
+@ends_in("answered")
+def a_sound_folder_gives_a_line_up(s):
+    a_line_is_never_confirmed(s)
+    s.a.sent[-1].failed_at = s.tick()
+
+
+@ends_in("confirmed and lost")
+def a_line_is_confirmed_at_an_old_place(s):
+    a_lost_folder_signs_at_an_old_place(s)
+    s.a.sent[-1].confirmed_at = s.tick()
+
+
+@ends_in("confirmed and lost")
+def a_removed_member_leaves_with_a_confirmed_line(s):
+    s.sign("a")
+    s.certify("bcd")
+    s.correct, s.states = "bcd", dict.fromkeys("bcd", "up")
+
+
+@ends_in(None)
+def more_of_the_earlier_group_die_than_it_could_bear(s):
+    s.sign("a")
+    s.certify("cde")
+    s.correct, s.states = "cde", dict.fromkeys("cde", "up")
+    s.a.incarnations[-1].ended_at = s.b.incarnations[-1].ended_at = s.tick()
+
+
+@ends_in("confirmed and skipped")
+def a_skip_though_every_history_has_room(s):
+    c_skips(s, 2, 2)
+    s.record.is_cramped = False
+
+
+def an_older_line_wins(s, **restart):
+    first = s.sign("a")
+    s.restart("a", **restart)
+    s.give("abc", first)
+    s.give("abc", s.sign("a", voters="a"), version="v1-0")
+    s.a.clock_went_back = True
+
+
+@ends_in("older wins across a lost folder")
+def a_confirmed_line_ranks_below_a_lost_folders(s):
+    an_older_line_wins(s, kept_until=0)
+
+
+def test_an_unconfirmed_line_may_rank_lower_only_on_an_old_image_with_the_clock_set_back():
+    for empty, went_back in product((False, True), repeat=2):
+        an_older_line_wins(s := Story(), kept_until=0, empty=empty)
+        s.a.sent[-1].confirmed_at, s.a.clock_went_back = None, went_back
+        with nullcontext() if went_back and not empty else pytest.raises(Violation):
+            order_across_folders(s.record)
+
+
+def test_no_line_may_rank_lower_on_one_folder():
+    an_older_line_wins(s := Story())
+    with pytest.raises(Violation, match="across a restart"):
+        order_on_one_folder(s.record)
+
+
+@ends_in("unnamed wait")
+def a_restarted_member_waits_in_silence(s):
+    s.correct, s.states["c"] = "ab", "unreachable"
+    s.restart("a", after=0)
+    s.give("ab", s.sign("a"))
+    s.a.sent[0].confirmed_at = None
 
 
 @ends_in("answered")
