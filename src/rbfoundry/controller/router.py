@@ -46,6 +46,7 @@ class Router:
         self._slowed: set[bytes] = set()  # a failure took long to notice, so another would too
         self._chosen_from: dict[bytes, Certificate] = {}  # for `routes`
         self._given_up: Counter[bytes] = Counter()  # connections, since the peer was last up
+        self._wasted: defaultdict[bytes, float] = defaultdict(float)  # seconds of earlier ones, since then
 
     async def connect(self, key: bytes) -> None:
         """One attempt on each network that may be in place. Votes need the running one's, so it is first."""
@@ -67,6 +68,7 @@ class Router:
     async def keep(self, key: bytes) -> None:
         """Returns once the peer's present connection has ended, or has been replaced."""
         channel, up_at = self._channels[key], time.monotonic()
+        route, certificate = self.routes.get(key), self._chosen_from.get(key)
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(self._limits.timing.heartbeat):
@@ -75,15 +77,18 @@ class Router:
                 break
             now = time.monotonic()
             if not self._is_held_up(key, channel):
-                up_at, self._given_up[key] = now, 0
+                up_at, self._given_up[key], self._wasted[key] = now, 0, 0
             elif now - up_at > self._limits.silence_seconds * (1 + self._given_up[key] // _TRIES):
                 self._given_up[key] += 1
                 channel.close()
             if channel.was_dialled and channel.is_open:
                 await self._economize(key, now)
-        if channel.was_dialled and key not in self._channels and (route := self.routes.get(key)):
-            self._note_failure(key, self._chosen_from[key], route)
-            self._note_delay(key, up_at)
+        # A relay that hangs up on one end alone has each connection replaced before it is old.
+        self._wasted[key] += time.monotonic() - up_at
+        has_failed = key not in self._channels or self._wasted[key] > self._limits.silence_seconds
+        if channel.was_dialled and has_failed and route and certificate:
+            self._note_failure(key, certificate, route)
+            self._note_delay(key, time.monotonic() - self._wasted[key])
 
     def _is_held_up(self, key: bytes, channel: Channel) -> bool:
         """A relay that lets only a trickle through is not silent, but the peer then seems to lag.

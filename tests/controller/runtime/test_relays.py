@@ -264,3 +264,30 @@ async def test_a_new_connection_replaces_one_whose_end_a_relay_has_not_passed_on
                 arrival.data_received = lambda _: None
         theirs.drop(near)
         await until(lambda: ours.channels.get(rig.key(far), stale) is not stale)
+
+
+async def test_a_route_is_blamed_though_each_of_its_connections_is_replaced_while_young(monkeypatch):
+    (problem, plans), operator, clock = square(), Operator(), SimpleNamespace(now=0.0)
+    monkeypatch.setattr("rbfoundry.controller.router.time", SimpleNamespace(monotonic=lambda: clock.now))
+    certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
+    machine = SimpleNamespace(peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=(1, 0))
+    own, far, tried = operator.keys("a"), operator.keys("c").public, []
+    channels = dict.fromkeys({*certificate.keys} - {far})
+    router = Router(machine, own, Limits(), channels, None, None)
+
+    async def dial(key, route):
+        tried.append(operator.chain.name_of(*route))
+        router.routes[key] = route
+        return True
+
+    async def two_seconds():
+        clock.now += 2
+
+    closed = SimpleNamespace(wait=two_seconds, is_set=lambda: True)
+    while clock.now < 20:
+        await router.connect(far)
+        for was_dialled in True, False:  # the relay hangs up on whoever was called, who then calls
+            channels[far] = SimpleNamespace(closed=closed, was_dialled=was_dialled)
+            await router.keep(far)
+        del channels[far]
+    assert (tried[0], tried[-1]) == ("b", "d")
