@@ -13,6 +13,7 @@ Only if that fails too does it move the files in there, and begin with none.
 """
 
 import os
+import shutil
 import sqlite3
 import struct
 import threading
@@ -107,7 +108,7 @@ class Disk:
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
         self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
         self._cached: Rows = {}  # read from the database or found absent, and not changed since
-        self._commits = 0
+        self._commits = self.spare_bytes = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
         self._syncing = threading.Lock()
@@ -335,6 +336,10 @@ class Disk:
         with self._naming_errors():
             self._write(rows | {_LAST_RECORD: self._redo.mark + last_record.to_bytes(8)})
             self._db.commit()
+            [(unused,)] = self._db.execute(
+                "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+            )
+        self.spare_bytes = unused + shutil.disk_usage(self._folder).free
 
     def _write(self, rows: Rows) -> None:
         kept: list[bytes | int] = []  # keys, values and checksums in turn

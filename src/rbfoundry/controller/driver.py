@@ -14,7 +14,7 @@ from typing import Self
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.disk import Damaged, Disk, Outdated
+from rbfoundry.controller.disk import DATABASE, Damaged, Disk, Outdated
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
@@ -59,7 +59,7 @@ class Driver:
         limits: Limits = Limits(),  # noqa: B008 - it is frozen
         on_alarm: Callable[[str], None] = _log.warning,
     ) -> None:
-        self._entry = group.entry_of(keys)
+        self._entry = group.entry_of(keys, or_former=Path(folder, DATABASE).exists())
         self.check_bundle(bundle, group)
         self.folder, self.alarms_raised = Path(folder), 0
         self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has

@@ -89,9 +89,10 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                 return local.address
         return member.address
 
-    def entry_of(self, keys: Keys) -> Entry:
-        """Refuses a key that is not in the latest certificate."""
-        if (entry := self.certificate.entry(keys.public)) is None:
+    def entry_of(self, keys: Keys, *, or_former: bool = False) -> Entry:
+        """Refuses a key that is not in the latest certificate. A former one may still have to hand over."""
+        entries = (each.entry(keys.public) for each in reversed(self.certificates[0 if or_former else -1 :]))
+        if (entry := next(filter(None, entries), None)) is None:
             raise InputError(
                 f"the key of {keys.member} is not in epoch {self.epoch} of group {self.name}: "
                 "expected a key file from the same folder as the group file, or one that was enrolled in it"

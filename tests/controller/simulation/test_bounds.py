@@ -192,3 +192,12 @@ def test_a_liar_that_has_used_up_its_rounds_leaves_a_lost_folder_its_own():
     world.rest()
     assert sorted(world.got("d")) == lines
     assert rounds(world) == used + 1
+
+
+def test_a_history_is_cut_short_before_it_fills_the_disk():
+    world, disk = World.running("crash-3", share=1 << 20), 40 << 20
+    for _ in range(100):
+        world["b"].store.spare_bytes = disk - 2 * world["b"].store.size
+        world.send("a", size=300_000, gap=0.3)
+    assert 2 << 20 < world["b"].store.size < 8 << 20
+    assert (len(world.got("b")), sum("nearly full" in alarm for alarm in world["b"].alarms)) == (100, 1)

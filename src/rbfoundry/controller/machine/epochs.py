@@ -203,6 +203,8 @@ class Epochs:
                 self._sign(self.next_round, running.bundle)
             elif (given := self._given.get(running.epoch[0], running.bundle)) != running.bundle:
                 self._sign(self.next_round, given)  # a quorum may correct a bundle that no certificate names
+            else:  # only once for each time that it is given, or two quorums would take turns for ever
+                self._given.pop(running.epoch[0], None)
 
     # Rule 11.
 

@@ -14,6 +14,8 @@ from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place
 FORK_SHARES = 4
 _HEADS_IN_A_SHARE = 1024  # a change of epoch has all heads in memory, so each counts for more than its bytes
 _READER_SHARES = 2
+_RESERVE_BYTES = 32 << 20  # of the disk, for the database's log and for a start
+_INFLATION = 3  # a batch takes less than so many times its weight on disk
 _AT_ONCE = 64  # batches of one lane in a tick
 
 
@@ -26,6 +28,8 @@ class Pruning:
         self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
         self._spare = 0  # bytes
         self._done = 0  # the last event that every reader has had
+        self._disk = -1, 0  # the disk's spare bytes, and the history that fitted when it had those
+        self._is_cramped = False
         self._full = self._freed = self._resting = False
 
     def advance(self, lane: Lane) -> None:
@@ -66,7 +70,7 @@ class Pruning:
             self._next_at, self._resting = context.now + context.timing.save, False
         if self._resting:
             context.wake(self._next_at)
-        elif self._free(context.limits.history_bytes):
+        elif self._free():
             self._freed = True
             context.wake(context.now)
         elif (self._full or self._freed) and self._done < log.last:
@@ -75,7 +79,21 @@ class Pruning:
         else:
             self._checked_at = log.last + self._spare // (2 * MAX_BODY_BYTES)
 
-    def _free(self, room: int) -> bool:
+    def _room(self, held: int) -> int:
+        """The history is cut short before it fills the disk, on which a member could not even start."""
+        context, spare = self._context, self._context.store.spare_bytes
+        if spare != self._disk[0]:
+            self._disk = (
+                spare,
+                max(0, held + min((spare - _RESERVE_BYTES) // _INFLATION, spare - _RESERVE_BYTES)),
+            )
+        fits = self._disk[1]
+        if fits < min(held, context.limits.history_bytes) and not self._is_cramped:
+            self._is_cramped = True
+            context.alarm("the disk is nearly full, so this member keeps less history than it was told to")
+        return min(fits, context.limits.history_bytes)
+
+    def _free(self) -> bool:
         """Returns whether it has dropped anything."""
         lanes, imported = self._context.lanes.values(), self._log.imported_bytes
         held: dict[bytes | str, int] = {}  # by key, or by name for an origin that has only imported events
@@ -85,6 +103,7 @@ class Pruning:
         for (name, _), size in imported.items():
             owner = keys.get(name, name)
             held[owner] = held.get(owner, 0) + size
+        room = self._room(sum(held.values()))
         excess = sum(held.values()) - room
         self._full, self._spare = excess > 0, max(0, -excess)
         context = self._context

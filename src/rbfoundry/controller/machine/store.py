@@ -14,6 +14,10 @@ class Store(Protocol):
     def changed(self) -> bool:
         """Whether a commit would have anything to do."""
 
+    @property
+    def spare_bytes(self) -> int:
+        """How much more the disk could take when that was last measured."""
+
     def get(self, key: bytes) -> bytes | None: ...
 
     def put(self, key: bytes, value: bytes | None) -> None:
@@ -37,6 +41,7 @@ class MemoryStore:
 
     def __init__(self, rows: dict[bytes, bytes] | None = None) -> None:
         self.rows = rows or {}
+        self.spare_bytes = 1 << 62
         self._keys = sorted(self.rows)
         # The former values of the rows that have changed since the last commit, and since the last sync.
         self._uncommitted: dict[bytes, bytes | None] = {}

@@ -1,0 +1,45 @@
+"""Members that are removed, or whose keys are replaced, on real sockets."""
+
+import pytest
+
+from rbfoundry.controller.controller import Removed
+from rbfoundry.core.errors import InputError
+from tests.controller.runtime.rig import Rig, numbered, until
+
+
+async def test_a_removed_member_restarts_with_the_new_files_and_hands_over(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("c")
+        await rig.send("b", numbered(5))
+        for name in "ab":
+            await rig.stop(name)
+        rig.new_epoch("eager", "acd")
+        for name in "cdb":
+            await rig.start(name, first_start=name == "d", read=name != "b")
+        with pytest.raises(Removed):
+            await rig.nodes["b"].ended()
+        await until(lambda: rig.payloads("c") == rig.payloads("d") == numbered(5))
+        await rig.stop("b")
+        rig.lose_disk("b")
+        with pytest.raises(InputError, match="is not in epoch 2"):
+            await rig.start("b")
+
+
+@pytest.mark.parametrize("told", ["", "a", "d"])
+async def test_a_planned_change_of_key_raises_no_alarm(tmp_path, told):
+    async with Rig(tmp_path) as rig:
+        await rig.send("d", numbered(3))
+        await rig.settle()
+        old = rig.operator.keys("d")
+        rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd")
+        for name in told:
+            bundle, group, keys = rig.files(name)
+            await rig.nodes[name].reconfigure(bundle, group, old if name == "d" else keys)
+            with pytest.raises(Removed):
+                await rig.readers.pop("d")
+        await rig.stop("d")
+        await rig.start("d")
+        await rig.send("d", numbered(3))
+        await rig.settle()
+        assert not any(rig.alarms.values())
