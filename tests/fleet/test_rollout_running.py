@@ -149,8 +149,12 @@ def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, s
     saved = {
         name: events[-1] for name, events in json.loads((tmp_path / "old/events.json").read_text()).items()
     }
-    roll(listed(named("abcd", ports), group="group"), "bracha")
-    devices = [Device(stack, tmp_path / "out/group/epoch-1" / name, tmp_path / name) for name in "abcd"]
+    for name in "abcd":  # as if that release had rolled the group out
+        (home := tmp_path / "out/group/epoch-2" / name).mkdir(parents=True)
+        shutil.copy(tmp_path / "old/now/group.json", home)
+        shutil.copy(tmp_path / "old/bracha.bundle", home / "protocol.bundle")
+    roll(listed(named("abcd", ports), group="group"), "bracha", key="old/foundry.key", upgrade=True)
+    devices = [Device(stack, tmp_path / "out/group/epoch-3" / name, tmp_path / name) for name in "abcd"]
     for device in devices:
         shutil.copytree(tmp_path / "old" / device.name, device.state / "data")
     assert devices[0].start().process.wait() == 2

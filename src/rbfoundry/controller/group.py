@@ -169,6 +169,11 @@ def make_group(
     for member in members:
         old, made = before.get(member.name), None
         key = enrolled.get(member.name, old.key if old and member.name not in new_keys else None)
+        if old and key == old.key and member.name in new_keys:
+            raise InputError(
+                f"{member.name} is to get a new key, but the one enrolled for it is its old one: "
+                "run `rbfoundry enrol` with the name of a new file"
+            )
         if key is None:
             made = Keys.generate(member.name)
             key = made.public

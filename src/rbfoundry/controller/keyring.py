@@ -16,6 +16,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, write_file
 
 OPERATOR_KEY = "operator.key"
+_COPIES = "copies"
 
 
 class AlreadySigned(InputError):
@@ -73,6 +74,25 @@ class Record:
             ) from None
         except OSError as error:
             raise InputError(f"cannot write {error.filename or self.folder}: {error.strerror}") from None
+
+    def note_copy(self, key_file: Path) -> None:
+        """Inside `adding`. A copy of the key keeps a record of its own."""
+        paths = {*self._copies(), os.path.relpath(key_file.resolve(), self.folder.resolve())}
+        write_file(self.folder / _COPIES, msgspec.json.encode(sorted(paths)))
+
+    def overrule_copies(self, chain: Chain) -> None:
+        """Give the chain to the copies made from this key, so that none goes on from a discarded epoch."""
+        records, seen = [self], {self.folder.resolve()}
+        for record in records:
+            for file in (record.folder / path for path in record._copies()):
+                if file.exists() and (copy := Record(file.resolve())).folder not in seen:
+                    seen.add(copy.folder)
+                    with copy.adding(chain, discard=True):
+                        records.append(copy)
+
+    def _copies(self) -> list[str]:
+        path = self.folder / _COPIES
+        return read_json(path, list[str], "a list of a key's copies") if path.exists() else []
 
 
 def _file_name(certificate: Certificate) -> str:

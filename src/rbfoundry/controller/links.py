@@ -80,8 +80,9 @@ class Links(Owner):
         peers = self._machine.peers
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()
-        for key in peers.keys() - self._dialers.keys() - {self.keys.public}:
-            self._dialers[key] = asyncio.create_task(self._keep_connected(key))
+        for key in peers.keys() - self._dialers.keys():
+            if peers[key].name != self.name:  # its own next key, at its own address
+                self._dialers[key] = asyncio.create_task(self._keep_connected(key))
 
     def close(self) -> None:
         if self._gate is not None and self._watch is not None and not self._closed:

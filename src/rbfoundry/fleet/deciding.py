@@ -13,7 +13,7 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.changes import UnsafeChange, check_change
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Keys, make_group
-from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS
+from rbfoundry.controller.upgrade.groups import UPGRADE_STEPS, key_sets
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask
@@ -276,6 +276,7 @@ class Decider:
                 close=orders.close,
                 operator=self._signer.key,
                 monitor=self._monitor,
+                follows=key_sets(before),
             )
         except UnsafeChange as error:
             raise UnsafeChange(

@@ -214,3 +214,27 @@ def test_a_change_that_replaced_every_key_in_0_5_0_says_which_it_keeps(change):
     assert "Kept 4 keys" in said and "--new-key NAME" in said
     assert "Kept 3 keys" in follow("two", "one", "--new-key", "d", "--discard", *change)
     assert len(set(first.certificate.keys) - set(group_in("two").certificate.keys)) == 1
+
+
+def test_an_address_that_was_edited_in_a_copy_is_not_signed():
+    provision()
+    file = Path("one/group.json")
+    file.write_text(file.read_text().replace("127.0.0.1:7003", "127.0.0.1:9999"))
+    follow("two", "one")
+    assert group_in("two").certificate.members[3].address == "127.0.0.1:7003"
+
+
+def test_a_new_key_must_not_be_the_old_one_enrolled_again():
+    provision("--key", argument := run("enrol", "d", "--keys", "d.keys"))
+    assert "had this key already" in run("enrol", "d", "--keys", "d.keys")
+    assert "is its old one" in follow("two", "one", "--new-key", "d", "--key", argument, code=2)
+
+
+def test_no_epoch_follows_one_that_was_discarded():
+    provision()
+    follow("two", "one", "--new-key", "c")
+    follow("three", "two")
+    follow("instead", "one", "--new-key", "d", "--discard")
+    for discarded in "two", "three":
+        assert "another epoch 2" in follow("next", discarded, code=2)
+    follow("next", "instead")

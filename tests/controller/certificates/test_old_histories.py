@@ -8,14 +8,17 @@ import zlib
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.disk import FORMAT, Disk, format_of
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.upgrade import folder as upgrading
 from rbfoundry.controller.upgrade.folder import upgrade_folder
 from rbfoundry.controller.upgrade.history import Damaged, redo_records
 from tests.controller.certificates.test_upgrade import LATER, alone, every_release, history, recorded, unpack
+from tests.controller.machine.rig import Rig as MachineRig
 from tests.controller.runtime.rig import Rig, until
 
 
@@ -134,3 +137,26 @@ async def test_a_member_that_loses_its_folder_after_the_upgrade_gets_the_old_his
     finally:
         await rig.__aexit__()
     assert len(old) == 18
+
+
+def test_folders_of_0_6_0_open_as_they_are_and_serve_each_other():
+    unpack("0.6.0")
+    Disk(Path("a")).close()
+    assert format_of(Path("a/history.db")) == 5  # a start that writes nothing leaves it to that release
+    rig = MachineRig("abc")
+    rig.now = 100.0
+    for close in False, False, True:
+        rig.certify("abc", close=close)
+    for name in "abc":
+        rig.start(name, Disk(Path(name)), after=0)
+    rig.connect("abc")
+    rig.run(20)
+    rig["a"].broadcast(b"four")
+    rig.run(20)
+    for name in "abc":
+        events, before = rig.events[name], recorded(name)
+        assert msgspec.to_builtins(events[: len(before)]) == before
+        assert [event.payload for event in events[3:]] == [b"two", b"three", b"four"]
+        assert max(events, key=lambda event: event.version) == events[-1]
+        rig.stores[name].close()
+        assert format_of(Path(name, "history.db")) == FORMAT

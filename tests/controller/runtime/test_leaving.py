@@ -3,6 +3,7 @@
 import pytest
 
 from rbfoundry.controller.controller import Removed
+from rbfoundry.controller.events import Replayed
 from rbfoundry.core.errors import InputError
 from tests.controller.runtime.rig import Rig, numbered, until
 
@@ -14,11 +15,13 @@ async def test_a_removed_member_restarts_with_the_new_files_and_hands_over(tmp_p
         for name in "ab":
             await rig.stop(name)
         rig.new_epoch("eager", "acd")
-        for name in "cdb":
-            await rig.start(name, first_start=name == "d", read=name != "b")
+        for name in "cd":
+            await rig.start(name, first_start=name == "d")
+        await until(lambda: rig.nodes["c"].machine.epoch[0] == 2)
+        await rig.start("b", read=False)
         with pytest.raises(Removed):
             await rig.nodes["b"].ended()
-        await until(lambda: rig.payloads("c") == rig.payloads("d") == numbered(5))
+        await until(lambda: all(rig.payloads(name, kind=Replayed) == numbered(5) for name in "cd"))
         await rig.stop("b")
         rig.lose_disk("b")
         with pytest.raises(InputError, match="is not in epoch 2"):

@@ -270,7 +270,8 @@ async def test_a_route_is_blamed_though_each_of_its_connections_is_replaced_whil
     (problem, plans), operator, clock = square(), Operator(), SimpleNamespace(now=0.0)
     monkeypatch.setattr("rbfoundry.controller.router.time", SimpleNamespace(monotonic=lambda: clock.now))
     certificate = operator.certify(problem.ranks, problem.faults, plans, network=problem.network)
-    machine = SimpleNamespace(peers=dict.fromkeys(certificate.keys), chain=operator.chain, epoch=(1, 0))
+    peers = {member.key: member for member in certificate.members}
+    machine = SimpleNamespace(peers=peers, chain=operator.chain, epoch=(1, 0))
     own, far, tried = operator.keys("a"), operator.keys("c").public, []
     channels = dict.fromkeys({*certificate.keys} - {far})
     router = Router(machine, own, Limits(), channels, None, None)
@@ -283,6 +284,7 @@ async def test_a_route_is_blamed_though_each_of_its_connections_is_replaced_whil
     async def two_seconds():
         clock.now += 2
 
+    router._dial = dial
     closed = SimpleNamespace(wait=two_seconds, is_set=lambda: True)
     while clock.now < 20:
         await router.connect(far)

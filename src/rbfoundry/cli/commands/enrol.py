@@ -27,7 +27,9 @@ def command(name: str, keys_file: Path, data: Path | None, resend: bool) -> None
         raise InputError("--resend belongs to a data folder: expected --data DIR as well")
     if data and not data.is_dir():
         raise InputError(f"{data} does not exist: expected the member's data folder")
-    keys = _key_at(keys_file, name)
+    is_new, keys = not keys_file.exists(), _key_at(keys_file, name)
+    if not (is_new or data):
+        click.echo(printable(f"{keys_file} had this key already. For a new key, name a new file."), err=True)
     if data:
         done = upgrade_folder(data, name, resend=resend)
         click.echo(

@@ -134,6 +134,10 @@ def command(
     try:
         with record.adding(group.chain, discard=discard) if record else nullcontext():
             save_group(folder, group, keys, with_operator=not (operator or new_operator))
+            if record and discard:
+                record.overrule_copies(group.chain)
+            if record and not (operator or new_operator):
+                record.note_copy(folder / OPERATOR_KEY)
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, new_operator or operator or folder / OPERATOR_KEY)

@@ -220,7 +220,7 @@ class Rules:
     def _on_certified(self, link: Link, certificate: bytes) -> None:
         """Under a rival certificate, a correct member's signatures would seem false."""
         if not (number := self.epochs.take_certificate(certificate)):
-            text = f"the certificates of {link.peer.name} do not follow this member's: was an epoch signed twice?"
+            text = f"the certificates of {link.peer.name} differ: an epoch may have been signed twice"
             if number is not None and text not in self.context.alarms:
                 self.context.alarm(text)
             link.has_rival = link.peer.liar = True
