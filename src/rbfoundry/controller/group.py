@@ -89,9 +89,10 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                 return local.address
         return member.address
 
-    def entry_of(self, keys: Keys) -> Entry:
-        """Refuses a key that is not in the latest certificate."""
-        if (entry := self.certificate.entry(keys.public)) is None:
+    def entry_of(self, keys: Keys, *, or_former: bool = False) -> Entry:
+        """Refuses a key that is not in the latest certificate. A former one may still have to hand over."""
+        entries = (each.entry(keys.public) for each in reversed(self.certificates[0 if or_former else -1 :]))
+        if (entry := next(filter(None, entries), None)) is None:
             raise InputError(
                 f"the key of {keys.member} is not in epoch {self.epoch} of group {self.name}: "
                 "expected a key file from the same folder as the group file, or one that was enrolled in it"
@@ -168,6 +169,11 @@ def make_group(
     for member in members:
         old, made = before.get(member.name), None
         key = enrolled.get(member.name, old.key if old and member.name not in new_keys else None)
+        if old and key == old.key and member.name in new_keys:
+            raise InputError(
+                f"{member.name} is to get a new key, but the one enrolled for it is its old one: "
+                "run `rbfoundry enrol` with the name of a new file"
+            )
         if key is None:
             made = Keys.generate(member.name)
             key = made.public
