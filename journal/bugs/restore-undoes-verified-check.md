@@ -1,0 +1,9 @@
+# A restore turned a verified check into an inconclusive one
+
+Status: open
+
+Rank 1. Found by the testing of the operator's tools, on release 0.6.0.
+
+**How it showed.** Release 0.5.0 verified a file with 35 states, under a `max_states` of 1,000. After 0.6.0 had restored the backup, that check ended `inconclusive`, its key stayed `unconfirmed`, and `export` refused it.
+
+**Cause.** The checker of 0.6.0 needs 1,825 states for that file. `_check` in `worker/jobs.py` keeps the limit on states for a check that is redone, and takes reaching it as final.
