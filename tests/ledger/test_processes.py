@@ -296,6 +296,24 @@ async def test_replacements_catch_up_by_snapshot_and_can_then_serve(rig, client)
     assert await read(client, saved) == saved
 
 
+def cannot_lend_while_marked():
+    keep_little_log()
+    volume.Volume.has_room_to_copy = lambda self: not (self.folder / "full").exists()
+
+
+@trial
+async def test_replacements_copy_a_followers_state_if_the_leader_cannot_lend(rig, client):
+    await start_settled(rig, client, *ALL, prepare=cannot_lend_while_marked)
+    saved = {}
+    while any((folder / f"log-{1:020}").exists() for folder in rig.folders):
+        saved |= await fill(client, f"{len(saved)}", 20, size=50_000)
+    (rig.folders[(leader := await leader_of(client)) - 1] / "full").touch()
+    pair = [number for number in ALL if number != leader][:2]
+    rig.kill(*pair), rig.wipe(*pair)
+    await start_settled(rig, client, *pair, prepare=keep_little_log)
+    assert await read(client, saved) == saved
+
+
 @trial
 async def test_backup_and_restore(rig, client):
     await start_settled(rig, client, *ALL)

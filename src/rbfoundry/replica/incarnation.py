@@ -89,6 +89,7 @@ class Incarnation:
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._syncing = self._fetching = self._downloading = False
+        self._failed_loans = 0
         self._settle_due = True
         """A recovered replica's folder is the original. Noted often, as a chmod can look like a copy."""
         self._leader: int | None = None
@@ -398,11 +399,18 @@ class Incarnation:
         self._volume.checkpoint(applied, self.lender.oldest_needed(needed))
 
     async def _fetch_snapshot(self, source: int) -> None:
+        """A leader may be unable to lend, so the others take turns with it. Any applied state is saved."""
+        others = (index for index in range(REPLICAS) if index not in (source, self.machine.index))
+        lenders = [source] if self.machine.diverged else [source, *others]
+        lender = lenders[self._failed_loans % len(lenders)]
+        self._failed_loans += 1
         # A connection of its own keeps heartbeats from queueing behind the files.
-        channel = Channel(self._channels[source].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
+        channel = Channel(self._channels[lender].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
         borrower = Borrower(channel, lambda: self.machine.snapshot_source not in (None, source))
         try:
             loan = await borrower.borrow(self._service.state.applied.op + (not self.machine.diverged))
+            if loan.identity != self._volume.meta.identity:
+                raise Refused("its disk is not one of this ledger's")
             folder = self._volume.incoming_folder()
             await self._wait_for_room(loan)
             self._downloading = True
@@ -422,8 +430,9 @@ class Incarnation:
                     unused.pop_all()
                     self.machine.restoring(loan.position)
                     self._install(table)
+                    self._failed_loans = 0
         except (Unreachable, Refused, DiskUnusable) as error:
-            _log.warning("no snapshot from replica %d: %s", source + 1, error)
+            _log.warning("no snapshot from replica %d: %s", lender + 1, error)
             await asyncio.sleep(HOLD_SECONDS)
         finally:
             channel.close()
