@@ -59,3 +59,8 @@ def test_search_saves_its_answer_once_and_overwrites_nothing(tmp_path):
 def test_help_cuts_no_summary_short(name):
     summaries = run(name, "--help").stdout.partition("Commands")[2].partition("\n\n")[0]
     assert summaries and "..." not in summaries
+
+
+def test_search_does_not_begin_if_its_answer_has_no_folder_to_go_to(tmp_path):
+    ran = run("search", *EASY, "--data", tmp_path / "data", "--out", tmp_path / "missing" / "found.rbp")
+    assert ran.returncode == 2 and "no folder" in ran.stderr and not (tmp_path / "data").exists()

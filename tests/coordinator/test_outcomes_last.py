@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import OffersJob, PlanJob, PlansLiveJob, PriceJob, ResizeJob, encode
+from rbfoundry.catalog.records import OffersJob, PlanJob, PlansLiveJob, PriceJob, ResizeJob, encode, task_id
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
+from rbfoundry.ledger.application import Rejected
 from rbfoundry.net.messages import JobReport
 from rbfoundry.worker.plans import relisting
 from tests.catalog.bench import LIAR, committee, proved
@@ -214,3 +215,26 @@ def test_a_request_goes_on_if_its_offers_can_never_be_proved():
     world.submit("r", seconds=0, offered=(api.OfferedProtocol("text"),))
     world.run(5)
     assert world.request("r").closed and world.request("r").offers[0].outcome == "undecided"
+
+
+def test_an_offered_plan_is_searched_from_though_its_network_was_searched_before():
+    world = Networked()
+    world.solved(DEAR)
+    world.search("r", offered=(api.OfferedProtocol(GOOD),))
+    offer = world.plan_offer(GOOD, relisting(GOOD, Problem.on_network(PAIR, FAULTS, LOCAL)))
+    world.do(replace(offer, offered=True))
+    world.do(c.SaveOffers(world.stamp, "r", (api.OfferResult("", "proven", ""),)))
+    world.run(LONG)
+    assert world.request("r").closed and world.request("r").effort.cpu_seconds
+
+
+def test_a_live_run_is_not_cancelled_while_a_later_request_waits_for_it():
+    world = Networked()
+    world.quick = PlanJob, PriceJob
+    hold(world, GOOD)
+    world.search("first", seconds=0)
+    world.search("second", seconds=1)
+    world.run(3)
+    run = world.job(world.holders(PlansLiveJob)[0], PlansLiveJob).id
+    with pytest.raises(Rejected, match="request second is waiting"):
+        world.do(c.CancelTask(task_id(run), api.Engineer("olga", True), run))

@@ -159,3 +159,12 @@ def test_the_crashes_of_a_check_that_is_called_audit_are_counted():
         world.now += TICK
         world.round(TICK)
     assert any(order.give_up for _, order in world.tries)
+
+
+@pytest.mark.xfail(strict=True, reason="a default request gives an unchecked find's proof at most 10 s")
+def test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove():
+    world = with_unchecked_finds(Find(FAIR, 30, 2))
+    world.run(2 * timing.GAIN_GRACE)
+    world.quick = EVERYTHING
+    world.run(1)
+    assert world.costs("r") == [(30, 2)]

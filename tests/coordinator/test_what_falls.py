@@ -5,9 +5,11 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.records import ResizeJob, text_digest
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
+from rbfoundry.worker.jobs import _resize
 from rbfoundry.worker.plans import relisting
 from tests.catalog.bench import LIAR, Bench, altered, committee, evidence, proved, rebuilt
 from tests.coordinator.test_networks import DEAR, FAULTS, GOOD, LOCAL, Networked, everywhere, price
@@ -100,3 +102,22 @@ def test_an_offered_file_that_is_proved_again_teaches_nothing():
     bench.do(c.Offer(bench.stamp, (rebuilt(evidence("bracha", note=None), "faulty"),), offered=True))
     bench.do(c.Withdraw("faulty", "olga"))
     assert bench.offer(evidence("bracha"), job=bench.jobs[0].id).proven and not bench.feed()
+
+
+def test_what_is_resized_from_an_offered_file_teaches_nothing():
+    bench, texts = Bench(), (committee(7), committee(7, 4))
+    own, found = (proved(text, LIAR) for text in texts)
+    bench.do(c.Offer(bench.stamp, (replace(own, verdict=replace(own.verdict, note=None)),), offered=True))
+    bench.offer(found)
+    assert bench.ask(c.WhichTeach(tuple(map(text_digest, texts)))) == [False, True]
+    for text, note in zip(texts, (None, b""), strict=True):
+        job = ResizeJob("", ((text, 7),), Problem.of_size(9, FAULTS))
+        assert {find.note for find in _resize(job, texts[:1])} == {note}
+
+
+def test_a_pass_leaves_the_feed_with_its_rechecker():
+    bench = Bench()
+    bench.offer(rebuilt(evidence("bracha"), rechecker="faulty"))
+    assert bench.feed()
+    bench.do(c.Withdraw("faulty", "olga"))
+    assert not bench.feed()

@@ -118,3 +118,13 @@ async def test_closing_a_pool_fails_its_calls_and_ends_its_processes():
     async with asyncio.timeout(60):
         while psutil.pid_exists(pid):
             await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("is_gone", [True, False])
+async def test_a_process_needs_nothing_of_the_current_folder(tmp_path, monkeypatch, is_gone):
+    (folder := tmp_path / "start").mkdir()
+    monkeypatch.chdir(folder)
+    folder.rmdir() if is_gone else (folder / "signal.py").write_text("raise SystemExit(1)")
+    pool = Pool(1)
+    assert await pool.run(partial(str, "done")) == "done"
+    pool.close()

@@ -2,16 +2,20 @@
 
 from pathlib import Path
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.cost import cost, floodable
+from rbfoundry.language.offered import Way
 from rbfoundry.language.parse import parse
 from rbfoundry.search.goal import Goal
 from rbfoundry.search.searcher import Searcher
+from rbfoundry.worker import offers
 from rbfoundry.worker.offers import prepare
+from rbfoundry.worker.offload import ChildFailed, Refusal
 from testbed.known import source
 from tests.catalog.bench import committee
 
@@ -87,3 +91,30 @@ def test_a_file_is_tried_on_a_network_in_every_rotation():
 @pytest.mark.parametrize("said", ["b,a,c,d --json", '"b,a,c,d"', "b, a, c, d"])
 def test_the_ranks_in_a_comment_are_read_as_a_shell_would_give_them(said):
     assert ranks_tried(f"# --ranks {said}\n{source('eager')}") == {tuple("bacd")}
+
+
+async def examined(monkeypatch, outcomes, *files):
+    """Each file has ways that cost so many messages. A way's outcome may be an error of its proof."""
+
+    async def save(way, *_):
+        if isinstance(outcome := outcomes.pop(way.costs[0]), Exception):
+            raise outcome
+        return (outcome,)
+
+    monkeypatch.setattr(offers, "_save", save)
+    monkeypatch.setattr(offers, "_result", lambda _, __, outcome: api.OfferResult("", outcome, ""))
+    tries = [(number, Way((cost, 1), ""), None) for number, costs in enumerate(files) for cost in costs]
+    prover = AsyncMock(**{"offload.in_child.return_value": (sorted(tries, key=lambda one: one[1]), {})})
+    results = await offers._results(asking(7, *[api.OfferedProtocol("")] * len(files)), None, prover)
+    return [results[number].outcome for number in range(len(files))]
+
+
+async def test_a_file_has_not_failed_while_one_of_its_ways_is_unchecked(monkeypatch):
+    assert await examined(monkeypatch, {1: "failed", 2: "proven"}, (1, 3), (2,)) == ["beaten", "proven"]
+
+
+async def test_a_file_that_is_refused_or_crashes_its_check_costs_no_other_its_proof(monkeypatch):
+    assert await examined(monkeypatch, {1: Refusal("no key"), 2: "proven"}, (1,), (2,)) == ["unfit", "proven"]
+    with pytest.raises(ChildFailed, match="protocol 1: it crashed"):
+        await examined(monkeypatch, untried := {1: ChildFailed("it crashed"), 2: "proven"}, (1,), (2,))
+    assert not untried

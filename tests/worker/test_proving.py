@@ -328,7 +328,8 @@ def test_a_resizing_that_failed_is_not_taken_as_tried(
         ResizeJob("resize/x", (), Problem.of_models((Model(4, liars=1),))), 1, give_up, awaited=True
     )
     prover = proving.Prover("worker", Shards(), Shards(), Offload())
-    assert asyncio.run(jobs.do(order, None, prover, tmp_path)).setback == setback
+    session = AsyncMock(**{"query.side_effect": lambda query: [True] * len(query.digests)})
+    assert asyncio.run(jobs.do(order, session, prover, tmp_path)).setback == setback
     assert any(record.exc_info for record in caplog.records) == (setback == "crashed")
 
 

@@ -8,10 +8,11 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from rbfoundry.api.errors import require_within
-from rbfoundry.core.adversary import Kind
+from rbfoundry.core.adversary import Kind, require_quick_to_list
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network import MAX_NETWORK_NODES
+from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.tariff import Limits
 
@@ -177,6 +178,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     def askable_problem(self) -> Problem:
         """That of a new question, with the tests that need its network. Raises InputError."""
         self.require_askable()
+        _require_quick(self.network, self.faults)
         problem = self.problem()
         if self.is_on_network and (model := problem.adversary.idle_uniform):
             terms = [term for term in model.terms if term.kind is Kind.BYZANTINE]
@@ -186,6 +188,18 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
             )
             raise _not_uniform(model.fault, lying, crashing)
         return problem
+
+
+def _require_quick(network: str | UnsetType, faults: tuple[str, ...]) -> None:
+    if network is not UNSET:
+        _require_few_models(faults)
+        require_quick_to_list(parse_network(network), faults)
+
+
+def _require_few_models(faults: tuple[str, ...]) -> None:
+    require_within("the number of fault models", len(faults), 1, MAX_NETWORK_MODELS)
+    for fault in faults:
+        require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
 
 
 def _not_uniform(fault: str, lying: str, crashing: str) -> InputError:
@@ -207,9 +221,7 @@ def _of_size(n: int, faults: tuple[str, ...]) -> Problem:
 
 
 def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[str, ...] | None) -> Problem:
-    require_within("the number of fault models", len(faults), 1, MAX_NETWORK_MODELS)
-    for fault in faults:
-        require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
+    _require_few_models(faults)
     problem = Problem.on_network(text, faults, ranks)
     if n not in (None, problem.n):
         raise InputError(f"n is {n}, but the network has {problem.n} nodes: leave n out")
@@ -243,6 +255,11 @@ class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
         if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
             raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")
         return Problem.of_size(self.n, self.faults)
+
+    def askable_problem(self) -> Problem:
+        """That of a new check. Raises InputError."""
+        _require_quick(self.network, self.faults)
+        return self.problem()
 
     def about(self, problem: Problem) -> "CheckQuestion":
         """The same text and limits for a problem on a network, in the spelling that the ledger keeps."""

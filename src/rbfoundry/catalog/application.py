@@ -254,6 +254,7 @@ def _submit_all(tables: Tables, command: c.SubmitAll) -> c.Submitted:
 
 def _report(tables: Tables, command: c.Report) -> int:
     leases.renew_lead(tables, command.epoch)
+    tables.meta.is_reading = command.is_reading
     for stamp in command.expired:
         leases.expire(tables, stamp)
     if command.staff is not None and command.staff != tables.staff.get(""):
@@ -285,6 +286,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             if (text := tables.texts.get(query.digest)) is None:
                 raise api.NotFound(f"there is no text {query.digest[:64]!r}")
             return text.source
+        case c.WhichTeach():
+            return [fronts.teaches(tables, digest) for digest in query.digests]
         case c.IsProven():
             return plans.proof_of(tables, query.digest) is not None
         case c.GetStarts():

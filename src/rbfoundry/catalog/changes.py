@@ -10,6 +10,7 @@ from typing import Any
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from rbfoundry.api import OfferedProtocol
 from rbfoundry.catalog import audits, plans, problems, runs
 from rbfoundry.catalog.commands import Changes, Cursor, GetChanges, ProblemState, Proven
 from rbfoundry.catalog.fronts import Fronts, problems_after
@@ -37,6 +38,8 @@ def read(tables: Tables, query: GetChanges) -> Changes:
         meta.revoked,
         meta.restored_as,
         ledger=meta.identity,
+        lineage=meta.lineage,
+        is_reading=meta.is_reading,
         staff=tables.staff.get("") or Staff(),
     )
     if not query.leading:
@@ -121,6 +124,9 @@ class _Page:
         match subject:
             case "request":
                 record = changes.requests[name] = tables.requests[name]
+                if record.question.offered:  # Only the worker that proves them needs their texts.
+                    bare = replace(record.question, offered=(OfferedProtocol(""),))
+                    changes.requests[name] = replace(record, question=bare, offers=record.offers[:1])
                 if not (record.closed or record.origins):
                     self._add_if_new(record.question.problem().family)
                 if record.origins and record.origins.run and not record.closed:

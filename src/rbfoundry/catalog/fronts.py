@@ -50,10 +50,19 @@ def save_evidence(tables: Tables, worker: str, evidence: Evidence) -> ProofRecor
 
 def as_first_saved(tables: Tables, evidence: Evidence) -> Evidence:
     """A text of the atlas that is proved again does not become the search's own by that."""
-    entries = tables.keys.get(evidence.verdict.key)
-    if tables.format >= 7 and entries and not any(entry.discovered for entry in entries):
+    if tables.format >= 7 and not _is_discovered(tables, evidence.verdict.key):
         return replace(evidence, verdict=replace(evidence.verdict, note=None))
     return evidence
+
+
+def teaches(tables: Tables, digest: str) -> bool:
+    text = tables.texts.get(digest)
+    return text is None or _is_discovered(tables, text.proofs[0].key)
+
+
+def _is_discovered(tables: Tables, key: str) -> bool:
+    entries = tables.keys.get(key)
+    return not entries or any(entry.discovered for entry in entries)
 
 
 def offer(tables: Tables, command: Offer) -> None:

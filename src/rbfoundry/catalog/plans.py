@@ -144,4 +144,5 @@ def shown_front(
 
 def state(tables: Tables, problem_id: ProblemId) -> PlanState:
     texts = tuple((entry, tables.texts[entry.digest].source) for entry in front_of(tables, problem_id))
-    return PlanState(problems.load(tables, problem_id), texts)
+    offered = tuple(entry.digest for entry, _ in texts if tables.texts[entry.digest].offered)
+    return PlanState(problems.load(tables, problem_id), texts, offered)

@@ -89,6 +89,9 @@ def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.Ta
     waiting = next(tables.open.values(f"{subject}/"), None)
     if isinstance(job := tables.jobs.get(subject), PlansLiveJob) and not tables.requests[job.request].closed:
         waiting = job.request
+    elif isinstance(job, PlansLiveJob) and tables.format >= 7:  # Requests with the same plans share a run.
+        others = (tables.requests[name] for name in tables.open.values("network/"))
+        waiting = next((one.id for one in others if one.origins and one.origins.run == subject), None)
     if waiting:
         raise api.Conflict(f"request {waiting} is waiting for {name}: cancel the request first")
     if kind in ("live-run", "repeated-proof"):

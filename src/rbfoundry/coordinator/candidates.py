@@ -49,7 +49,7 @@ class Candidate:
     """The seconds of computing that its proof has had, in the try that got furthest."""
     tries: dict[int, float] = field(default_factory=dict)
     """The same for each of its latest tries."""
-    note: bytes = b""
+    note: bytes | None = b""
 
     def computed_since(self, earlier: Mapping[int, float]) -> float:
         """The most that any one try has gained on those `tries`."""

@@ -16,6 +16,7 @@ from rbfoundry.system.pools import Pool, PoolFailed
 from rbfoundry.system.processes import usable_cores
 
 MOST_PROCESSES = 7
+"""For one engineer. The pool has one more, so nobody can hold them all."""
 MOST_KEPT = 256
 """Results, for questions that are asked again."""
 
@@ -26,6 +27,7 @@ class Computing:
     """Its processes start when they are first needed, and end with the coordinator."""
 
     def __init__(self) -> None:
+        self._each = min(usable_cores(), MOST_PROCESSES)
         self._pool: Pool | None = None
         self._calls: dict[Hashable, asyncio.Future[Any]] = {}
         self._kept: deque[Hashable] = deque()
@@ -61,11 +63,11 @@ class Computing:
         if is_here:
             with suppress(RuntimeError):  # No thread could be started.
                 return await asyncio.to_thread(compute)
-        async with self._turns.setdefault(engineer, asyncio.Semaphore(MOST_PROCESSES)):
+        async with self._turns.setdefault(engineer, asyncio.Semaphore(self._each)):
             return await self._compute(compute)
 
     async def _compute(self, compute: Callable[[], R]) -> R:
-        pool = self._pool = self._pool or Pool(min(usable_cores(), MOST_PROCESSES))
+        pool = self._pool = self._pool or Pool(self._each + 1)
         try:
             return await pool.run(compute)
         except (PoolFailed, OSError) as error:

@@ -6,6 +6,7 @@ origins. The search ends with its last request: idle workers do not go on with i
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice
@@ -40,6 +41,10 @@ from rbfoundry.net.messages import Find, JobReport, PlanAdvice, SearchOrder, Wor
 
 MOST_CANDIDATES = MOST_AIMS = MOST_REJECTED = 64
 MOST_SEEDS = 24
+MOST_REVIEWED = 128
+"""Of a search's requests, in one review, which is one step of the coordinator's loop."""
+MOST_PRICED = 16
+"""Of one engineer's requests for one problem, at a time."""
 GAIN = 0.01
 """A price must fall by this share for the search to count as gaining."""
 LEAST_GAIN = 0.15
@@ -63,7 +68,7 @@ class Candidate:
     """The version of the catalog that shows what came of its job."""
     computed: float = 0.0
     """The seconds of computing that its proof has had, in the try that got furthest."""
-    note: bytes = b""
+    note: bytes | None = b""
 
 
 @dataclass(slots=True, eq=False)
@@ -72,6 +77,7 @@ class PlanWaiter(Waiter):
     origins: list[Origin]
     """Those of the request that have this problem."""
     limits: Limits
+    aim: int
     pricing: PriceJob | None
     installed: list[Candidate] = field(default_factory=list)
     """These are put in the index whatever beats them, and so is the simplest start if that is preferred."""
@@ -82,6 +88,11 @@ class PlanWaiter(Waiter):
     """Once its search is over, the time of the last find that it waits for."""
     computed: float = 0.0
     """The seconds that proofs of unchecked finds have computed since."""
+    owed: tuple[Costs, ...] = ()
+    """The finds whose proofs it waits for."""
+    review: int = 0
+    reviewed_at: float = -math.inf
+    """The number and the time of the last review that looked at it."""
 
     @property
     def within(self) -> Limits:
@@ -118,10 +129,15 @@ class PlanSearch(Search[PlanWaiter]):
         self.best: list[tuple[Charges, Spelling]] = []
         """The front, cheapest first, if every checked candidate is proved."""
         self.rejected: list[Spelling] = []
+        self._offered: list[tuple[Charges, float]] = []
+        """Those of the front that came from engineers' files, each with its arrival."""
         self._advice = PlanAdvice(problem_id)
         self._candidates: dict[Spelling, Candidate] = {}
         self._prices: dict[int, int] = {}
         """By aim, the price or delay at its last gain."""
+        self._aims: set[int] = set()
+        """Those that are being searched for."""
+        self._reviews = self._news_after = 0
         self._proved_at = Effort()
         self._staffed = Effort()
         """The seconds that workers were given to it, and the CPU time that they got in those."""
@@ -137,9 +153,10 @@ class PlanSearch(Search[PlanWaiter]):
     @property
     def is_timed(self) -> bool:
         """A proof that changes no front brings no news when the catalog's version reaches it."""
+        reviewed = () if self.front is None else self.waiters.values()
         return (
             self.running
-            or any((w.finds_until or 0.0) > self._settled_at for w in self.waiters.values())
+            or any(w.review <= self._news_after or (w.finds_until or 0.0) > w.reviewed_at for w in reviewed)
             or any(one.saved_at is not None for one in self._all_candidates())
         )
 
@@ -147,6 +164,10 @@ class PlanSearch(Search[PlanWaiter]):
         return [waiter for waiter in self.waiters.values() if waiter.phase is Phase.SEARCHING]
 
     # What goes in
+
+    def stir(self, now: float) -> None:
+        super().stir(now)
+        self._news_after = self._reviews
 
     def join(self, request: Request) -> None:
         record, question, inherited = request.record, request.record.question, request.inherited
@@ -159,7 +180,9 @@ class PlanSearch(Search[PlanWaiter]):
         self.floor = max(self.floor, *(origin.lower_bound or 0 for origin in origins))
         self._least_delay = max(self._least_delay, *(origin.least_delay for origin in origins))
         began = self.record.effort if self._is_known and not inherited else origins[0].began
-        waiter = PlanWaiter(record, began, inherited, request, origins, question.limits, pricing)
+        waiter = PlanWaiter(
+            record, began, inherited, request, origins, question.limits, aim_of(question), pricing
+        )
         self.waiters[record.id] = waiter
         sources = {plan.ranks[0]: plan.source for plan in question.installed or ()}
         waiter.installed = [Candidate(sources[o.name], o.installed[1], None) for o in origins if o.installed]
@@ -185,6 +208,7 @@ class PlanSearch(Search[PlanWaiter]):
 
     def learn(self, state: PlanState, generation: int) -> None:
         self.front = [(entry.charges, (source, entry.order)) for entry, source in state.front]
+        self._offered = [(one.charges, one.arrival) for one, _ in state.front if one.digest in state.offered]
         if self._is_known and generation != self.record.generation:  # The cheapest start may have gone.
             for waiter in self.waiters.values():
                 self._price_again(waiter, generation, ())
@@ -200,6 +224,7 @@ class PlanSearch(Search[PlanWaiter]):
     def doubt(self) -> None:
         """Any of its plans may have gone, and a proof may have been turned down only for its build."""
         self.front, self.best, self.rejected, self._prices = None, [], [], {}
+        self._aims = set()
         for waiter in self.waiters.values():
             waiter.phase = Phase.LOADING
         for one in self._all_candidates():
@@ -210,7 +235,7 @@ class PlanSearch(Search[PlanWaiter]):
             return
         self._staffed += Effort(effort.seconds * self.workers, effort.cpu_seconds)
         aims = dict(self.record.aims)
-        for name in {aim_of(waiter.record.question) for waiter in self.searching()}:
+        for name in self._aims:
             aim = aims.pop(name, Aim())
             seconds, cpu = aim.seconds + effort.seconds, aim.cpu_seconds + effort.cpu_seconds
             aims[name] = replace(aim, seconds=seconds, cpu_seconds=cpu)
@@ -273,15 +298,20 @@ class PlanSearch(Search[PlanWaiter]):
         if self.front is None:
             return math.inf
         now = moment.clock
+        if any(one.saved_at is not None for one in self._all_candidates()):
+            self._news_after = self._reviews
         self._prune(moment.version)
+        self._reviews += 1
         self._has_begun |= self.running
         groups = sum(waiter.share for waiter in self.waiters.values())
-        proven, awaited = [_costs(charges) for charges, _ in self.front], set[Costs]()
+        proven = [_costs(charges) for charges, _ in self.front]
+        is_patient = self.record.unproven and not all(map(self._has_plan, self.waiters.values()))
         self._forget_lost(
             [*proven, *(_costs(one.charges) for one in self._candidates.values() if one.charges)],
-            timing.LONG_TIME_LIMIT if all(map(self._has_plan, self.waiters.values())) else timing.PATIENCE,
+            timing.PATIENCE if is_patient else timing.LONG_TIME_LIMIT,
         )
-        for waiter in self.waiters.values():
+        for waiter in self._to_review():
+            waiter.review, waiter.reviewed_at = self._reviews, now
             if waiter.start and waiter.start in self.rejected:  # It hid the next best.
                 passed_over = *waiter.passed_over, text_digest(waiter.start[0])
                 self._price_again(waiter, self.record.generation, passed_over)
@@ -291,17 +321,28 @@ class PlanSearch(Search[PlanWaiter]):
                 is_content = waiter.record.question.first or self._is_optimal(waiter)
                 waiter.finds_until = now + timing.FLUSH * (waiter.searched and not is_content)
             owed = self._prove_for(waiter, moment)
-            awaited.update(_costs(one.charges) for one in owed if one.charges)
+            waiter.owed = tuple(_costs(one.charges) for one in owed if one.charges)
             if waiter.finds_until is not None:
                 waits = owed or waiter.pricing or waiter.installed or now < waiter.finds_until
                 waiter.phase = Phase.PROVING if waits else Phase.READY
         if self.waiters:
-            self._save_unproven(awaited, proven)
+            self._save_unproven((costs for waiter in self.waiters.values() for costs in waiter.owed), proven)
         searching = self.searching()
+        self._aims = {waiter.aim for waiter in searching}
         is_timed = self.running and any(waiter.record.question.seconds for waiter in searching)
         self.running = bool(searching and (self.workers or is_timed))
         ends = ((waiter.finds_until or 0.0) - now for waiter in self.waiters.values())
         return min((left for left in ends if left > 0), default=math.inf)
+
+    def _to_review(self) -> list[PlanWaiter]:
+        """Of each engineer's, as many as of any other's: those that have gone longest without a review."""
+        if len(self.waiters) <= MOST_REVIEWED:
+            return list(self.waiters.values())
+        by_engineer: dict[str, list[PlanWaiter]] = {}
+        for waiter in sorted(self.waiters.values(), key=lambda waiter: waiter.review):
+            by_engineer.setdefault(waiter.record.engineer, []).append(waiter)
+        each = max(1, MOST_REVIEWED // len(by_engineer))
+        return [waiter for own in by_engineer.values() for waiter in own[:each]]
 
     def _prove_for(self, waiter: PlanWaiter, moment: Moment) -> list[Candidate]:
         """Returns the candidates that might yet improve its answer.
@@ -350,10 +391,12 @@ class PlanSearch(Search[PlanWaiter]):
 
         One that an earlier coordinator had begun is priced again only when it ends.
         """
-        for waiter in self.waiters.values():
+        priced = Counter[str]()
+        for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing):
             is_new = self._has_begun and not (waiter.request.inherited and self._was_begun)
             is_due = is_new or waiter.phase is Phase.PROVING or waiter.record.question.first
-            if waiter.pricing and is_due:
+            if waiter.pricing and is_due and priced[waiter.record.engineer] < MOST_PRICED:
+                priced[waiter.record.engineer] += 1
                 yield waiter.pricing, True
         for one in self._all_candidates() if self.waiters else ():
             if one.job and one.saved_at is None:
@@ -364,16 +407,20 @@ class PlanSearch(Search[PlanWaiter]):
         claim, waiters = super().claim(), self.searching()
         if claim is None or any(waiter.record.question.seconds for waiter in waiters):
             return claim
-        prices = [self._price(waiter.limits) for waiter in waiters]
+        prices = map(self._price, {waiter.limits for waiter in waiters})
         gain = max(1.0 if price is None else (1 - self.floor / max(1, price)) / 2 for price in prices)
         return replace(claim, place=min(w.record.number for w in waiters), gain=max(gain, LEAST_GAIN))
 
     def order(self, now: float) -> SearchOrder | None:
         """The id names the request that opened the search, so a worker forgets finds that ended unproven."""
         waiters = self.searching()
-        targets = tuple(dict.fromkeys(limits for waiter in waiters for limits in self._targets(waiter)))
+        unlike = {(waiter.limits, waiter.aim): waiter for waiter in waiters}.values()
+        targets = tuple(dict.fromkeys(limits for waiter in unlike for limits in self._targets(waiter)))
         if now >= self.advised_at + self.workers / ADVICE_A_SECOND or targets != self._advice.targets:
-            seeds = [*(spelling for _, spelling in self.best), *(s for w in waiters for s in self._seeds(w))]
+            seeds = [
+                *(spelling for _, spelling in self.best),
+                *(s for w in waiters[:MOST_SEEDS] for s in self._seeds(w)),
+            ]
             self.advised_at = now
             self._advice = PlanAdvice(
                 self.id,
@@ -416,11 +463,14 @@ class PlanSearch(Search[PlanWaiter]):
         met = any(waiter.limits.admit(charges) for charges, _ in self.best)
         if question.seconds == 0 or (met and question.first) or self._is_optimal(waiter):
             return False
-        earlier = self.record.aims.get(name := aim_of(question), Aim())
+        earlier = self.record.aims.get(name := waiter.aim, Aim())
         cost = self._price(waiter.within)
         if waiter.wants_speed:
             cost = best.delay if met and (best := self._best_for(waiter)) else None
-        aim = self._with_gain(name, earlier, cost)
+        arrivals = (
+            at for charges, at in self._offered if question.offered and charges == self._best_for(waiter)
+        )
+        aim = self._with_gain(name, Aim() if self._predates(earlier, arrivals) else earlier, cost)
         if question.seconds is None and met:
             waited = moment.clock - request.joined_at
             gap = 1.0 if waiter.wants_speed else 1 - self.floor / max(1, cost or 0)

@@ -11,14 +11,13 @@ import math
 import socket
 import time
 
-from msgspec.structs import replace
-
 from rbfoundry import api
 from rbfoundry.catalog.commands import Changes, Cursor, Fenced, GetChanges, TakeLead
 from rbfoundry.catalog.records import Leader
 from rbfoundry.coordinator.beacon import Beacon
 from rbfoundry.coordinator.garbage import sweep
 from rbfoundry.coordinator.holding import MOST_IN_A_TURN, Holding
+from rbfoundry.coordinator.learner_watch import LearnerWatch
 from rbfoundry.coordinator.overview import overview
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.slices import SLICE_SECONDS, in_slices, one_slice
@@ -38,8 +37,6 @@ LISTED_A_SECOND = 4000
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 LARGE = 500
 """With more workers and searches than this, a coordinator collects its garbage in small steps."""
-WEIGHTS_A_SECOND = 100
-"""How many workers a second get new weights, at most."""
 
 _SENDERS = {
     m.Poll: Role.WORKER,
@@ -74,7 +71,7 @@ class Coordinator:
         self._informed, self._is_leading = asyncio.Event(), False
         self._due, self._tried, self._has_news = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._won: Leader | None = None
-        self._fit = 0
+        self._fit, self._is_reading = 0, False
         self._polls, self._watchers = Holding(), Holding()
         self._entering = asyncio.Semaphore(4 * MOST_IN_A_TURN)
         """Spreads polls that come together, as all do at a takeover, over several turns of the loop."""
@@ -85,8 +82,7 @@ class Coordinator:
         self._overview = m.Overview()
         self._viewers: list[asyncio.Future[None]] = []
         self._is_viewed = asyncio.Event()
-        self._policy, self._policy_at = m.Policy(), 0.0
-        self._learner: tuple[api.LearnerStatus, float] | None = None
+        self._learner = LearnerWatch()
 
     async def run(self, listener: socket.socket) -> None:
         server = Server(self.credentials, m.ToCoordinator, self._handle, self._disconnected)
@@ -109,10 +105,7 @@ class Coordinator:
 
     def overview(self) -> m.Overview:
         """The latest that was made, which is at most a moment old."""
-        if self.scheduler is None or self._learner is None:
-            return self._overview
-        status, heard_at = self._learner
-        return replace(self._overview, learner=replace(status, silent_seconds=time.monotonic() - heard_at))
+        return self._learner.added_to(self._overview, time.monotonic()) if self.scheduler else self._overview
 
     async def fresh_overview(self) -> m.Overview:
         """On the active coordinator, one that was begun after this call."""
@@ -193,7 +186,8 @@ class Coordinator:
     async def _learn(self, changes: Changes, now: float) -> None:
         self.leader, self.counts, self.revoked = changes.leader, changes.counts, frozenset(changes.revoked)
         self.withdrawn, self.restored_as = changes.withdrawn, changes.restored_as
-        self._ledger, self._fit = changes.ledger, changes.staff.fit
+        self._ledger, self._fit, self._is_reading = changes.ledger, changes.staff.fit, changes.is_reading
+        self._learner.saw(changes.lineage, changes.counts.verdicts, now)
         if self.scheduler is not None and not self.scheduler.is_named_in(changes):
             self._step_down(self.leader.epoch)
         if self.scheduler is not None:
@@ -244,7 +238,9 @@ class Coordinator:
                 copy = await self.ask(self.leader.number)
                 self._overview = copy or m.Overview(warnings=("the active coordinator does not answer",))
             working = copy.fit if copy else frozenset()
-            self._succession.observed(None if self.scheduler else working, time.monotonic(), self._fit)
+            self._succession.observed(
+                None if self.scheduler else working, time.monotonic(), self._fit, self._is_reading
+            )
 
     async def ask(self, number: int) -> m.Overview | None:
         """Another coordinator's overview, if it answers."""
@@ -311,7 +307,8 @@ class Coordinator:
             case m.CountHosts():
                 return scheduler.hosts
             case m.Publish():
-                self._publish(message, len(scheduler.workers))
+                if self._learner.heard(message, len(scheduler.workers), time.monotonic()):
+                    self._polls.release_all()
         return None
 
     def _is_fit(self, poll: m.Poll) -> bool:
@@ -344,18 +341,10 @@ class Coordinator:
         if not is_latest:
             return m.Polled(poll.seen)  # The worker has polled again, and will not read this.
         scheduler.answered(record, time.monotonic())
-        policy = self._policy if self._policy.digest not in ("", poll.policy) else None
+        policy = self._learner.policy if self._learner.policy.digest not in ("", poll.policy) else None
         orders = record.orders if _has_news(record, poll) else None
         workers, replica = len(scheduler.workers), self.catalog.ledger.leader
         return m.Polled(record.number, orders, policy, False, workers, replica, scheduler.epoch)
-
-    def _publish(self, message: m.Publish, workers: int) -> None:
-        now, first = time.monotonic(), not self._policy.digest
-        self._learner = message.status, now
-        if first or now - self._policy_at >= max(1.0, workers / WEIGHTS_A_SECOND):
-            self._policy, self._policy_at = message.policy, now
-        if first and self._policy.digest:
-            self._polls.release_all()
 
     def _disconnected(self, peer: Peer) -> None:
         for worker in [name for name in self._workers_at.pop(peer, ()) if self._peer_of.get(name) is peer]:

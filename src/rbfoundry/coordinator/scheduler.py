@@ -80,7 +80,7 @@ class Scheduler:
         self._unheard: set[str] = set()
         self._inherited: list[str] = []
         """The checks that one of the workers that it has not heard from may be hours into."""
-        self._planned = True
+        self._planned = self._is_reading = True
 
     @property
     def lead(self) -> Lead:
@@ -96,7 +96,7 @@ class Scheduler:
         was_informed, self.informed = self.informed, False
         if self._ledger is None:
             self.reservations.review(False, changes.staff.hosts, now)
-        self._ledger = changes.ledger
+        self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
             for worker in self.workers.values():
@@ -320,6 +320,7 @@ class Scheduler:
             all_answers=True,
             staff=staff,
             generation=self.searches.generation,
+            is_reading=self._is_reading,
         )
 
     def _searchers(self) -> int:

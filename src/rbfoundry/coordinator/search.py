@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.records import (
+    Aim,
     AnyJob,
     PlanJob,
     PriceJob,
@@ -180,6 +181,10 @@ class Search(ABC, Generic[W]):
         engineers = frozenset(waiter.record.engineer for waiter in waiters)
         return Claim(self.id, engineers, used + self.losses * suspect, suspect)
 
+    def stir(self, now: float) -> None:
+        """It has news."""
+        self.stirred_at = now
+
     def change(self, **fields: object) -> None:
         self.record, self.unsaved = replace(self.record, **fields), True
 
@@ -199,6 +204,11 @@ class Search(ABC, Generic[W]):
                 [*self.record.given_up, f"{what} did not finish: {why or 'it was too large'}"]
             )
             self.change(given_up=tuple(notes)[-MOST_GIVEN_UP:])
+
+    def _predates(self, aim: Aim, arrivals: Iterable[float]) -> bool:
+        """Whether it was searched before an engineer's offer arrived as its best, which is a new start."""
+        since = (max(0.0, self.record.effort.seconds - arrival) for arrival in arrivals)
+        return any(aim.seconds > seconds + timing.PULSE for seconds in since)
 
     def _forget_lost(self, known: Collection[Costs], patience: float) -> None:
         longest = max([patience, *(waiter.record.question.seconds or 0 for waiter in self.waiters.values())])

@@ -11,12 +11,14 @@ from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 from typing import Any
 
+from msgspec.structs import replace
+
 from rbfoundry.catalog.commands import Changes
 from rbfoundry.catalog.records import NetworkJob, ProblemJob, RequestRecord, ResizeJob, SearchRecord
 from rbfoundry.catalog.runs import live_job_id
 from rbfoundry.coordinator.atlas import Atlas
 from rbfoundry.coordinator.backlog import Backlog, Want
-from rbfoundry.coordinator.plan_search import PlanSearch
+from rbfoundry.coordinator.plan_search import MOST_REVIEWED, PlanSearch
 from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.search import SUSPECT_LOSSES, Moment, Phase, Request, Search
 from rbfoundry.coordinator.shares import Claim, Shares
@@ -97,7 +99,10 @@ class Searches:
             yield
         for problem_id, state in changes.plans.items():
             if isinstance(known := self.active.get(problem_id), PlanSearch):
-                known.learn(state, self.generation)
+                if ended := self._unsaved.get(problem_id):  # An earlier search of it is ahead of the ledger.
+                    known.learn(replace(state, record=ended.record), self.generation)
+                else:
+                    known.learn(state, self.generation)
                 self._unloaded.pop(problem_id, None)
                 self.stir(known)
         for key, attempt in changes.attempts.items():
@@ -158,7 +163,8 @@ class Searches:
 
     def stir(self, search: Search[Any]) -> None:
         """It has news. Engineers take turns, so nobody waits for the review of another's flood."""
-        self.active[search.id], search.stirred_at = search, self.now
+        self.active[search.id] = search
+        search.stir(self.now)
         if search.id not in self._stirred.ranks:
             if not self._stirred:
                 self._stirs.clear()
@@ -261,7 +267,8 @@ class Searches:
 
     def _review_soon(self, search: Search[Any], left: float = math.inf) -> None:
         pause = min(left, len(self._timers) / REVIEWS_A_SECOND, (self.now - search.stirred_at) * PAUSE_SHARE)
-        pause = max(pause, SHORTEST_PAUSE, len(search.waiters) / REVIEWS_A_SECOND)
+        most = 4 * MOST_REVIEWED if isinstance(search, PlanSearch) else math.inf
+        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), most) / REVIEWS_A_SECOND)
         self._timers.advance(search.id, self.now + pause)
 
     def _wants(self, search: Search[Any], moment: Moment) -> list[Want]:

@@ -175,7 +175,11 @@ class Service:
     async def submit_check(
         self, engineer: api.Engineer, question: api.CheckQuestion, check_id: str
     ) -> api.Check:
-        job = await asyncio.to_thread(_check_job, check_id, engineer, question)
+        compute = partial(_check_job, check_id, engineer, question)
+        if question.network:
+            job = await self._computing.run((check_id, engineer, question), compute, engineer.name)
+        else:
+            job = await asyncio.to_thread(compute)
         if question.reduce is not None and question.reduce not in list(Reduction):
             raise InputError(f"reduce is {question.reduce[:40]!r}: expected one of {', '.join(Reduction)}")
         api.require_within("max_states", question.max_states, 1, 2**62)
@@ -347,7 +351,7 @@ def _check_job(check_id: str, engineer: api.Engineer, question: api.CheckQuestio
     """Raises InputError for all that `check` refuses on its own machine."""
     for fault in () if question.network else question.faults:
         api.require_within("the fault model's length", len(fault), 0, api.MAX_FAULT)
-    problem = question.problem()
+    problem = question.askable_problem()
     protocol = parse(question.source, problem.models[0])
     if problem.is_threshold:
         return CheckJob(check_id, engineer.name, question)

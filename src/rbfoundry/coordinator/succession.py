@@ -49,15 +49,22 @@ class Succession:
         """By a worker that is able to work."""
         self._polled_at[worker] = now
 
-    def observed(self, working: Set[str] | None, now: float, reported: int = 0) -> None:
+    def observed(
+        self, working: Set[str] | None, now: float, reported: int = 0, is_reading: bool = False
+    ) -> None:
         """Those that are `working` for the active coordinator, or None if that is this one.
 
-        One that cannot be asked has still `reported` their number to the ledger.
+        One that cannot be asked has still `reported` their number to the ledger. One that `is_reading` the
+        open work answers no worker, and its successor would have to read it all again.
         """
         self._polled_at = {
             name: at for name, at in self._polled_at.items() if now - at <= timing.STRANDED / 2
         }
-        if working is None or len(self._polled_at.keys() - working) <= max(len(working), reported):
+        if (
+            working is None
+            or is_reading
+            or len(self._polled_at.keys() - working) <= max(len(working), reported)
+        ):
             self._stranded_since = math.inf
         else:
             self._stranded_since = min(self._stranded_since, now)

@@ -437,12 +437,6 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             if attempt := attempts.get(key, 1):
                 yield LiveJob(live_job_id(key), key, winner.source, model, attempt)
 
-    def _predates_offer(self, aim: Aim, cheapest: tuple[int, int] | None) -> bool:
-        """Whether it was searched before an engineer offered its best protocol, which is a new start."""
-        offered = (one for one in self.entries if one.offered and (one.messages, one.steps) == cheapest)
-        since = (max(0.0, self.record.effort.seconds - one.arrival) for one in offered)
-        return any(aim.seconds > seconds + timing.PULSE for seconds in since)
-
     def _mature(self, covered: set[int]) -> None:
         """Note any gain, and which aims have had enough."""
         before, self._best = self._best, self.best()
@@ -453,7 +447,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         for steps in {*aims, *self.asked_aims()}:
             aim = aims.get(steps, Aim())
             cheapest = _cheapest(self._best, steps)
-            if self._predates_offer(aim, cheapest):
+            offered = (one for one in self.entries if one.offered and (one.messages, one.steps) == cheapest)
+            if self._predates(aim, (one.arrival for one in offered)):
                 aim = Aim()
             if cheapest in gains:
                 aim = replace(aim, gained_at=aim.cpu_seconds)

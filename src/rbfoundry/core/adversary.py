@@ -7,6 +7,7 @@ import re
 from collections.abc import Sequence
 from enum import StrEnum
 from functools import lru_cache
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 from rbfoundry.core.errors import InputError
@@ -16,6 +17,7 @@ from rbfoundry.core.network import MAX_NETWORK_NODES, Network
 from rbfoundry.core.protocol import ranks
 
 MAX_PLACEMENTS = 50_000
+MAX_LISTING_STEPS = 100_000
 
 _TERM = re.compile(r"((?ai:byzantine|crash|outage))\s*:\s*([0-9]{1,6})(?:\s*@\s*([A-Za-z0-9_.-]+))?")
 _FORMS = (
@@ -194,6 +196,19 @@ def parse_adversary(network: Network, faults: Sequence[str]) -> Adversary:
 def parse_models(network: Network, faults: Sequence[str]) -> tuple[FaultModel, ...]:
     """Lists no placements, and so checks only how they are written."""
     return tuple(dict.fromkeys(_model(network, fault) for fault in faults))
+
+
+def require_quick_to_list(network: Network, faults: Sequence[str]) -> None:
+    """Raises InputError. Few placements may still take minutes to list, if many terms and units overlap."""
+    terms = (term for model in parse_models(network, faults) for term in model.terms)
+    steps = (
+        min(term.most, network.n) * sum(map(int.bit_count, term.units)) + len(term.units) for term in terms
+    )
+    if any(total > MAX_LISTING_STEPS for total in accumulate(steps)):
+        raise InputError(
+            f"listing these fault models' placements takes more than the limit of {MAX_LISTING_STEPS:,} "
+            "steps: use fewer terms, or domains with fewer units"
+        )
 
 
 def warnings_of(adversary: Adversary, network: Network) -> list[str]:

@@ -86,7 +86,7 @@ class Student:
     def snapshot(self) -> tuple[Checkpoint, Publish]:
         digest = short_digest((checkpoint := self.checkpoint()).weights)
         status = LearnerStatus(self.position, self.learned, 0, 0.0, digest, self._learner.progress())
-        return checkpoint, Publish(status, self.policy())
+        return checkpoint, Publish(status, self.policy(), self.lineage)
 
 
 def save_checkpoint(file: Path, checkpoint: Checkpoint) -> None:
@@ -165,7 +165,7 @@ class LearnerProcess:
                 due = time.monotonic() + CHECKPOINT_SECONDS * max(1, spread)
             status = replace(news.status, behind=max(0, self._end - checkpoint.position))
             with contextlib.suppress(Unreachable):
-                await coordinator.call(Publish(status, news.policy), None, 2.0)
+                await coordinator.call(replace(news, status=status), None, 2.0)
                 await asyncio.sleep(PUBLISH_SECONDS)
 
     def _save(self, checkpoint: Checkpoint, tables: bytes) -> None:

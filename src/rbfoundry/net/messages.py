@@ -42,8 +42,8 @@ class Find(Struct, array_like=True, frozen=True):
     order: Order = ()
     charges: Charges | None = None
     """A plan has these two."""
-    note: bytes = b""
-    """For the verdict that proves it."""
+    note: bytes | None = b""
+    """For the verdict that proves it. None if it was made from an engineer's file."""
 
 
 class Advice(Struct, array_like=True, frozen=True, tag=True):
@@ -238,10 +238,11 @@ class CountHosts(Message, frozen=True):
 
 
 class Publish(Message, frozen=True):
-    """The learner's heartbeat, with its weights."""
+    """The learner's heartbeat, with its weights, and the `lineage` of the feed that they come from."""
 
     status: LearnerStatus
     policy: Policy
+    lineage: str = ""
 
 
 class Overview(Struct, array_like=True, frozen=True):

@@ -5,19 +5,18 @@ group, and a process that dies inside a reply blocks the others. The kernel free
 """
 
 import asyncio
-import multiprocessing
 import os
 import pickle
-import signal
 import socket
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar, cast
 
-from rbfoundry.system.processes import end_with_parent
+from rbfoundry.system.processes import end_with_parent, spawn
 
 _SIZE_BYTES = 8
+_REAP_SECONDS = 0.01
 
 R = TypeVar("R")
 
@@ -76,9 +75,7 @@ class _Process:
         self._loop = asyncio.get_running_loop()
         ours, theirs = socket.socketpair()
         with ours, theirs:
-            afresh = multiprocessing.get_context("spawn")
-            self.child = afresh.Process(target=_serve, args=(theirs, os.getpid()), daemon=True)
-            self.child.start()
+            self.child = spawn(_serve, str(theirs.fileno()), str(os.getpid()), keep=[theirs.fileno()])
             self._socket = socket.socket(fileno=ours.detach())
         self._socket.setblocking(False)
 
@@ -90,12 +87,11 @@ class _Process:
         """The loop does not wait for it to die, which takes a while if it is large."""
         self.child.kill()
         self._socket.close()
-        if not self._loop.is_closed():
-            self._loop.add_reader(self.child.sentinel, self._reap)
+        self._reap()
 
     def _reap(self) -> None:
-        self._loop.remove_reader(self.child.sentinel)
-        self.child.join()
+        if self.child.poll() is None and not self._loop.is_closed():
+            self._loop.call_later(_REAP_SECONDS, self._reap)
 
     async def _receive(self, size: int) -> bytearray:
         received = bytearray()
@@ -110,9 +106,9 @@ def _framed(payload: bytes) -> bytes:
     return len(payload).to_bytes(_SIZE_BYTES) + payload
 
 
-def _serve(caller: socket.socket, parent: int) -> None:
-    end_with_parent(parent)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent.
+def _serve(descriptor: str, parent: str) -> None:
+    end_with_parent(int(parent))
+    caller = socket.socket(fileno=int(descriptor))
     with suppress(ConnectionError), caller.makefile("rb") as requests:
         while size := int.from_bytes(requests.read(_SIZE_BYTES)):
             compute = pickle.loads(requests.read(size))  # If that fails, this process is of no use.

@@ -10,6 +10,7 @@ import logging
 import secrets
 import shutil
 import time
+from collections.abc import Collection
 from dataclasses import replace
 from functools import partial
 from itertools import accumulate
@@ -38,6 +39,7 @@ from rbfoundry.catalog.records import (
     is_background,
     pack_body,
     size_of,
+    text_digest,
 )
 from rbfoundry.catalog.verdicts import admission
 from rbfoundry.check import build_id
@@ -91,15 +93,18 @@ async def do(order: JobOrder, session: Session, prover: Prover, folder: Path) ->
                 return structs.replace(done, finds=await plans.price(job, nice, session, prover))
             case ResizeJob():
                 stored = [(await session.query(c.GetText(digest)), n) for digest, n in job.stored]
-                write = partial(_resize, structs.replace(job, sources=(*job.sources, *stored)))
+                sources = *job.sources, *stored
+                offered = await _offered(session, [text for text, _ in sources])
+                write = partial(_resize, structs.replace(job, sources=sources), offered)
                 if order.awaited and job.quick:
                     return structs.replace(done, finds=await prover.offload.on_thread(write))
                 finds = await prover.offload.in_child("rewriting", write, tuple[Find, ...], nice)
                 return structs.replace(done, finds=finds)
             case PolishJob():
+                write = partial(_polish, job, await _offered(session, [job.source]))
                 with contextlib.suppress(OutOfTime):
                     finds = await prover.offload.in_child(
-                        "rewriting", partial(_polish, job), tuple[Find, ...], nice, job.seconds + POLISH_SLACK
+                        "rewriting", write, tuple[Find, ...], nice, job.seconds + POLISH_SLACK
                     )
                     return structs.replace(done, finds=finds)
             case LiveJob() | PlansLiveJob():
@@ -166,15 +171,25 @@ def _why_open(evidence: Evidence) -> str | None:
     return (evidence.recheck or evidence.verdict.result()).detail
 
 
-def _resize(job: ResizeJob) -> tuple[Find, ...]:
+async def _offered(session: Session, texts: list[str]) -> set[str]:
+    """Those that come from engineers' files. The learner gets nothing that is made from them."""
+    teach = await session.query(c.WhichTeach(tuple(map(text_digest, texts))))
+    return {text for text, teaches in zip(texts, teach, strict=True) if not teaches}
+
+
+def _resize(job: ResizeJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
     size, models = job.problem.n, job.problem.thresholds
-    ways = ((way, n) for source, n in job.sources for way in resized(source, n, models))
-    return tuple(Find(way.source, way.messages, way.steps, grown=n < size) for way, n in ways)
+    return tuple(
+        Find(way.source, way.messages, way.steps, grown=n < size, note=None if source in offered else b"")
+        for source, n in job.sources
+        for way in resized(source, n, models)
+    )
 
 
-def _polish(job: PolishJob) -> tuple[Find, ...]:
+def _polish(job: PolishJob, offered: Collection[str] = ()) -> tuple[Find, ...]:
     text = shortened(job.source, job.problem.thresholds, job.seconds, secrets.randbits(32))
-    return (Find(text.source, text.messages, text.steps, checked=True),) if text else ()
+    note = None if job.source in offered else b""
+    return (Find(text.source, text.messages, text.steps, checked=True, note=note),) if text else ()
 
 
 async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offload, folder: Path) -> None:

@@ -183,7 +183,7 @@ class Prover:
         self.offload = offload
         self._worker, self._host, self._coordinator = worker, host, coordinator
 
-    async def quick_evidence(self, source: str, model: Model, note: bytes) -> Evidence | None:
+    async def quick_evidence(self, source: str, model: Model, note: bytes | None) -> Evidence | None:
         """For a short text that is likely to pass. None if it fails, or takes longer."""
 
         def compute() -> Evidence | None:

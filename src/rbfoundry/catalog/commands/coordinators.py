@@ -43,6 +43,7 @@ class Report(Command[int], frozen=True):
     staff: Staff | None = None
     generation: int | None = None
     """The one in which it decided. A later dispute may have taken the answers, so then nothing closes."""
+    is_reading: bool = False
 
 
 class Submit(Command[api.Request], frozen=True):

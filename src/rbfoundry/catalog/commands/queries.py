@@ -49,6 +49,12 @@ class GetText(Query[str], frozen=True):
     digest: str
 
 
+class WhichTeach(Query[list[bool]], frozen=True):
+    """For each text, whether the learner may have what is made from it. Not so for an engineer's file."""
+
+    digests: tuple[str, ...]
+
+
 class IsProven(Query[bool], frozen=True):
     """Whether a proof stands of the plan with this `plan_digest`."""
 
@@ -214,6 +220,8 @@ class PlanState(Record, frozen=True):
 
     record: SearchRecord
     front: tuple[tuple[IndexedPlan, str], ...]
+    offered: tuple[str, ...] = ()
+    """The digests of those that came from engineers' files."""
 
 
 class Cursor(Record, frozen=True):
@@ -258,6 +266,8 @@ class Changes(Struct):
     expired: list[Stamp] = []
     cancelled: dict[str, bool] = {}
     plans: dict[ProblemId, PlanState] = {}
+    lineage: str = ""
+    is_reading: bool = False
 
 
 class GetChanges(Query[Changes], frozen=True):
@@ -277,6 +287,7 @@ AnyQuery = (
     GetRequest
     | ListRequests
     | GetText
+    | WhichTeach
     | IsProven
     | GetStarts
     | FindTask

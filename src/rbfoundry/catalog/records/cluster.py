@@ -50,6 +50,7 @@ class Meta(Struct):
     for doubted proofs has got. `upgraded` is set by the first command of format 4. `restored_as` is the
     origin that a token must name, if the ledger was restored. `winners_reviewed` names the latest review of
     the answers' live runs, and `next_winner` is the request at which it goes on.
+    While the active coordinator `is_reading` the open work, it listens to no worker.
     """
 
     counts: Counts = msgspec.field(default_factory=Counts)
@@ -69,6 +70,7 @@ class Meta(Struct):
     restored_as: str = ""
     winners_reviewed: tuple[int, bool] | None = None
     next_winner: str | None = None
+    is_reading: bool = False
 
     @property
     def identity(self) -> str:

@@ -90,7 +90,7 @@ class ProveJob(Job, frozen=True):
     grown: bool
     local: bool
     quick: bool = False
-    note: bytes = b""
+    note: bytes | None = b""
 
 
 class ResizeJob(Job, frozen=True):
@@ -137,7 +137,7 @@ class PlanJob(Job, frozen=True):
     order: Order
     local: bool = False
     discovered: bool = True
-    note: bytes = b""
+    note: bytes | None = b""
 
 
 ThresholdJob = ProveJob | ResizeJob | PolishJob

@@ -102,7 +102,14 @@ def _stands(tables: Tables, verdict: VerdictRecord) -> bool:
 
 
 def _teaches(tables: Tables, verdict: VerdictRecord, position: int, row: Row) -> bool:
-    """Of the search's own verdicts for a key, the learner gets the first that stands."""
+    """Of the search's own verdicts for a key, the learner gets the first that stands.
+
+    A pass goes by the re-check that came with it. A later one would change pages that have been read.
+    """
+    if verdict.outcome == "verified" and (withdrawn := tables.meta.withdrawn):
+        own = (one.build for one in tables.rechecks.get(verdict.key) or () if one.checker == verdict.build)
+        if next(own, None) in withdrawn:
+            return False
     if verdict.note is None or position not in row.later:
         return verdict.note is not None
     return not any(

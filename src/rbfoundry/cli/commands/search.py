@@ -38,6 +38,8 @@ def command(
     question = read_question(fields)
     if out and out.exists():
         raise InputError(f"{out} exists: expected the name of a new file")
+    if out and not out.parent.is_dir():
+        raise InputError(f"cannot create {out}: there is no folder {out.parent}")
     if question.is_on_network:
         if cluster is None and (refused := _refused(question)):  # A cluster applies the theorems itself.
             finish(refused, as_json)
