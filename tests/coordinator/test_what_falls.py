@@ -121,3 +121,18 @@ def test_a_pass_leaves_the_feed_with_its_rechecker():
     assert bench.feed()
     bench.do(c.Withdraw("faulty", "olga"))
     assert not bench.feed()
+
+
+def test_a_plan_of_format_6_falls_with_a_protocol_that_was_disputed_before_the_upgrade(monkeypatch):
+    offer = Networked.plan_offer
+    with monkeypatch.context() as earlier:
+        earlier.setattr("rbfoundry.ledger.state._MARK", bytes([6]))
+        earlier.setattr(Networked, "plan_offer", lambda *given: replace(offer(*given), builds=(), twins=()))
+        sound, doubted = with_a_protocol_as_a_plan(), with_a_protocol_as_a_plan()
+        dispute(doubted, 0)
+        doubted.run(1)
+        assert doubted.request("first").plans
+    for world in sound, doubted:
+        world.run(10)
+    assert sound.prices("first") == everywhere(price(GOOD)) and not sound.jobs
+    assert not doubted.request("first").plans and not doubted.jobs

@@ -323,7 +323,7 @@ def lack_a_thread(job):
 def test_a_resizing_that_failed_is_not_taken_as_tried(
     monkeypatch, tmp_path, caplog, resize, give_up, setback
 ):
-    monkeypatch.setattr(jobs, "_resize", resize)
+    monkeypatch.setattr(jobs, "_resize", lambda job, _: resize(job))
     order = JobOrder(
         ResizeJob("resize/x", (), Problem.of_models((Model(4, liars=1),))), 1, give_up, awaited=True
     )

@@ -194,7 +194,7 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
             return c.Receipt(proven=_offer(tables, command), version=tables.next_version)
         case c.OfferPlan():
             proven = plans.offer(tables, command)
-            if proven or command.evidence:
+            if proven or command.evidence or standing.is_ruled_out(tables, command.key):
                 _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
             return c.Receipt(proven=proven, version=tables.next_version)
         case c.SaveOffers():

@@ -84,17 +84,19 @@ def reopened(tables: Tables, origins: Origins) -> Origins:
 def review(tables: Tables, record: RequestRecord, origins: Origins) -> None:
     """Queue what an ended request's plans lack: their live run, or new prices once their proofs are back.
 
-    Only a request holds the network under which its plans were priced.
+    Only a request holds the network under which its plans were priced. Those from before format 7 are priced
+    once more in any case, which ties them to their twins.
     """
     plan_runs.order(tables, record)
     starts.note_shown(tables, origins, is_new=False)
     question = record.question
-    for problem_id, alike in origins.by_problem().items() if tables.meta.generation else ():
+    for problem_id, alike in origins.by_problem().items() if tables.format >= 7 else ():
         for copy in dict.fromkeys(
             [*(one.plan for one in alike if one.plan), *record.fronts.get(problem_id, ())]
         ):
             name = plans.name_of(problem_id, copy.digest, copy.order)
-            if plans.stands(tables, tables.plans[name]) or not plans.proof_of(tables, copy.digest):
+            entry = tables.plans[name]
+            if (entry.builds and plans.stands(tables, entry)) or not plans.proof_of(tables, copy.digest):
                 continue
             if not (tables.jobs.get(job_id := f"reprove/{name}") or tables.cancelled.get(task_id(job_id))):
                 ranks = replace(alike[0], plan=copy).ranks

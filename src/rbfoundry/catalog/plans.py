@@ -57,7 +57,7 @@ def name_of(problem_id: ProblemId, digest: str, order: Order) -> str:
 
 
 def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, ...]) -> None:
-    """An entry that no longer stands keeps its age, and gets the new charges."""
+    """An entry that no longer stands, or names no builds, keeps its age, and gets the new charges."""
     entry = tables.plans.get(name := name_of(command.problem_id, digest, command.order))
     if entry is None:
         lines, came = len(command.source.splitlines()), fronts.arrival(tables, command.problem_id)
@@ -66,7 +66,7 @@ def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, .
         others = (other for other in tables.latest_plans.get(family) or () if other != latest)
         tables.latest_plans.put(family, [latest, *others][:LATEST_PLANS])
         repeats.note_plan(tables, command.problem_id)
-    elif stands(tables, entry):
+    elif stands(tables, entry) and (entry.builds or not builds):
         return
     if builds:
         entry = replace(entry, charges=command.charges, builds=builds, era=tables.meta.restored_at)
