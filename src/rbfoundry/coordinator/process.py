@@ -313,7 +313,7 @@ class Coordinator:
 
     def _is_fit(self, poll: m.Poll) -> bool:
         is_barred = any(build in self.withdrawn for build in poll.builds)
-        return poll.lead.ledger == self._ledger and not (poll.stalled or is_barred)
+        return poll.lead.ledger == self._ledger and not (poll.stalled or poll.draining or is_barred)
 
     def _active(self) -> Scheduler:
         if self.scheduler is None:

@@ -59,6 +59,12 @@ class Reservations:
         reservation = self._reservations.get(host.lent_to or "")
         return reservation.ask.job if reservation else ""
 
+    def may_host(self, host: WorkerRecord, subject: str) -> bool:
+        """One that drains finishes the shard that it holds, and the check that it directs."""
+        reservation = self._reservations.get(subject)
+        is_director = reservation is not None and reservation.ask.job in host.jobs
+        return not host.is_draining or subject == host.shard or is_director
+
     def review(self, searching: bool, workers: int, now: float) -> None:
         """End the reservations that were not renewed, unless shards still wait for an open job's director.
 
@@ -132,6 +138,9 @@ class Reservations:
 
     def _deal_again(self, usable: Sequence[WorkerRecord], now: float) -> None:
         self._dealt_at = now
+        usable = [
+            one for one in usable if one.shard or any(self.may_host(one, s) for s in self._reservations)
+        ]
         # A new coordinator hears of reservations in any order. Those under way had their turn.
         for host in usable:
             if host.brought and host.brought in self._reservations:
@@ -187,7 +196,7 @@ class Reservations:
         def give(host: WorkerRecord, subject: str | None, most: Counter[str]) -> bool:
             if subject is None or counts[subject] >= most[subject]:
                 return False
-            if host.is_draining and subject != host.shard:
+            if not self.may_host(host, subject):
                 return False
             dealt.append((host, subject))
             counts[subject] += 1

@@ -217,11 +217,13 @@ class Scheduler:
         """Reserve hosts for a sharded check, and return their addresses."""
         job, usable = self.backlog.get(ask.job), list(self.workers.usable.values())
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
-        self.reservations.review(bool(self.searches.needed), len(usable), now)
+        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
-        usable = [worker for worker in usable if worker.shard or not worker.is_draining]
         self.hosting.allow(ask.subject)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
+        if len(hosts) < ask.least and not self.workers.lendable:  # It stays queued, and its director drains.
+            for director in list(self.placing.holders.get(ask.job, ())):
+                self.placing.take(director, ask.job)
         is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
         if is_refused and isinstance(job, ProveJob) and (search := self.hosting.proving(job.id)):
             search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
@@ -377,7 +379,7 @@ class Scheduler:
                 return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
-        if worker.is_draining and worker.lent_to != worker.shard:
+        if worker.lent_to and not self.reservations.may_host(worker, worker.lent_to):
             worker.lent_to = None
         self.workers.changed(worker)
         for job_id in list(worker.jobs):
@@ -401,7 +403,7 @@ class Scheduler:
             {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
             for workers in (self.strays, self.outdated)
         )
-        self.reservations.review(bool(self.searches.needed), len(self.workers.usable), now)
+        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)

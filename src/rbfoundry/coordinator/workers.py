@@ -144,13 +144,19 @@ class Workers(dict[str, WorkerRecord]):
         self.usable: dict[str, WorkerRecord] = {}
         """Those that are present and run no withdrawn build."""
         self.fit: dict[str, str] = {}
-        """The machines of the usable ones that report no trouble."""
+        """The machines of the usable ones that report no trouble, and do not drain."""
+        self._draining: set[str] = set()
         self.ready = 0
         self.holders: dict[ProblemId, dict[str, WorkerRecord]] = {}
         self.to_visit, self.to_order = KeyedQueue[str](), KeyedQueue[str]()
         """When each must next be looked at, and those whose orders may be out of date."""
         self._awaited = awaited
         self._pools: dict[Load, dict[str, WorkerRecord]] = {}
+
+    @property
+    def lendable(self) -> int:
+        """How many could host the shard of any check."""
+        return len(self.usable) - len(self._draining)
 
     def having(
         self, suits: Callable[[Load], object], order: Callable[[Load], Any] = tuple
@@ -165,9 +171,12 @@ class Workers(dict[str, WorkerRecord]):
     def changed(self, worker: WorkerRecord) -> None:
         name, poll = worker.name, worker.poll
         self.fit.pop(name, None)
+        self._draining.discard(name)
         if poll and self.withdrawn.isdisjoint(poll.builds):
             self.usable[name] = worker
-            if not poll.stalled:
+            if poll.draining:
+                self._draining.add(name)
+            elif not poll.stalled:
                 self.fit[name] = worker.machine
         else:
             self.usable.pop(name, None)
