@@ -49,7 +49,7 @@ class Daemon:
             )  # or each thread keeps the memory of the largest payloads that it has had
         self._load, self._options = load, options
         self._stop, self._reload = asyncio.Event(), asyncio.Event()
-        self._errors = Output(2)
+        self._errors = Output(2, is_log=True)
 
     def tell_operator(self, text: str) -> None:
         """A line on standard error."""
@@ -66,7 +66,7 @@ class Daemon:
             loop.add_signal_handler(number, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload.set)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # the entry point has held it back
-        controller.expiry_of_resent = options.marks.expiry_of
+        controller.expiry_of_resent, controller.required_position = options.marks.expiry_of, options.after
         listener = Listener(controller, options.marks)
         printer = Printer(controller, self._stop.set, binary=options.binary)
         intake = Intake(controller, printer, options.marks, binary=options.binary, confirm=options.confirm)
@@ -86,19 +86,18 @@ class Daemon:
             intake.finish()
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
-            if not await printer.drain() and printer.error is None:
-                self.tell_operator("the reader took no more output, so some lines got no answer")
+            has_answered = await printer.drain()
         if printer.error is not None:
             raise ControllerStopped(
                 f"the controller stopped, as its output cannot be written: {printer.error.strerror}"
             )
+        if not has_answered:
+            raise ControllerStopped("the reader took no more output, so some lines got no answer")
 
     async def _serve(self, controller: Controller, printer: Printer, intake: Intake) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller))
-        if options.after is not None:
-            controller.check_position(options.after)  # Refuse a position before any input is read.
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 following = asyncio.create_task(printer.follow_reader(self._stop))

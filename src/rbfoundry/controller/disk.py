@@ -8,10 +8,12 @@ start writes again all that the last run may have left unsynced, before anything
 
 Each row of the database has a checksum of its key and value. A damaged key could hide rows, but a search that
 it misleads ends beside it, so neighbours are checked too. A member that finds damage stops, and leaves an
-empty folder named `damaged`. Its next start moves the files in there, and begins with none.
+empty folder named `damaged`. A read that merely failed looks the same, so its next start checks every row.
+Only if that fails too does it move the files in there, and begin with none.
 """
 
 import os
+import shutil
 import sqlite3
 import struct
 import threading
@@ -21,6 +23,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from hashlib import file_digest
 from pathlib import Path
 
 import msgspec
@@ -29,7 +32,8 @@ from rbfoundry.controller.redo import CAPACITY, MARK_BYTES, Redo
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import locked, make_folder, move, sync_path
 
-FORMAT = 5
+FORMAT = 6
+OLDEST_FORMAT = 5  # that opens without a conversion; its first commit raises it to `FORMAT`
 DATABASE = "history.db"
 
 _FILES = DATABASE, f"{DATABASE}-wal", f"{DATABASE}-redo"
@@ -40,12 +44,12 @@ _FILE_HEADER = struct.Struct("!16s2xBB24xI12xI4xI")
 _SQLITE = b"SQLite format 3\0"
 # SQLite reads a whole row to compare its key, unless the key has an index of its own.
 _TABLE = "CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB, sum INTEGER)"
+_STAMP = f"PRAGMA user_version = {FORMAT}; PRAGMA application_id = {FORMAT};"
 _SCHEMA = f"""
 PRAGMA page_size = 8192;
 PRAGMA journal_mode = OFF;
 PRAGMA synchronous = OFF;
-PRAGMA user_version = {FORMAT};
-PRAGMA application_id = {FORMAT};
+{_STAMP}
 {_TABLE};
 """
 _PRAGMAS = """
@@ -104,7 +108,7 @@ class Disk:
         self._handed: deque[tuple[Rows, Future[None]]] = deque()  # to the database's thread, oldest first
         self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
         self._cached: Rows = {}  # read from the database or found absent, and not changed since
-        self._commits = 0
+        self._commits = self.spare_bytes = 0
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
         self._syncing = threading.Lock()
@@ -124,10 +128,19 @@ class Disk:
 
     def _open(self, path: Path, files: ExitStack) -> None:
         if (self._folder / _DAMAGED).is_dir():
-            self._move_files_aside()
+            self._examine(path)
         if not path.exists():
             _create(path)
-        self._check_format(path)
+        self._connect(path, files)
+        self._writer = files.enter_context(ThreadPoolExecutor(1))
+        self._save(self._replay(), 0, None)
+        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
+        self._redo.allocate()
+        sync_path(self._folder)
+
+    def _connect(self, path: Path, files: ExitStack) -> None:
+        self._format = self._check_format(path)
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
         files.callback(self._db.close)
@@ -137,12 +150,27 @@ class Disk:
             raise self._damaged()
         self._redo = Redo(Path(f"{path}-redo"))
         files.callback(self._redo.close)
-        self._writer = files.enter_context(ThreadPoolExecutor(1))
-        self._save(self._replay(), 0, None)
-        self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
-        self._redo.allocate()
-        sync_path(self._folder)
+
+    def _examine(self, path: Path) -> None:
+        """SQLite calls a failed read damage, so that counts only if it outlasts a plain read of the files."""
+        marker = self._folder / _DAMAGED
+        for _ in range(2) if path.exists() else ():
+            with suppress(Damaged), ExitStack() as files, self._naming_errors():
+                self._connect(path, files)
+                self._check_all()
+                return marker.rmdir()
+            for name in _FILES:
+                with suppress(FileNotFoundError), (self._folder / name).open("rb") as file:
+                    file_digest(file, "sha256")
+        return self._move_files_aside()
+
+    def _check_all(self) -> None:
+        if self._db.execute("PRAGMA integrity_check(1)").fetchall() != [(b"ok",)]:
+            raise self._damaged()
+        with closing(self._db.execute("SELECT key, value, sum FROM rows")) as rows:
+            for row in rows:
+                self._checked(*row)
+        self._replay()
 
     def _move_files_aside(self) -> None:
         for name in _FILES:
@@ -151,16 +179,23 @@ class Disk:
         self.set_aside = self._folder / f"{_DAMAGED}-{time.time_ns()}"
         move(self._folder / _DAMAGED, self.set_aside)
 
-    def _check_format(self, path: Path) -> None:
+    def _check_format(self, path: Path) -> int:
         if (version := format_of(path)) is None:
             raise self._damaged()
-        if version < FORMAT:
+        if version < OLDEST_FORMAT:
             raise Outdated(
                 f"{self._folder} was written by rbfoundry 0.5.0 or earlier, and has not been changed. "
                 f"Convert it with `rbfoundry enrol NAME --keys FILE --data {self._folder}`"
             )
         if version > FORMAT:
             raise InputError(f"{path}: the format version is {version}: expected {FORMAT}")
+        return version
+
+    def _raise_format(self) -> None:
+        """Before anything is written that the earlier release would misread."""
+        with self._naming_errors():
+            self._db.executescript(f"BEGIN; {_STAMP} COMMIT; PRAGMA wal_checkpoint(TRUNCATE);")
+        self._format = FORMAT
 
     def _replay(self) -> Rows:
         """Each record is synced before the next is written, so only the last can be torn."""
@@ -177,8 +212,8 @@ class Disk:
         with suppress(OSError):
             make_folder(self._folder / _DAMAGED)
         return Damaged(
-            f"{self._folder} is damaged. Start the member again: it will move the damaged files aside, "
-            "and fetch the history from its peers"
+            f"{self._folder} is damaged, or a read has failed. Start the member again: it will check its "
+            "files, and if they are damaged, move them aside and fetch the history from its peers"
         )
 
     @contextmanager
@@ -228,6 +263,8 @@ class Disk:
         return [(key[len(prefix) :], value) for key, value in rows]
 
     def commit(self) -> None:
+        if self._format < FORMAT:
+            self._raise_format()
         if self._unsynced is not None:
             self.sync()
         fits = sum(map(len, filter(None, self._fresh.values()))) < CAPACITY
@@ -299,6 +336,10 @@ class Disk:
         with self._naming_errors():
             self._write(rows | {_LAST_RECORD: self._redo.mark + last_record.to_bytes(8)})
             self._db.commit()
+            [(unused,)] = self._db.execute(
+                "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+            )
+        self.spare_bytes = unused + shutil.disk_usage(self._folder).free
 
     def _write(self, rows: Rows) -> None:
         kept: list[bytes | int] = []  # keys, values and checksums in turn

@@ -14,14 +14,14 @@ from typing import Self
 from rbfoundry.controller.addresses import split_address
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.disk import Damaged, Disk, Outdated
+from rbfoundry.controller.disk import DATABASE, Damaged, Disk, Outdated
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.saver import Saver
-from rbfoundry.controller.sending import Sending
+from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 
@@ -59,12 +59,13 @@ class Driver:
         limits: Limits = Limits(),  # noqa: B008 - it is frozen
         on_alarm: Callable[[str], None] = _log.warning,
     ) -> None:
-        self._entry = group.entry_of(keys)
+        self._entry = group.entry_of(keys, or_former=Path(folder, DATABASE).exists())
         self.check_bundle(bundle, group)
         self.folder, self.alarms_raised = Path(folder), 0
         self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has
         # In seconds, for each payload that an upgrade has left to send again. The start asks.
         self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
+        self.required_position: int | None = None  # the start is refused unless a reader can go on from it
         self._bundle, self._group, self._keys, self._limits = bundle, group, keys, limits
         self._first_start, self._listening, self._on_alarm = first_start, listening, on_alarm
         self._resources = ExitStack()
@@ -74,7 +75,7 @@ class Driver:
         self._timer_at = math.inf
         self._saver: Saver | None = None
         self._syncs = 0  # that have ended
-        self._turns = asyncio.Lock(), asyncio.Lock()  # fair, so callers who wait for room keep their order
+        self._turns = asyncio.Lock(), asyncio.Lock()  # so that progress wakes one caller of each lane
         self._progress, self._news = asyncio.Event(), asyncio.Event()  # of any kind; for readers
         self._unconfirmed: dict[str, asyncio.Event] = {}
 
@@ -89,8 +90,27 @@ class Driver:
                 raise InputError(f"{folder} has been used, so this is not a first start") from None
         from rbfoundry.controller.upgrade.folder import upgrade_folder  # A running member never needs it.
 
-        upgrade_folder(folder, self._keys.member, self._group.name)
+        upgrade_folder(folder, self._keys.member, self._group.name, rehearse=self._rehearse)
         return Disk(folder)
+
+    def _rehearse(self, draft: Store) -> None:
+        """A start that will be refused must leave an earlier release's folder as it is."""
+        machine = self._open_machine(draft, first_start=False)
+        if not isinstance(self._listening, socket.socket):
+            self._listen(machine).close()
+
+    def _open_machine(self, store: Store, first_start: bool) -> Machine:
+        given = self._keys, self._group.chain, self._bundle
+        machine = self.machine_class(*given, store, self.surroundings, self._limits, first_start=first_start)
+        if self.required_position is not None:
+            machine.open_reader(self.required_position)
+        return machine
+
+    def _listen(self, machine: Machine) -> socket.socket:
+        if isinstance(self._listening, socket.socket):
+            return self._listening
+        address = self._group.address_of(machine.chain.latest.entry(self._keys.public) or self._entry)
+        return listen(self._listening or address, own_name=not self._listening)
 
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
@@ -110,18 +130,8 @@ class Driver:
             self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
             damaged = store.set_aside if isinstance(store, Disk) else None
-            self.machine = self.machine_class(
-                keys,
-                group.chain,
-                self._bundle,
-                store,
-                self.surroundings,
-                self._limits,
-                first_start=first_start and not damaged,
-            )
-            address = group.address_of(self.machine.chain.latest.entry(keys.public) or self._entry)
-            if not isinstance(listening := self._listening, socket.socket):
-                listening = listen(listening or address, own_name=not listening)
+            self.machine = self._open_machine(store, first_start and not damaged)
+            listening = self._listen(self.machine)
             resources.callback(listening.close)
             self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)
@@ -144,8 +154,11 @@ class Driver:
             try:
                 self._readable = False
                 self._halt()
+                known = self._failure
                 while self._syncing:
                     await self._wait_for_progress()
+                if self._failure and not known:
+                    raise self._failure
                 if self._failure is None:
                     self.machine.close()
                     self._store.sync()
@@ -169,6 +182,14 @@ class Driver:
         self._failure, self._readable = self._failure or error, False
         self._halt()
         self._release_callers()
+
+    def _fail_in_a_step(self, error: BaseException) -> None:
+        """A signal's handler can raise between any two lines. That too leaves half a step, and goes on."""
+        if isinstance(error, Exception):
+            self.fail(error)
+        else:
+            self.fail(RuntimeError(f"{type(error).__name__} has interrupted it"))
+            raise error
 
     def alarm(self, text: str) -> None:
         self._run(self.machine.alarm, text)
@@ -197,14 +218,22 @@ class Driver:
         self._progress.clear()
         await self._progress.wait()
 
+    async def _wait_for_room(self, broadcast: Broadcast) -> None:
+        try:
+            async with self._turns[broadcast.urgent]:
+                while self.sending.lacks_room(broadcast):
+                    await self._wait_for_progress()
+        finally:
+            self.sending.cancel(broadcast)
+
     # Driving the machine.
 
     def _run(self, action: Callable[..., object], *arguments: object) -> None:
         if self._running:
             try:
                 action(*arguments)
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
             self.wake()
 
     @contextmanager
@@ -215,6 +244,10 @@ class Driver:
         except OSError as error:
             self.fail(error)
             raise self._stopped() from error
+        except BaseException as error:
+            if not isinstance(error, Exception):
+                self._fail_in_a_step(error)
+            raise
 
     def wake(self) -> None:
         """Give the machine a turn, once this round of the event loop has given it all its inputs."""
@@ -236,8 +269,8 @@ class Driver:
                     self._saver.start()
                     if self._syncing:
                         self._perform()
-            except Exception as error:
-                self.fail(error)
+            except BaseException as error:
+                self._fail_in_a_step(error)
 
     def _on_synced(self, error: Exception | None) -> None:
         self._syncs, self._syncing = self._syncs + 1, False
@@ -248,8 +281,8 @@ class Driver:
             if self._failure is None:
                 self.machine.synced()
                 self._perform()
-        except Exception as failure:
-            self.fail(failure)
+        except BaseException as failure:
+            self._fail_in_a_step(failure)
 
     def _perform(self) -> None:
         effects = self.machine.effects()

@@ -89,9 +89,10 @@ class Group(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                 return local.address
         return member.address
 
-    def entry_of(self, keys: Keys) -> Entry:
-        """Refuses a key that is not in the latest certificate."""
-        if (entry := self.certificate.entry(keys.public)) is None:
+    def entry_of(self, keys: Keys, *, or_former: bool = False) -> Entry:
+        """Refuses a key that is not in the latest certificate. A former one may still have to hand over."""
+        entries = (each.entry(keys.public) for each in reversed(self.certificates[0 if or_former else -1 :]))
+        if (entry := next(filter(None, entries), None)) is None:
             raise InputError(
                 f"the key of {keys.member} is not in epoch {self.epoch} of group {self.name}: "
                 "expected a key file from the same folder as the group file, or one that was enrolled in it"
@@ -142,6 +143,7 @@ def make_group(
     close: bool = False,
     operator: Ed25519PrivateKey | None = None,
     monitor: bytes | None = None,
+    follows: Sequence[str] = (),
 ) -> tuple[Group, list[Keys]]:
     """A group, and its members' keys in order, except those that are only on their devices.
 
@@ -149,7 +151,7 @@ def make_group(
     Members that stay keep their prefixes, and their keys unless they are in `enrolled` or `new_keys`.
     `close` closes the epochs before `after`. `operator` is the key that will sign the epoch after this one.
     A group that runs plans needs its `network` in every epoch. `monitor` replaces the public key that may
-    ask the members for their health.
+    ask the members for their health. `follows` names the key sets of an earlier release's group file.
     """
     last, keyring = (after.certificate, after.keyring) if after else (None, None)
     prefixes, enrolled = prefixes or {}, enrolled or {}
@@ -167,6 +169,11 @@ def make_group(
     for member in members:
         old, made = before.get(member.name), None
         key = enrolled.get(member.name, old.key if old and member.name not in new_keys else None)
+        if old and key == old.key and member.name in new_keys:
+            raise InputError(
+                f"{member.name} is to get a new key, but the one enrolled for it is its old one: "
+                "run `rbfoundry enrol` with the name of a new file"
+            )
         if key is None:
             made = Keys.generate(member.name)
             key = made.public
@@ -188,6 +195,7 @@ def make_group(
         share=share if share is not None else last.share if last else DEFAULT_SHARE,
         closed_before=0 if not last else last.number if close else last.closed_before,
         monitor=monitor or (last.monitor if last else None),
+        follows=tuple(follows),
     ).signed(signer)
     if last:
         check_change(last, certificate)

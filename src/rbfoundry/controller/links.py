@@ -80,8 +80,9 @@ class Links(Owner):
         peers = self._machine.peers
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()
-        for key in peers.keys() - self._dialers.keys() - {self.keys.public}:
-            self._dialers[key] = asyncio.create_task(self._keep_connected(key))
+        for key in peers.keys() - self._dialers.keys():
+            if peers[key].name != self.name:  # its own next key, at its own address
+                self._dialers[key] = asyncio.create_task(self._keep_connected(key))
 
     def close(self) -> None:
         if self._gate is not None and self._watch is not None and not self._closed:
@@ -118,7 +119,7 @@ class Links(Owner):
         return total
 
     def _close_silent_channels(self) -> None:
-        silence = self._limits.silence_seconds
+        silence = max(self._limits.silence_seconds, 2 * self._limits.timing.heartbeat)  # or idle links drop
         self._watch = asyncio.get_running_loop().call_later(silence / 10, self._close_silent_channels)
         for channel in [*self._dialled, *self.channels.values()]:
             if channel.heard_at < time.monotonic() - silence:
