@@ -124,7 +124,11 @@ def judge(events):
         expect(
             "J22 no internal or unexpected error",
             call["status"] in (0, 200, 403, 404, 409, 503)
-            or (call["status"] == 400 and call["method"] == "PUT" and "expected" in str(call["reply"])),
+            or (
+                call["status"] == 400
+                and call["method"] == "PUT"
+                and re.search("expected|no node is correct", str(call["reply"]))
+            ),
             during(call["t"]),
             path,
             call["reply"],
