@@ -1,6 +1,6 @@
 # One nearly full disk, the leader's, stopped an upgrade
 
-Status: fixed for a refill, open for an upgrade
+Status: fixed
 
 Rank 2. Found by the testing of the operator's tools, on release 0.6.0.
 
@@ -8,6 +8,6 @@ Rank 2. Found by the testing of the operator's tools, on release 0.6.0.
 
 **Cause.** A follower copies the state only from the leader. A leader with no room for a snapshot refuses, does not yield, and is preferred at the next cold start.
 
-**Fix.** A replica that gets no copy from the leader asks the others in turn. That does not help after an upgrade, when only the leader has its basis.
+**Fix.** A replica that gets no copy from the leader asks the others in turn. After an upgrade only the leader has its basis, so one with no room sends its rows instead, which writes nothing. Preferring another winner would not help if the leader alone has the latest log.
 
-**Tests.** `test_replacements_copy_a_followers_state_if_the_leader_cannot_lend` in `tests/ledger/test_processes.py`.
+**Tests.** `test_replacements_copy_a_followers_state_if_the_leader_cannot_lend` in `tests/ledger/test_processes.py`, `test_an_upgrade_ends_though_the_last_leader_has_no_room_for_a_snapshot` in `tests/ledger/test_upgrade.py`, and `tests/ledger/test_rows.py`.

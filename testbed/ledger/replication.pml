@@ -127,6 +127,13 @@ hidden int rank[5], spare_rank;
 #else
 #define AS_LATE(c, r) (ballot[parent[c]] >= ballot[log[r]])
 #endif
+#ifdef PLANT_ELECTOR_VOTES_FOR_AN_EARLIER_LOG
+#define SINCE(c, k) true
+#else
+#define SINCE(c, k) (ballot[parent[c]] >= ballot[k])
+#endif
+/* Of three campaigns, only the second can be a cold start that another follows. */
+#define ELECTOR(c, r) (status[r] == CATCHING_UP && phase[2] == WON && HAS(loyal[2], r) && SINCE(c, 2))
 
 #define OUTRANKS(r, k) (HAS(kept, k) && LATER(r, k))
 #define RANKS_LAST(r) (HAS(kept, r) && !(OUTRANKS(r, 0) || OUTRANKS(r, 1) || OUTRANKS(r, 2) || OUTRANKS(r, 3) || OUTRANKS(r, 4)))
@@ -242,7 +249,7 @@ inline disk_error(r) {
 inline vote_and_replicate(r, c) {
     if
     :: d_step {     /* vote */
-        phase[c] == VOTING && view[r] < ballot[c] && (cold[c] || status[r] == RECOVERED) && AS_LATE(c, r) ->
+        phase[c] == VOTING && view[r] < ballot[c] && (cold[c] || status[r] == RECOVERED || ELECTOR(c, r)) && AS_LATE(c, r) ->
         promise(r, ballot[c]);
         counted[c] = counted[c] | BIT(r); loyal[c] = loyal[c] | BIT(r);
         if
@@ -264,7 +271,7 @@ inline vote_and_replicate(r, c) {
         loyal[c] = (cold[c] -> loyal[c] : 0); cold[c] = false; candidate[c] = 0;
         check_promises()
     }
-    :: d_step {     /* be vouched for by the leader of a cold start */
+    :: d_step {     /* hear from anyone that its vote won a cold start */
         phase[c] == WON && HAS(loyal[c], r) && status[r] == DOUBTFUL && view[r] == ballot[c] ->
         status[r] = CATCHING_UP; heard[r] = 0; highest[r] = 0
     }

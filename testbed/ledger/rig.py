@@ -125,12 +125,13 @@ class Rig:
     def client(self, role: Role = Role.WORKER) -> LedgerClient:
         return LedgerClient(self.addresses, Credentials(self.credentials, role))
 
-    def start(self, *numbers: int, prepare: Callable[[], None] | None = None) -> None:
-        """`prepare` runs first in each new process."""
+    def start(self, *numbers: int, prepare: Callable[[], None] | None = None, listening: bool = True) -> None:
+        """`prepare` runs first in each new process. Without `listening`, it binds its own socket."""
         identity = Credentials(self.credentials, Role.REPLICA)
         listeners = {number: socket.create_server(self.addresses[number - 1]) for number in numbers}
         for number, listener in listeners.items():
-            arguments = number, self.folders[number - 1], self.addresses, identity, self.application, listener
+            given = listener if listening else listener.close()
+            arguments = number, self.folders[number - 1], self.addresses, identity, self.application, given
             self.processes[number] = self._context.Process(target=_replica, args=(prepare, *arguments))
             self.processes[number].start()
             listener.close()

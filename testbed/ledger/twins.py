@@ -49,6 +49,7 @@ class Crowd(World):
         self._replaced.append(old := self.processes[index])
         self._asleep[old] = []
         self.disks[index] = MemoryDisk(Meta())
+        self.bad.add(index)
         self.processes[index] = self._boot(index)
         if self.chance.random() < 0.7:
             self.heal(), self.reboot(len(EVERYONE))
@@ -89,12 +90,15 @@ class Crowd(World):
             old.alive = False
 
 
-def simulate_twins(seed: int) -> Counter[str]:
-    world = Crowd(seed)
+def strike_crowd(world: Crowd) -> None:
     chance = world.chance
     world.weather = Weather(loss=chance.choice([0, 0.1]), stragglers=chance.choice([0, 0, 0.02, 0.2]))
     for _ in range(STRIKES):
         world.run(chance.choice([0.3, 2, 15, 30]))
         chance.choice([world.replace, world.reboot, world.split, world.heal])()
     world.calm()
+
+
+def simulate_twins(seed: int) -> Counter[str]:
+    strike_crowd(world := Crowd(seed))
     return recover(world)

@@ -205,6 +205,8 @@ class World:
     def _observe(self, process: Process) -> None:
         machine = process.machine
         if machine.leadership is not None:
+            if (machine.disk.meta.identity, machine.view) not in self.promises.leaders:
+                self._note_electors(machine)
             self.promises.leads(machine)
             self.counts["turns of caretakers"] += machine.leadership.caretaker
         if machine.commit > process.checked:
@@ -213,6 +215,13 @@ class World:
         current = process is self.processes[machine.index] and machine.disk.meta.identity == self.identity
         if current and machine.status is Status.RECOVERED:
             self.bad.discard(machine.index)
+
+    def _note_electors(self, winner: Machine) -> None:
+        """If a twin's vote won a cold start, it is the replica again, and its replacement's disk is old."""
+        if (known := winner._register).cold_start == winner.view:
+            self.bad |= {
+                i for i, (twin, _) in self.twins.items() if twin.machine.incarnation in known.electors
+            }
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
         table, identity = MemoryTable(source.table.pairs), source.disk.meta.identity

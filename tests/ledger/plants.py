@@ -1,7 +1,7 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
 from rbfoundry.ledger import election, leadership, machine, service, state
-from rbfoundry.ledger.messages import Status
+from rbfoundry.ledger.messages import Header, Status
 
 
 def acknowledge_at_two(patch):
@@ -85,6 +85,10 @@ def resume_on_any_disk(patch):
 def discard_whatever_it_holds(patch):
     """It needs cramped disks, so it is not among the PLANTS."""
     patch.setattr(machine.Machine, "is_outdone_by", lambda self, _, snapshot: snapshot.view == self.view)
+
+
+def any_incarnation_is_an_elector(patch):
+    patch.setattr(Header, "is_elector", True)
 
 
 PLANTS = [

@@ -268,6 +268,17 @@ async def test_queries_wait_for_a_new_leader_while_another_program_takes_every_f
     assert await read(client, saved) == saved
 
 
+@pytest.mark.xfail(strict=True, raises=LedgerUnavailable, reason="a new leader must save an entry first")
+@trial
+async def test_a_new_leader_answers_queries_while_another_program_takes_every_free_byte(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(full_for_good, rig.data / "full"))
+    saved = await fill(client, "saved", 5)
+    (rig.data / "full").touch()
+    health = await until(client, lambda health: all(r.state != "unreachable" for r in health.replicas))
+    rig.kill(*(replica.number for replica in health.replicas if replica.state == "leader"))
+    assert await read(client, saved, timeout=3) == saved
+
+
 @trial
 async def test_one_full_disk_holds_nothing_back_even_at_the_leader(rig, client):
     for number in ALL:

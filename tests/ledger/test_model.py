@@ -15,7 +15,9 @@ NEEDED = {
     **dict.fromkeys(("THREE_BAD_DISKS", "COLD_START_WITH_THREE", "ATTEST_AN_OLD_DISK"), OUTAGE),
     **dict.fromkeys(("INVITED_DISK_VOTES", "ATTEST_ANY_THREE"), FURTHER_DISKS),
     **dict.fromkeys(("RESUME_IN_AN_OLD_VIEW", "RESUME_WITH_A_SHORT_LOG"), DISK_ERROR),
+    "ELECTOR_VOTES_FOR_AN_EARLIER_LOG": Bounds(3, 1, 0),
 }
+MEMORY_MB = {"ELECTOR_VOTES_FOR_AN_EARLIER_LOG": 4000}
 
 
 @pytest.mark.parametrize(("bounds", "states"), [(RESTART, 96_891), (OUTAGE, 201_712)])
@@ -43,4 +45,4 @@ def test_running_out_of_memory_is_no_pass():
 
 @pytest.mark.parametrize("plant", PLANTS)
 def test_a_planted_error_is_caught(plant):
-    assert check_model(NEEDED.get(plant, RESTART), plant).outcome == "violated"
+    assert check_model(NEEDED.get(plant, RESTART), plant, MEMORY_MB.get(plant, 2000)).outcome == "violated"

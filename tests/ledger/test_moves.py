@@ -4,8 +4,10 @@ import asyncio
 import itertools
 import random
 import signal
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from unittest.mock import patch
+
+import pytest
 
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
@@ -13,7 +15,7 @@ from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout
-from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
 from testbed.ledger.rig import ALL, read, write
@@ -247,3 +249,74 @@ def test_a_damaged_file_of_moves_is_ignored(tmp_path):
     assert load_moves(tmp_path) == moves
     (tmp_path / MOVES_FILE).write_bytes((tmp_path / MOVES_FILE).read_bytes().replace(b"new", b"now"))
     assert load_moves(tmp_path) == Whereabouts()
+
+
+@trial
+async def test_a_moved_replica_that_is_started_with_the_old_list_rejoins(rig, client):
+    await start_settled(rig, client, *ALL)
+    await replace_machine(rig, 5)
+    assert await client.settle(PATIENCE)
+    rig.kill(5)
+    rig.start(5, listening=False)
+    assert await client.settle(PATIENCE)
+
+
+@trial
+async def test_moves_that_could_not_be_saved_are_saved_once_the_disk_works(rig, client):
+    await start_settled(rig, client, *ALL)
+    (obstacle := rig.folders[0] / MOVES_FILE).mkdir()
+    await replace_machine(rig, 5)
+    obstacle.rmdir()
+    await until(client, lambda _: load_moves(rig.folders[0]).moves)
+
+
+async def start_three_retired_folders_and_lose_the_other_two(rig, client) -> dict[bytes, bytes]:
+    """The three were moved while stopped, so they know of no move. The moved ones run on as 11 to 13."""
+    await start_settled(rig, client, *ALL)
+    rig.kill(1, 2, 3)
+    for number in 1, 2, 3:
+        rig.copy_disk(number)
+    for number in 1, 2, 3:
+        await move(rig, number, start_elsewhere(rig, number))
+    assert await client.settle(PATIENCE)
+    saved = await fill(client, "saved", 20)
+    assert await client.settle(PATIENCE)
+    rig.kill(4, 5), rig.wipe(4, 5)
+    for number in 1, 2, 3:
+        rig.processes[10 + number] = rig.processes.pop(number)
+        rig.folders[number - 1] = rig.data / f"old-{number}"
+    rig.start(1, 2, 3)
+    return saved
+
+
+@trial
+async def test_two_empty_replacements_hear_of_moves_before_they_join_three_retired_folders(rig, client):
+    saved = await start_three_retired_folders_and_lose_the_other_two(rig, client)
+    rig.start(4, 5)
+    await until(client, lambda health: all(replica.recovered for replica in health.replicas))
+    assert await read(client, saved) == saved
+    assert not list(rig.data.glob("replica-*/set-aside-*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of the five knows of the moves")
+@trial
+async def test_nor_do_they_join_them_while_the_three_that_moved_are_out_of_reach(rig, client):
+    saved = await start_three_retired_folders_and_lose_the_other_two(rig, client)
+    rig.kill(11, 12, 13)
+    rig.start(4, 5)
+    with closing(rig.client()) as with_the_old_list, suppress(LedgerUnavailable):
+        assert await read(with_the_old_list, saved, timeout=PATIENCE) == saved
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LedgerUnavailable, reason="none of the addresses that it knows answers"
+)
+@trial
+async def test_a_client_that_missed_the_moves_of_all_five_finds_them(rig, client):
+    await start_settled(rig, client, *ALL)
+    listed, saved = list(rig.addresses), await fill(client, "saved", 5)
+    for number in ALL:
+        listed[number - 1] = await replace_machine(rig, number, "--replicas", ",".join(map(str, listed)))
+        assert await client.settle(PATIENCE)
+    with closing(rig.client()) as absent:
+        assert await read(absent, saved, timeout=3) == saved

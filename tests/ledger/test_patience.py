@@ -10,11 +10,14 @@ from testbed.ledger.memory import MemoryDisk
 LEDGER = Identity("test")
 
 
+def winner_of(view: int) -> Header:
+    """It won a cold start with the vote of incarnation 1."""
+    return Header(view % 5, 7, LEDGER, view, Status.RECOVERED, NO_CLAIMS, view, (1,) * 5)
+
+
 def patience_after(*silences: int, follower: Machine | None = None, view: int = 1) -> int:
     follower = follower or new_follower()
-    heartbeat = Append(
-        Header(view % 5, 7, LEDGER, view, Status.RECOVERED), 1, True, 1, START, [], 0, 0, False
-    )
+    heartbeat = Append(winner_of(view), 1, 1, START, [], 0, 0, False)
     follower.receive(heartbeat)
     for silence in silences:
         for _ in range(silence):
@@ -52,8 +55,8 @@ def test_what_the_others_said_before_the_last_leader_starts_no_campaign():
     claimed = (*NO_CLAIMS[:4], Claim(1, 1))  # It makes that claim on the first answer.
     for other, heard in ((0, NO_CLAIMS), *((other, claimed) for other in range(4))):
         follower.receive(Report(Header(other, 7, LEDGER, 0, Status.DOUBTFUL, heard), 1, START, False, True))
-    leader = Header(0, 7, LEDGER, 5, Status.RECOVERED)
-    follower.receive(Append(leader, 1, True, 1, START, [Entry(5, b"")], 0, 1, False))
+    leader = winner_of(5)
+    follower.receive(Append(leader, 1, 1, START, [Entry(5, b"")], 0, 1, False))
     for _ in range(PATIENCE_TICKS):
         follower.tick()
     assert follower.leader is None

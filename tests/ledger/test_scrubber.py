@@ -72,3 +72,20 @@ async def test_a_leader_and_a_follower_whose_tables_rot_unread_are_filled_again(
     assert await client.settle(PATIENCE)
     rig.kill(*[number for number in ALL if rig.folders[number - 1] not in folders][:2])
     assert await read(client, saved) == saved
+
+
+@pytest.mark.parametrize(
+    ("files", "damage"), [("state-*/*.sst", os.unlink), ("meta", flip_a_bit), ("log-*", flip_a_bit)]
+)
+def test_a_lost_table_file_and_a_rotten_meta_or_log_are_met_too(rig, files, damage):
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL, prepare=mark_what_is_read)
+        saved = await fill(client, "saved", 1, size=100_000)
+        folder = rig.folders[await leader_of(client) % 5]
+        await until(client, lambda _: any(folder.glob("read-*.sst")))
+        damage(max(folder.glob(files), key=lambda file: file.stat().st_size))
+        await until(client, lambda _: any(folder.glob("set-aside-*/reason.txt")))
+        assert await client.settle(PATIENCE)
+        assert await read(client, saved) == saved
+
+    trial(body)(rig)

@@ -7,7 +7,15 @@ from msgspec.structs import replace
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.volume import Volume
 from testbed.ledger.rig import ALL, WriteOnce, read
-from tests.ledger.test_processes import fill, rig, start_settled, trial, until
+from tests.ledger.test_processes import (
+    cannot_lend_while_marked,
+    fill,
+    leader_of,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
@@ -41,3 +49,18 @@ async def test_followers_that_were_upgraded_at_another_entry_copy_the_leaders_st
         states.append(list((volume := Volume(folder)).table.scan(b"")))
         volume.close()
     assert states == [states[0]] * len(ALL)
+
+
+@trial
+async def test_an_upgrade_ends_though_the_last_leader_has_no_room_for_a_snapshot(rig, client):
+    await start_settled(rig, client, *ALL)
+    leader = await leader_of(client)
+    saved = await fill(client, "saved", 20, size=50_000)
+    rig.kill(*ALL)
+    for number, folder in zip(ALL, rig.folders, strict=True):  # The format is part of the basis.
+        layout.write_label(folder, replace(layout.read_label(folder), format=5 if number == leader else 6))
+    (rig.folders[leader - 1] / "full").touch()
+    await start_settled(rig, client, *ALL, prepare=cannot_lend_while_marked)
+    rig.kill(*ALL), rig.wipe(leader)
+    await start_settled(rig, client, *ALL)
+    assert await read(client, saved) == saved

@@ -57,3 +57,21 @@ def test_the_first_twelve_digits_of_an_id_revoke_its_token(tmp_path):
     token = tokens.issue(Engineer("ada"))
     with pytest.raises(Unauthorized, match="revoked"):
         tokens.holder(token, {token_id(token)[:12]})
+
+
+def test_a_token_that_names_a_ledger_opens_no_other(tmp_path):
+    ensure_credentials(tmp_path / "credentials")
+    tokens, ada = Tokens(tmp_path / "credentials"), Engineer("ada")
+    token = tokens.issue(ada, "first")
+    assert tokens.holder(token, ledger="first") == ada
+    assert tokens.holder(tokens.issue(ada), ledger="first") == ada
+    with pytest.raises(Unauthorized, match="another ledger"):
+        tokens.holder(token, ledger="second")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the lost ledger knew of it")
+def test_a_revoked_token_that_names_no_ledger_opens_no_later_one(tmp_path):
+    ensure_credentials(tmp_path / "credentials")
+    tokens = Tokens(tmp_path / "credentials")
+    with pytest.raises(Unauthorized):
+        tokens.holder(tokens.issue(Engineer("eve")), revoked=(), ledger="second")

@@ -36,6 +36,7 @@ def rig(tmp_path, monkeypatch):
     ensure_credentials(folder := tmp_path / "credentials")
     catalog = Mock(submit=AsyncMock(), query=AsyncMock(), peek=AsyncMock(return_value=[]))
     catalog.ledger.health = AsyncMock(return_value=Mock(lost=False))
+    catalog.ledger.directory.ledger = "first"
     monkeypatch.setattr(services, "CatalogClient", lambda *_: catalog)
 
     async def read_since(moment):
@@ -45,7 +46,7 @@ def rig(tmp_path, monkeypatch):
     coordinator = Mock(catalog=catalog, revoked=set(), restored_as="", read_at=math.inf, withdrawn=())
     coordinator.layout.credentials, coordinator.read_since = folder, read_since
     coordinator.overview.return_value = Mock(delays={}, searching={}, confirming=())
-    token = Tokens(folder).issue(api.Engineer("ada"))
+    token = Tokens(folder).issue(api.Engineer("ada"), "first")
     with serving(services.Service(coordinator)) as address, Client(address, token, patience=0) as client:
         revoke = lambda: coordinator.revoked.add(token_id(token))  # noqa: E731
         yield SimpleNamespace(
@@ -126,6 +127,14 @@ def test_without_a_quorum_one_replica_that_knows_better_is_enough(rig, since):
         rig.client.whoami()
 
 
+def test_a_new_ledger_under_the_same_credentials_refuses_the_tokens_of_the_last(rig):
+    assert rig.client.whoami().name == "ada"
+    rig.ledger.ledger.directory.ledger = "second"
+    for call in rig.client.whoami, rig.client.requests:
+        with pytest.raises(api.Unauthorized, match="another ledger"):
+            call()
+
+
 def test_a_stray_disk_of_another_ledger_bars_a_good_token_only_while_it_alone_answers(rig, monkeypatch):
     monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
     rig.coordinator.read_at = -math.inf
@@ -148,6 +157,13 @@ def test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_s
     rig.ledger.query.assert_not_called(), rig.ledger.submit.assert_not_called()
     rig.revoke()
     with pytest.raises(api.Unauthorized):
+        rig.client.whoami()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="status must work without a quorum")
+def test_a_coordinator_that_reaches_no_replica_refuses_a_token_that_the_ledger_has_revoked(rig):
+    rig.coordinator.read_at = -math.inf
+    with pytest.raises((api.Unauthorized, api.Unavailable)):
         rig.client.whoami()
 
 

@@ -162,6 +162,12 @@ def test_a_check_must_be_asked_again_if_workers_come_back_after_the_cluster_was_
     assert outcome(cluster, shards=4) == "verified"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long absence looks like a removal")
+def test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes(monkeypatch):
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    assert outcome(Short([4] * 20 + [2] * 20 + [4], [2] * 40 + [4]), shards=4) == "verified"
+
+
 def test_a_fill_is_tried_again_if_its_hosts_turn_out_to_be_all_that_are_left(monkeypatch):
     class Shrinking(Short):
         check = Shards.check

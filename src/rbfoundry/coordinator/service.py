@@ -68,7 +68,8 @@ class Service:
             self._peeked_revoked = frozenset()
         if self._peeked_revoked:
             self._tokens.holder(token, self._peeked_revoked)
-        return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as)
+        ledger = self._catalog.ledger.directory.ledger
+        return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as, ledger)
 
     async def catch_up(self) -> None:
         """Wait until `authenticate` knows of every revocation."""

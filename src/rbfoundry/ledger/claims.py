@@ -12,7 +12,8 @@ So replaced processes that reach only each other take no number. Another ledger'
 
 Claims are kept in memory, so a cold start may forget them. But every incarnation that elects its leader is
 doubtful until it hears who won. So any other incarnation that then hears of it has been replaced, and ends.
-Every message names the latest cold start known, and none counts together with one that names a later.
+Every message names the latest cold start known and its electors, and none counts together with one that names
+a later.
 """
 
 from typing import Annotated, NamedTuple
@@ -34,6 +35,8 @@ class Claim(NamedTuple):
 Claims = Annotated[tuple[Claim, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]
 UNCLAIMED = Claim(0, 0)
 NO_CLAIMS: Claims = (UNCLAIMED,) * REPLICAS
+Electors = Annotated[tuple[int | None, ...], msgspec.Meta(min_length=REPLICAS, max_length=REPLICAS)]
+NO_ELECTORS: Electors = (None,) * REPLICAS
 
 
 class Register:
@@ -45,16 +48,18 @@ class Register:
         """The highest claim to this number in the answers that this incarnation has yet to claim above."""
         self.cold_start = 0
         """The view of the latest cold start that is known to have been won, in this era."""
+        self.electors = NO_ELECTORS
+        """The incarnations whose votes won it."""
 
     @property
     def own(self) -> Claim:
         return self.claims[self._index]
 
-    def hear_of_cold_start(self, view: int, *, is_doubtful: bool) -> None:
+    def hear_of_cold_start(self, view: int, electors: Electors, *, is_doubtful: bool) -> None:
         if view > self.cold_start:
             if not is_doubtful:
                 raise self.superseded()
-            self.cold_start = view
+            self.cold_start, self.electors = view, electors
 
     def superseded(self) -> Superseded:
         return Superseded(f"another process has taken its place as replica {self._index + 1}")

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
-from rbfoundry.ledger.messages import Report, Status, Vote
+from rbfoundry.ledger.messages import Header, Report, Status, Vote
 
 
 def leader_of(view: int) -> int:
@@ -32,13 +32,24 @@ def runs_without(own: Identity | None, reports: Iterable[Report]) -> bool:
     return max(counts.values(), default=0) >= QUORUM
 
 
+def _fellows(own: Report, reports: Iterable[Report]) -> list[Report]:
+    known = own.header.identity, own.header.cold_start
+    return [report for report in reports if (report.header.identity, report.header.cold_start) == known]
+
+
 def recovered_witnesses(own: Report, reports: Iterable[Report]) -> list[Report]:
-    return [
-        report
-        for report in reports
-        if report.header.status is Status.RECOVERED
-        and (report.header.identity, report.header.cold_start) == (own.header.identity, own.header.cold_start)
-    ]
+    return [report for report in _fellows(own, reports) if report.header.status is Status.RECOVERED]
+
+
+def may_vote(voter: Header, last: Position) -> bool:
+    """Whether it has a vote on a log that ends at `last`, outside a cold start.
+
+    An elector that is catching up may lack what its earlier incarnations acknowledged. But the winner's log
+    had all of that which was saved, and so has every log that ends in the winner's view or a later one.
+    """
+    if voter.status is Status.CATCHING_UP:
+        return voter.is_elector and last.view >= voter.cold_start
+    return voter.status is Status.RECOVERED
 
 
 def _rank(report: Report) -> tuple[Position, bool, int]:
@@ -52,20 +63,21 @@ def _cold_rank(report: Report) -> tuple[Position, bool, bool, int]:
 
 
 def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool:
-    """Whether two recovered others have lost their leader too, and would vote for this replica.
+    """Whether two others have lost their leader too, and would vote for this replica.
 
     With `defer`, it leaves the election to any of them that is better placed. One that is not fit stands only
     to hand its log on, to a fit one that cannot win without it.
     """
-    willing = [report for report in recovered_witnesses(own, reports) if report.leaderless]
+    willing = [r for r in _fellows(own, reports) if r.leaderless and may_vote(r.header, own.last)]
 
     def could_win(candidate: Report) -> bool:
-        return sum(voter.last <= candidate.last for voter in (own, *willing)) >= QUORUM
+        votes = sum(r.last <= candidate.last and may_vote(r.header, candidate.last) for r in (own, *willing))
+        return candidate.header.status is Status.RECOVERED and votes >= QUORUM
 
-    if own.header.status is not Status.RECOVERED or not could_win(own):
+    if not could_win(own):
         return False
     if own.fit:
-        return not (defer and any(_rank(report) > _rank(own) for report in willing))
+        return not (defer and any(_rank(report) > _rank(own) for report in recovered_witnesses(own, willing)))
     heirs = [report for report in willing if report.fit]
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 

@@ -20,7 +20,6 @@ BATCHES_IN_FLIGHT = 8
 class Follower(msgspec.Struct):
     next_op: int
     incarnation: int | None = None
-    vouched: bool = False
     known_since: int = 0
     """The first beat sent after this incarnation was noticed. Acks of earlier beats may be another's."""
     status: Status | None = None
@@ -43,18 +42,15 @@ class Follower(msgspec.Struct):
 
 
 class Leadership:
-    def __init__(self, index: int, log: Log, voters: Mapping[int, int], *, cold: bool) -> None:
+    def __init__(self, index: int, log: Log, voters: Mapping[int, int]) -> None:
         """Call this with the view's opening entry last in `log`. `voters` gives each voter's incarnation."""
         self._log = log
         self.opening = log.last.op
-        self._opened = False
         self.caretaker = False
         """It has much saved log to apply, so it serves nobody, and leads only until it has an heir."""
         self.beat = 0
         self.followers = {
-            other: Follower(self.opening, voters.get(other), vouched=cold)
-            for other in range(REPLICAS)
-            if other != index
+            other: Follower(self.opening, voters.get(other)) for other in range(REPLICAS) if other != index
         }
 
     def acknowledge(self, ack: Ack) -> None:
@@ -150,10 +146,6 @@ class Leadership:
     def appends(self, header: Header, commit: int, basis: bytes) -> Iterator[tuple[int, Append]]:
         log = self._log
         head = log.last.op
-        if commit >= self.opening and not self._opened:
-            self._opened = True
-            for follower in self.followers.values():  # They may be waiting for this to vote again.
-                follower.due |= follower.vouched and follower.status is not Status.RECOVERED
         for index, follower in self.followers.items():
             trimmed = follower.next_op <= log.base.op
             while True:
@@ -174,9 +166,5 @@ class Leadership:
                     follower.in_flight.append(follower.next_op - 1)
                 follower.due = False
                 self.beat += 1
-                addressee = follower.incarnation, follower.vouched, self.beat
-                condition = trimmed, basis, follower.is_useless
-                yield (
-                    index,
-                    Append(header, *addressee, previous, entries, commit, head, *condition, self._opened),
-                )
+                content = previous, entries, commit, head, trimmed, basis, follower.is_useless
+                yield index, Append(header, follower.incarnation, self.beat, *content)

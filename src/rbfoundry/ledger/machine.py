@@ -30,8 +30,8 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   vote, and three must hold data. At most two disks are bad, so the latest of the five logs holds every
   committed entry. If five cannot be had, an operator attests three disks, in a new era that fences the rest.
   A voter that confirms its vote in a cold start is DOUBTFUL again, so no status outlasts one (`claims.py`).
-  If it was RECOVERED, it is so again once the winner tells it that the view's opening entry is committed.
-  Three disks then hold every saved entry, so it is only a replica that is behind.
+  The five incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
+  may already vote for a log that ends in the winner's view or later (`election.may_vote`).
 
 A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
 still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
@@ -59,7 +59,7 @@ import random
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election
-from rbfoundry.ledger.claims import UNCLAIMED, Register
+from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
@@ -122,8 +122,6 @@ class Machine:
         self._cold_since: int | None = None
         """Since this tick it could have stood in a cold start."""
         self._campaign: election.Campaign | None = None
-        self._was_recovered = False
-        """This incarnation had recovered before it voted in a cold start."""
         self._durable = self.log.base
         """What the log had synced when messages last left, less any entries that a leader has replaced."""
         # These belong to the current view.
@@ -184,7 +182,7 @@ class Machine:
                 earlier._register,
                 earlier.status,
             )
-            self._durable, self._was_recovered = synced, earlier._was_recovered
+            self._durable = synced
             self._outbox.clear()
             self._probe_all()
 
@@ -194,6 +192,8 @@ class Machine:
         # Claims are a ledger's own. All that passes between two ledgers is which disk belongs to which.
         is_apart = self.disk.meta.identity is None or self.is_foreign(message.header)
         counts = is_apart or (self._note_cold_start(message.header) and self._note_claims(message))
+        if counts and not is_apart and self._has_just_elected(message.header):
+            self.status = Status.CATCHING_UP
         if isinstance(message, Probe):  # Any is answered, so that its sender hears what it has missed.
             self._on_probe(message)
         elif not counts:
@@ -284,7 +284,7 @@ class Machine:
         """Take an operator's word that this disk is current. The new era fences the disks left out."""
         self._membership.invite(identity)
         self._membership.move_to(identity)
-        self._register.cold_start = 0
+        self._register.cold_start, self._register.electors = 0, NO_ELECTORS
         if self._register.rival is not None:
             self._claim()
         self._enter(self.view)
@@ -320,8 +320,18 @@ class Machine:
         """Returns False if the sender has missed one."""
         if header.identity != self.disk.meta.identity:
             return True
-        self._register.hear_of_cold_start(header.cold_start, is_doubtful=self.status is Status.DOUBTFUL)
+        is_doubtful = self.status is Status.DOUBTFUL
+        self._register.hear_of_cold_start(header.cold_start, header.electors, is_doubtful=is_doubtful)
         return header.cold_start == self._register.cold_start
+
+    def _has_just_elected(self, heard: Header) -> bool:
+        """Whether its vote won a cold start, and it has neither voted again nor been outranked since."""
+        return (
+            self.status is Status.DOUBTFUL
+            and self.view == self._register.cold_start
+            and self._header().is_elector
+            and heard.claims[self.index] <= self._register.own
+        )
 
     def _note_claims(self, message: Message) -> bool:
         """Returns whether the message counts."""
@@ -354,7 +364,6 @@ class Machine:
         if self._register.own != UNCLAIMED:
             # Another incarnation may have counted in between, so nothing sent to this one holds any more.
             self.incarnation = random.Random(self.incarnation).getrandbits(63)
-            self._was_recovered = False
             self._enter(self.view)
         self._register.claim(self.incarnation)
         self._reports.clear()
@@ -412,7 +421,8 @@ class Machine:
         """A new campaign would cost every voter another save, so this one goes on while it could be won."""
         voters = (r.header for r in reports if r.header.identity == self.disk.meta.identity)
         return any(
-            voter.view < self.view and (campaign.cold or voter.status is Status.RECOVERED) for voter in voters
+            voter.view < self.view and (campaign.cold or election.may_vote(voter, self.log.last))
+            for voter in voters
         )
 
     # Electing a leader
@@ -430,7 +440,7 @@ class Machine:
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
-        if not elect.cold and self.status is not Status.RECOVERED:
+        if not (elect.cold or election.may_vote(self._header(), elect.last)):
             return
         if self.disk.meta.identity is None:
             self._membership.follow(candidate.identity)
@@ -444,7 +454,6 @@ class Machine:
             self._patience.wait(DEFER_TICKS if self._voted_for is None else PATIENCE_TICKS)
         granted = candidate.view == self.view and self._voted_for == candidate.incarnation
         if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
-            self._was_recovered |= self.status is Status.RECOVERED
             self.status = Status.DOUBTFUL
             self._reports.clear()
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, self.disk.meta.blank)
@@ -467,11 +476,12 @@ class Machine:
 
     def _lead(self, campaign: election.Campaign) -> None:
         self._campaign = None
-        if campaign.cold:
-            self._register.cold_start = max(self._register.cold_start, self.view)
         self.log.append([Entry(self.view, b"")])
         voters = {voter: vote.header.incarnation for voter, vote in campaign.votes.items()}
-        self.leadership = Leadership(self.index, self.log, voters, cold=campaign.cold)
+        if campaign.cold and self.view > self._register.cold_start:
+            self._register.cold_start = self.view
+            self._register.electors = tuple(voters.get(i, self.incarnation) for i in range(REPLICAS))
+        self.leadership = Leadership(self.index, self.log, voters)
         self.leadership.caretaker = self.lag > Lag.LITTLE
         self.leader = self.index
         self.status = max(self.status, Status.CATCHING_UP)
@@ -516,9 +526,6 @@ class Machine:
         following = self._following
         self.leader, following.basis, following.is_useless = leader.sender, append.basis, append.useless
         self._patience.leader_heard()
-        if append.to_incarnation == self.incarnation and append.vouched:
-            earned = Status.RECOVERED if append.opened and self._was_recovered else Status.CATCHING_UP
-            self.status = max(self.status, earned)
         if self.status is Status.DOUBTFUL:
             self._outbox.append((leader.sender, Ack(self._header(), append.beat, 0, None)))
             return
@@ -556,7 +563,7 @@ class Machine:
         return self.leadership is None and self._patience.overdue >= 0
 
     def _header(self) -> Header:
-        known = self._register.claims, self._register.cold_start
+        known = self._register.claims, self._register.cold_start, self._register.electors
         return Header(self.index, self.incarnation, self.disk.meta.identity, self.view, self.status, *known)
 
     def _report(self, to_incarnation: int) -> Report:

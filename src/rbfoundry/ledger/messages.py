@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.claims import NO_CLAIMS, Claims
+from rbfoundry.ledger.claims import NO_CLAIMS, NO_ELECTORS, Claims, Electors
 from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Position
 from rbfoundry.ledger.space import Room
 
@@ -19,7 +19,7 @@ class Status(enum.IntEnum):
     CATCHING_UP = 1
     """It holds every promise again, and takes entries."""
     RECOVERED = 2
-    """It holds every entry that it ever acknowledged, too. Only now does it count toward a quorum."""
+    """It holds every entry that it ever acknowledged, too. Only now does it count toward a commit."""
 
 
 class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -31,6 +31,12 @@ class Header(msgspec.Struct, array_like=True, frozen=True, gc=False):
     status: Status
     claims: Claims = NO_CLAIMS
     cold_start: int = 0
+    electors: Electors = NO_ELECTORS
+
+    @property
+    def is_elector(self) -> bool:
+        """Whether the vote of this very incarnation won the latest cold start that it knows."""
+        return self.electors[self.sender] == self.incarnation
 
 
 class _Message(msgspec.Struct, array_like=True, frozen=True, tag=f"{{}}-{FORMAT_VERSION}".format, gc=False):
@@ -77,8 +83,6 @@ class Append(_Message, frozen=True):
     """Entries from the leader, or with none, its heartbeat."""
 
     to_incarnation: int | None
-    vouched: bool
-    """`to_incarnation` voted in the cold start that made this leader."""
     beat: int
     """Rises with each Append, so an Ack that repeats it was sent after it."""
     previous: Position
@@ -91,8 +95,6 @@ class Append(_Message, frozen=True):
     """That of the leader's state."""
     useless: bool = False
     """The leader has long heard nothing from this follower, or nothing of its saving what it lacks."""
-    opened: bool = False
-    """The entry that opened this view is committed."""
 
 
 class Ack(_Message, frozen=True):

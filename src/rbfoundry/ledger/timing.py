@@ -77,3 +77,5 @@ _RELATIONS = {
 }
 if _broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
     raise ValueError(f"the ledger's timeouts no longer ensure that {_broken[0]}")
+PEER_MOVES_RETRY_SECONDS, BLANK_SECONDS = 0.25, 1.5
+"""Replicas offer each other their moves sooner. A blank disk gives them time to, before any cold start."""

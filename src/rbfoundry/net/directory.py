@@ -113,14 +113,19 @@ class Directory:
             self.begin_with(Whereabouts(chosen, moves))
         self.hear(Whereabouts(chosen, moves))
 
-    async def tell(self, call: ShareMoves) -> Whereabouts:
+    async def tell(self, call: ShareMoves, *, is_trusted: bool = False) -> Whereabouts:
+        """A trusted caller's moves are taken, at a blank disk as soon as that knows its ledger."""
         known = call.known
+        if is_trusted:
+            self.hear(known)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(call.wait):
                 while not self.ledger or (
                     self.ledger == known.ledger and not _later(self.moves, known.moves)
                 ):
                     await self._news.wait()
+                    if is_trusted:
+                        self.hear(known)
         return self.known
 
     async def share(self, channel: Channel, timeout: float, wait: float = 0.0) -> bool:
@@ -136,21 +141,21 @@ class Directory:
         self.hear(told)
         return told.ledger in ("", self.ledger)
 
-    async def follow(self, channels: Iterable[Channel]) -> None:
+    async def follow(self, channels: Iterable[Channel], retry: float | None = None) -> None:
         """Keep a call waiting for news at each of these channels.
 
         A move reaches at least one other replica, and the call goes to the new address as soon as that one
         tells of it. So no pause lies between two moves, however quickly they come.
         """
-        await asyncio.gather(*map(self._follow, channels))
+        await asyncio.gather(*(self._follow(channel, retry or MOVES_RETRY_SECONDS) for channel in channels))
 
-    async def _follow(self, channel: Channel) -> None:
+    async def _follow(self, channel: Channel, retry: float) -> None:
         while True:
             asked = channel.address, self.ledger
             if not await self.share(channel, SILENT_SECONDS, MOVES_WAIT_SECONDS):
                 # Thousands of workers must not all connect at once to a replica that has just restarted.
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(MOVES_RETRY_SECONDS * random.uniform(1, 3)):
+                    async with asyncio.timeout(retry * random.uniform(1, 3)):
                         while (channel.address, self.ledger) == asked:
                             await self._news.wait()
 

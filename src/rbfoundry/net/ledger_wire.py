@@ -141,6 +141,8 @@ class Borrow(_Wire, frozen=True):
     through: Count = 0
     format: int = 1
     """The latest format that the borrower reads."""
+    or_rows: bool = False
+    """No other replica's state would do, so one without room for a snapshot lends its rows."""
 
 
 class Loan(_Wire, frozen=True):
@@ -148,6 +150,10 @@ class Loan(_Wire, frozen=True):
     identity: Identity
     position: Position
     files: dict[Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]*\Z")], Count]
+
+
+ROWS = "rows"
+"""The only file of a loan of rows. Its size is a guess, its offsets count pieces, and the last is empty."""
 
 
 class Fetch(_Wire, frozen=True):

@@ -2,6 +2,7 @@
 
 A token is signed, not stored, so a coordinator can accept it while the ledger has no quorum, which is when
 `status` is needed most. The key comes from the coordinators' certificate file, which only they hold.
+Only a token's own ledger knows whether it is revoked, so one that names a ledger's origin opens no other.
 A restored ledger has forgotten the latest revocations, so it accepts only tokens that name its origin. That
 is drawn at random by the restore, so no earlier token can name it, whatever any clock said.
 """
@@ -45,8 +46,10 @@ class Tokens:
         claim = f"{_FORMAT}~{name}~{kind}~{self._checked(os.urandom(_ID_DIGITS // 2).hex())}~{origin}"
         return f"{claim}~{_signature(self._key, claim)}"
 
-    def holder(self, token: str, revoked: Container[str] = (), restored_as: str = "") -> Engineer:
-        """`restored_as` is the ledger's origin, if it was made by a restore."""
+    def holder(
+        self, token: str, revoked: Container[str] = (), restored_as: str = "", ledger: str = ""
+    ) -> Engineer:
+        """`ledger` is the ledger's origin, if that is known. So is `restored_as`, if a restore made it."""
         claim, _, signature = token.strip().rpartition("~")
         if not token.isascii() or not any(
             hmac.compare_digest(signature, _signature(key, claim)) for key in (self._key, self._earlier_key)
@@ -61,6 +64,10 @@ class Tokens:
             raise Unauthorized(
                 f"the ledger was restored, and this token of {name} was not issued for it: ask the operator "
                 "for a new one, from `rbfoundry token` with --replicas or --data"
+            )
+        if ledger and any(origin) and origin != [ledger]:
+            raise Unauthorized(
+                f"this token of {name} was issued for another ledger: ask the operator for a new one"
             )
         return Engineer(name, operator=kind == "operator")
 

@@ -42,7 +42,7 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.transport import Channel, Refused, Unreachable
-from rbfoundry.replica.scrubber import Scrubber
+from rbfoundry.replica.scrubber import Scrubber, reread_the_rest
 from rbfoundry.replica.snapshots import Borrower, Lender
 from rbfoundry.system.syncer import Syncer
 
@@ -83,7 +83,7 @@ class Incarnation:
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
-        self.lender, self._peeker = Lender(volume), Peeker(volume.log)
+        self.lender, self._peeker = Lender(volume, self.fail), Peeker(volume.log)
         self._measure_space()
         self._ended = False
         self.failure: asyncio.Future[Exception] = self._loop.create_future()
@@ -100,7 +100,8 @@ class Incarnation:
         self._syncer = Syncer()
         self._spawn(self._tick())
         self._spawn(self._scrub())
-        self._spawn(Scrubber().run(lambda: volume.table.folder))
+        self._spawn(Scrubber().run(volume))
+        self._spawn(reread_the_rest(volume))
         self._ask_for_turn()
 
     # Calls from the network
@@ -183,17 +184,19 @@ class Incarnation:
         until = time.monotonic() + INSPECT_SECONDS
         while self._service.state.applied.op < borrow.through and time.monotonic() < until:
             await asyncio.sleep(TICK_SECONDS / 5)
+        is_full = False
         try:
             # A flush that failed would end this incarnation, which can still serve queries.
-            if not self._ended and not self._volume.has_room_to_copy():
+            if not (is_full := not self._ended and not self._volume.has_room_to_copy()):
+                await self._flush()
+            elif not borrow.or_rows:
                 raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
-            await self._flush()
         except (OSError, DiskUnusable) as error:
             self.fail(error)
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
-                return self.lender.lend(identity, applied)
+                return self.lender.lend(identity, applied, as_rows=is_full)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
 
     @property
@@ -408,7 +411,8 @@ class Incarnation:
         channel = Channel(self._channels[lender].address, self._credentials, Role.REPLICA, SILENT_SECONDS)
         borrower = Borrower(channel, lambda: self.machine.snapshot_source not in (None, source))
         try:
-            loan = await borrower.borrow(self._service.state.applied.op + (not self.machine.diverged))
+            diverged = self.machine.diverged
+            loan = await borrower.borrow(self._service.state.applied.op + (not diverged), or_rows=diverged)
             if loan.identity != self._volume.meta.identity:
                 raise Refused("its disk is not one of this ledger's")
             folder = self._volume.incoming_folder()

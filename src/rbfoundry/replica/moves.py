@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import socket
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from rbfoundry.ledger.storage.folder import checked, with_checksum
 from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
-from rbfoundry.net.layout import Address
+from rbfoundry.net.layout import Address, listen_as
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.system.durable import write_file
@@ -33,11 +34,23 @@ def load_moves(folder: Path) -> wire.Whereabouts:
 
 
 def save_moves(folder: Path, known: wire.Whereabouts) -> None:
-    try:
-        if known != (saved := load_moves(folder)) and (known.moves or saved.moves):
-            write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(known)))
-    except OSError as error:
-        _log.warning("the replicas' new addresses could not be saved: %s", error)
+    if known != (saved := load_moves(folder)) and (known.moves or saved.moves):
+        write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(known)))
+
+
+def listen_across_move(listed: Address, moved: Address) -> list[socket.socket]:
+    """At whichever of the two it can. The list may be from before the move, or be for a move back."""
+    listeners, errors = [], []
+    for address in dict.fromkeys((listed, moved)):
+        try:
+            listeners.append(listen_as(address))
+        except InputError as error:
+            errors.append(error)
+    if not listeners:
+        raise errors[0]
+    for failure in errors:
+        _log.warning("the replica was moved from %s to %s, and %s", listed, moved, failure)
+    return listeners
 
 
 async def move(client: LedgerClient, number: int, address: Address) -> list[ReplicaStatus]:

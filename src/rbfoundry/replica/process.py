@@ -29,19 +29,20 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.messages import Append, Status
+from rbfoundry.ledger.messages import Append, Elect, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
+from rbfoundry.ledger.timing import BLANK_SECONDS, PEER_MOVES_RETRY_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
-from rbfoundry.net.layout import Address, listen_as
+from rbfoundry.net.layout import Address
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample, serve_metrics
 from rbfoundry.net.transport import Peer, Refused, Server
 from rbfoundry.replica.ballast import Ballast
 from rbfoundry.replica.incarnation import Incarnation, NeedsOwnRoom
 from rbfoundry.replica.intake import Intake
-from rbfoundry.replica.moves import load_moves, save_moves
+from rbfoundry.replica.moves import listen_across_move, load_moves, save_moves
 from rbfoundry.replica.relay import Relay
 from rbfoundry.replica.starts import Starts
 from rbfoundry.system.processes import allow_many_files
@@ -68,6 +69,7 @@ class _Replica:
         self._number = number
         self._folder = folder
         self.intake = Intake(application)
+        self._has_unsaved_moves = False
         self._directory = Directory(addresses, self._save_moves)
         self._directory.begin_with(load_moves(folder))
         self.relay = Relay(self._directory, credentials)
@@ -76,7 +78,7 @@ class _Replica:
         self._surroundings = self._directory, credentials, application
         self._incarnation: Incarnation | None = None
         self._problem: str | None = None
-        self._problem_at = 0.0
+        self._problem_at = self._opened_at = 0.0
         self._superseded: str | None = None
         self._replaced: str | None = None
         self._stopped: Machine | None = None
@@ -131,11 +133,12 @@ class _Replica:
             incarnation = self._incarnation = Incarnation(
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
-            self._stopped = None
+            self._stopped, self._opened_at = None, time.monotonic()
             try:
                 while not incarnation.failure.done():
                     self._ballast.take()
-                    self._directory.keep_to(volume.meta.origin)  # A blank disk gets one from the others.
+                    if self._has_unsaved_moves:
+                        self._save_moves()
                     await asyncio.wait([incarnation.failure], timeout=RETRY_SECONDS)
                 raise incarnation.failure.result()
             except OSError:
@@ -168,10 +171,16 @@ class _Replica:
 
     async def follow_moves(self) -> None:
         others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
-        await self._directory.follow(others)
+        await self._directory.follow(others, PEER_MOVES_RETRY_SECONDS)
 
     def _save_moves(self) -> None:
-        save_moves(self._folder, self._directory.known)
+        try:
+            save_moves(self._folder, self._directory.known)
+            self._has_unsaved_moves = False
+        except OSError as error:
+            if not self._has_unsaved_moves:
+                _log.warning("the replicas' new addresses could not be saved yet: %s", error)
+            self._has_unsaved_moves = True
 
     def _lock(self) -> int:
         """A folder that cannot be used at the start is the operator's slip. Later it is the disk's fault."""
@@ -196,10 +205,10 @@ class _Replica:
 
     def _status(self) -> ReplicaStatus:
         peers, started = tuple(str(channel.address) for channel in self.relay.channels), self.starts.started
+        before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
+        resting = replace(before, problem=None, follows=None, serving=False, hears=())
         if self._superseded:
-            status = ReplicaStatus(
-                self._number, "recovering", problem=self._superseded, format=FORMAT_VERSION
-            )
+            status = replace(resting, state="recovering", problem=self._superseded, incarnation=0)
             return replace(status, peers=peers, started=started)
         problems = [self._replaced] if self._replaced else []
         if self._incarnation is None and self._problem:
@@ -211,8 +220,7 @@ class _Replica:
         if self._incarnation is not None:
             status = self._incarnation.status()
         else:
-            before = self._before_fault or ReplicaStatus(self._number, "", format=FORMAT_VERSION)
-            status = replace(before, state="disk fault", problem=None, follows=None, serving=False, hears=())
+            status = replace(resting, state="disk fault")
         return replace(
             status,
             problem="; ".join(filter(None, (status.problem, *problems))) or None,
@@ -294,9 +302,7 @@ class _Replica:
             case wire.ShareMoves():
                 if peer.role is Role.OPERATOR and request.known.ledger and not self._directory.ledger:
                     self._directory.begin_with(request.known)
-                if peer.role in (Role.REPLICA, Role.OPERATOR):
-                    self._directory.hear(request.known)
-                return self._directory.tell(request)
+                return self._directory.tell(request, is_trusted=peer.role in (Role.REPLICA, Role.OPERATOR))
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
@@ -317,8 +323,14 @@ class _Replica:
                 self._views_seen[header.sender] = header.view
                 if isinstance(request, Append):
                     self._saved_seen = max(self._saved_seen, request.commit)
-            incarnation.receive(request)
+            if not (isinstance(request, Elect) and request.cold and self._is_new(incarnation)):
+                incarnation.receive(request)
+            self._directory.keep_to(incarnation.machine.disk.meta.origin)  # A blank disk may have got one.
         return None
+
+    def _is_new(self, incarnation: Incarnation) -> bool:
+        """It may not have heard of moves yet, and would help retired folders to start a rival ledger."""
+        return incarnation.machine.disk.meta.blank and time.monotonic() < self._opened_at + BLANK_SECONDS
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)
@@ -349,10 +361,13 @@ def run_replica(
     if len(set(addresses)) != REPLICAS or len(addresses) != REPLICAS:
         raise InputError(f"{', '.join(map(str, addresses))}: expected {REPLICAS} different addresses")
     replica = _Replica(number, folder, addresses, credentials, application)
-    server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
+    places = addresses[number - 1], replica.relay.channels[number - 1].address
 
     async def main() -> None:
-        await server.start(listener or listen_as(addresses[number - 1]))
+        servers = contextlib.ExitStack()
+        for one in [listener] if listener else listen_across_move(*places):
+            server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
+            await servers.enter_context(closing(server)).start(one)
         living = asyncio.create_task(replica.live())
         watches = [asyncio.create_task(watch) for watch in (replica.watch_place(), replica.follow_moves())]
         for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -360,7 +375,7 @@ def run_replica(
         with (
             closing(replica.intake),
             closing(replica.relay),
-            closing(server),
+            servers,
             contextlib.suppress(asyncio.CancelledError),
         ):
             await living

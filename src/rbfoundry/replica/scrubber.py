@@ -2,19 +2,21 @@
 
 RocksDB never changes a byte that it has written to a table file or a manifest. So each must have the checksum
 that it had at the last pass. Damage from before a file's first pass is left to `Volume.begin_scrub`.
+The log and the meta file have checksums of their own, and are read beside that.
 """
 
 import asyncio
+import contextlib
 import errno
 import os
 import zlib
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.ledger.disk import DiskUnusable
-from rbfoundry.ledger.storage.folder import files_named
+from rbfoundry.ledger.storage.folder import files_named, read_label
+from rbfoundry.ledger.storage.volume import SCRUB_BYTES, Volume
 from rbfoundry.replica.threads import off_the_loop
 
 BYTES_A_SECOND = 2 << 20
@@ -33,9 +35,9 @@ class Scrubber:
     def __init__(self) -> None:
         self._sums: dict[Path, _Sum] = {}
 
-    async def run(self, state_folder: Callable[[], Path]) -> None:
+    async def run(self, volume: Volume) -> None:
         while True:
-            await self.one_pass(state_folder())
+            await self.one_pass(volume.table.folder)
             await asyncio.sleep(REST_SECONDS)
 
     async def one_pass(self, folder: Path) -> None:
@@ -57,6 +59,19 @@ class Scrubber:
         if await _read_on(file, _Sum(), known.size) != known:
             raise DiskUnusable(f"its state is damaged: {file.name} has changed since it was written")
         return await _read_on(file, known, file.stat().st_size)
+
+
+async def reread_the_rest(volume: Volume) -> None:
+    """The meta file, the list of table files, and a little more of the log each time."""
+    log, op = volume.log, 0
+    while True:
+        await asyncio.sleep(REST_SECONDS)
+        with contextlib.suppress(OSError):  # The replica's own writes tell whether the disk works.
+            read_label(volume.folder)
+            volume.table.require_files()
+        op = op if log.base.op < op < log.synced else log.base.op
+        if op < log.synced:
+            op += len(log.read(op + 1, log.synced, SCRUB_BYTES))
 
 
 async def _read_on(file: Path, so_far: _Sum, end: int) -> _Sum:

@@ -4,6 +4,8 @@ Owns both ends of the transfer. A snapshot holds committed entries only, so any 
 """
 
 import asyncio
+import contextlib
+import itertools
 import os
 import shutil
 import time
@@ -14,11 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import Identity, Position
+from rbfoundry.ledger.disk import DiskUnusable, Identity, Position
+from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
-from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TRANSFER_SECONDS
-from rbfoundry.net.ledger_wire import Borrow, Fetch, Loan
+from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TICK_SECONDS, TRANSFER_SECONDS
+from rbfoundry.net.ledger_wire import ROWS, Borrow, Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.replica.rows import Rows, write_piece
 from rbfoundry.replica.threads import off_the_loop
 from rbfoundry.system.durable import sync_path
 
@@ -30,21 +34,28 @@ MAX_LOANS = 8
 class _Lent:
     loan: Loan
     used_at: float
+    rows: Rows | None
 
 
 class Lender:
-    def __init__(self, volume: Volume) -> None:
-        self._volume = volume
+    def __init__(self, volume: Volume, on_failure: Callable[[Exception], None]) -> None:
+        """`on_failure` is told if the replica's own table cannot be read."""
+        self._volume, self._on_failure = volume, on_failure
         self._lent: dict[str, _Lent] = {}
 
-    def lend(self, identity: Identity, applied: Position) -> Loan:
+    def lend(self, identity: Identity, applied: Position, *, as_rows: bool) -> Loan:
         if len(self._lent) >= MAX_LOANS:
             self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
-        self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
-        self._volume.table.copy_to(folder)
-        loan = Loan(folder.name, identity, applied, {f.name: f.stat().st_size for f in folder.iterdir()})
-        self._lent[loan.name] = _Lent(loan, time.monotonic())
+        table = self._volume.table
+        if as_rows:
+            rows, files = Rows(table), {ROWS: table.size_bytes}
+        else:
+            self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
+            table.copy_to(folder)
+            rows, files = None, {file.name: file.stat().st_size for file in folder.iterdir()}
+        loan = Loan(folder.name, identity, applied, files)
+        self._lent[loan.name] = _Lent(loan, time.monotonic(), rows)
         return loan
 
     async def read(self, fetch: Fetch) -> bytes:
@@ -52,6 +63,12 @@ class Lender:
         if lent is None or fetch.file not in lent.loan.files:
             raise Refused("that snapshot is no longer on loan")
         lent.used_at = time.monotonic()
+        if lent.rows is not None:
+            try:
+                return lent.rows.piece(fetch.offset)
+            except (OSError, DiskUnusable) as error:
+                self._on_failure(error)
+                raise Refused(f"cannot read the rows: {error}") from error
         try:
             return await off_the_loop(
                 partial(_chunk, self._volume.folder / fetch.loan / fetch.file, fetch.offset)
@@ -94,12 +111,25 @@ class Borrower:
         self._channel = channel
         self._is_replaced = is_replaced
 
-    async def borrow(self, through: int) -> Loan:
-        loan: Loan = await self._call(Borrow(through, FORMAT_VERSION), Loan)
+    async def borrow(self, through: int, *, or_rows: bool = False) -> Loan:
+        loan: Loan = await self._call(Borrow(through, FORMAT_VERSION, or_rows), Loan)
         return loan
 
     async def download(self, loan: Loan, folder: Path) -> None:
         """Copy a loan's files into `folder` and sync them."""
+        await (self._download_rows if ROWS in loan.files else self._download_files)(loan, folder)
+        await asyncio.to_thread(sync_path, folder)
+
+    async def _download_rows(self, loan: Loan, folder: Path) -> None:
+        with contextlib.closing(RocksTable(folder)) as table:
+            pieces = itertools.count()
+            while piece := await self._call(Fetch(loan.name, ROWS, next(pieces)), bytes):
+                write_piece(table, piece)
+            table.flush(wait=False)
+            while table.flushing:
+                await asyncio.sleep(TICK_SECONDS)
+
+    async def _download_files(self, loan: Loan, folder: Path) -> None:
         for name, size in loan.files.items():
             with (folder / name).open("wb") as file:
                 for offset in range(0, size, CHUNK_BYTES):
@@ -109,7 +139,6 @@ class Borrower:
                     raise Refused(f"snapshot file {name} has {file.tell()} bytes, and should have {size}")
                 file.flush()
                 await asyncio.to_thread(os.fsync, file.fileno())
-        await asyncio.to_thread(sync_path, folder)
 
     async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
         calling: asyncio.Task[Any] = asyncio.create_task(

@@ -191,6 +191,17 @@ class RocksTable:
         finally:
             cursor = None
 
+    def require_files(self) -> None:
+        """An open table does not miss a deleted file until it is opened again."""
+
+        def live() -> set[str]:
+            with _translating():
+                return {Path(file["name"]).name for file in self._db.live_files()}
+
+        # A compaction may add or drop files meanwhile.
+        if (missing := live() - set(os.listdir(self.folder))) and (missing := missing & live()):
+            raise DiskUnusable(f"its state is damaged: {min(missing)} is missing")
+
     def flush(self, *, wait: bool) -> None:
         """Make what is written so far durable. Without `wait`, that is so once `flushing` is false."""
         self._flush = self._flusher.submit(self._db.flush, True)
