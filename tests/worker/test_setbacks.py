@@ -90,6 +90,16 @@ def test_a_check_to_redo_that_is_not_decided_stays_queued(monkeypatch, reason):
     assert catalog.ask(c.GetCheck("k")).result().outcome == "verified"
 
 
+def test_a_check_that_was_decided_is_redone_without_its_limit_on_states():
+    catalog, own = Catalog(), evidence("bracha", note=None)
+    question = api.CheckQuestion(own.verdict.source, 7, "byzantine:1", max_states=1)
+    catalog.do(c.SubmitCheck(CheckJob("k", "ada", question)))
+    catalog.do(c.SaveCheck(catalog.stamp, "k", own.verdict.body, own))
+    catalog.do(c.Restored("origin"), "operator")
+    catalog.work(*catalog.jobs)
+    assert catalog.ask(c.GetCheck("k")).result().outcome == "verified"
+
+
 def test_a_child_that_fails_before_it_computes_does_not_count_against_its_job(monkeypatch):
     monkeypatch.setattr("rbfoundry.system.processes._become", lambda _: os.close(-1))
     assert Catalog().work(ResizeJob("resize/x", (), Problem.of_models((LIAR,)))).setback == "unable"

@@ -249,11 +249,12 @@ async def _check(job: CheckJob, give_up: str, session: Session, prover: Prover) 
         nothing = Verdict(Reason.ERROR, "", model, 0, None, 0, reduce, build_id(), detail=give_up)
         await session.write(c.SaveCheck(session.stamp, job.id, pack_body(nothing.to_json()), None))
         return
-    limits = reduce, question.max_states, question.shards
+    # What was decided once is decided again, though another release may need more states for it.
+    limits = reduce, None if job.redone else question.max_states, question.shards
     seconds = None if job.redone else RECHECK_SECONDS
     under = model if isinstance(model, Model) else problem
     evidence = await prover.evidence(source, under, None, *limits, recheck_seconds=seconds)
-    if job.redone and not is_decided(evidence) and evidence.verdict.result().reason is not Reason.STATE_LIMIT:
+    if job.redone and not is_decided(evidence):
         raise Unable(f"it was decided once, but not this time: {_why_open(evidence)}")
     body = await prover.offload.in_child("replay", partial(_for_caller, source, evidence), bytes)
     await session.write(c.SaveCheck(session.stamp, job.id, body, evidence))
