@@ -156,3 +156,23 @@ def test_steady_traffic_and_restarts_need_no_round(design):
         world.start(label)
     world.rest()
     assert rounds(world) == 0
+
+
+def test_a_liars_files_are_paced_while_nobody_else_broadcasts():
+    world = World.running("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    liar.broadcast("abc", *liar.chain(60, size=1_000_000))
+    world.run(1.5)
+    assert 8 < len(world.got("a")) < 20
+    world.run_until(lambda: all(len(world.got(label)) == 60 for label in "abc"), 10, step=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window that is handed over comes whole")
+def test_a_liar_gets_only_the_sure_rate_for_a_window_that_it_hands_over_at_once():
+    world = World.running("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    liar.ask("abc")
+    world.run(1)
+    liar.name("abc", liar.chain(150, None, (1, 0), payloads=[b"x"] * 200)[-1])
+    world.run(3)
+    assert len(world.got("a")) < 20_000

@@ -21,6 +21,7 @@ from rbfoundry.core.errors import InputError
 
 _EARNINGS = 1000  # how often the accounts are saved while one round is earned
 _LONGEST_REST = 3  # between two rounds, in multiples of the time after which a batch is stuck
+_UNTRUSTED = "the other member runs a bundle that this one was not given: give both the same file"
 
 
 class Proof(msgspec.Struct, frozen=True, array_like=True):
@@ -283,8 +284,21 @@ class Epochs:
         certificate = context.chain.get(proof.epoch[0])
         if certificate is None or (me := certificate.index.get(context.keys.public)) is None:
             return None
+        if not self._may_trust(certificate, proof.bundle):
+            if _UNTRUSTED not in context.alarms:
+                context.alarm(_UNTRUSTED)
+            return None
         plans = self.bundles.plans(certificate, proof.bundle)
         return Epoch(certificate, proof.epoch[1], proof.bundle, plans, me) if plans else None
+
+    def _may_trust(self, certificate: Certificate, bundle: bytes) -> bool:
+        """A quorum vouches for a bundle that no certificate names, except in a pair, where a liar is one."""
+        if certificate.n != 2 or bundle in (certificate.bundle, self.proof.bundle, *self._given.values()):
+            return True
+        models = certificate.models
+        return not any(
+            certificate.adversary.liar_sets if certificate.layout else (one.liars for one in models)
+        )
 
     def save_removal(self) -> None:
         rows.write_note(self._store, "removal", self.coming)

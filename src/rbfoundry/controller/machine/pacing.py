@@ -3,6 +3,7 @@
 Among liars, a lane gets hardly more instances a second than a correct origin can start. While other origins
 broadcast too, it also gets no more broadcasts a second than half again theirs, leaving out the busiest of
 them as far as they may all be liars. Each lane is sure of a rate far above what alarms need.
+Files get only that rate, even in a quiet group, since they fill the links and disks that an alarm will need.
 """
 
 import math
@@ -35,6 +36,7 @@ class Pacing:
         self._rates[lane.key] = self._rate(lane.key) + cost / _MEMORY, now
         if not lane.own:
             seconds = max(pace, cost / self._allowed(lane)) if cost > pace * SURE_RATE else pace
+            seconds = max(seconds, (record.weight / _LINE_BYTES - record.count) / SURE_RATE)
             self._free_at[lane] = max(self.free_at(lane), now - context.limits.slots * pace) + seconds
 
     def _rate(self, origin: bytes) -> float:

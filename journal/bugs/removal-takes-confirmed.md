@@ -1,0 +1,15 @@
+# A removed member leaves with confirmed broadcasts
+
+Status: fixed
+
+Rank 1. Found by the testing of changes and liars on real nodes.
+
+**How it showed.** After b was replaced while c restarted, c and d were `up` without five confirmed broadcasts, and with no `missed`.
+
+**Cause.** A removed member stopped at once, and its peers hung up on it.
+
+**Fix.** It names its heads and serves them until members that cannot all fail have them (`machine/leaving.py`). It may also restart with the files that remove it.
+
+**Tests.** The last five in `tests/controller/simulation/test_removal.py`, and `tests/controller/runtime/test_leaving.py`.
+
+**Cost.** A removed member runs on while too few members are in reach. Until closing, a stolen key can hand each member one list of broadcasts without an accomplice. They come as `replayed`.
