@@ -176,3 +176,24 @@ def test_a_liar_gets_only_the_sure_rate_for_a_window_that_it_hands_over_at_once(
     liar.name("abc", liar.chain(150, None, (1, 0), payloads=[b"x"] * 200)[-1])
     world.run(3)
     assert len(world.got("a")) < 20_000
+
+
+@pytest.mark.parametrize("origin", "ad")
+@pytest.mark.parametrize("rate", [8000, 250_000])
+@pytest.mark.parametrize("round_trip", [0.05, 0.64, 1.5])
+def test_a_member_on_a_long_or_slow_link_keeps_up_with_half_its_rate_without_a_round(
+    round_trip, rate, origin
+):
+    world = World()
+    world.certify("liar-4", "abcd")
+    for near in "abc":
+        world.network.route(near, "d").latency = world.network.route("d", near).latency = round_trip / 2
+    world.throttle("abc", "d", Throttle(rate))
+    world.throttle("d", "abc", Throttle(rate))
+    world.start("abcd")
+    world.run(10)
+    copies = 3 if origin == "d" else 1
+    lines = world.send(origin, 100 if rate > 8000 else 20, 40_000, gap=copies * 40_000 / (rate / 2))
+    world.run(15)
+    assert [world.got(label) == lines for label in "abcd"] == [True] * 4
+    assert not rounds(world)
