@@ -80,7 +80,7 @@ class Scheduler:
         self._unheard: set[str] = set()
         self._inherited: list[str] = []
         """The checks that one of the workers that it has not heard from may be hours into."""
-        self._planned = True
+        self._planned = self._is_reading = True
 
     @property
     def lead(self) -> Lead:
@@ -96,7 +96,7 @@ class Scheduler:
         was_informed, self.informed = self.informed, False
         if self._ledger is None:
             self.reservations.review(False, changes.staff.hosts, now)
-        self._ledger = changes.ledger
+        self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
             for worker in self.workers.values():
@@ -217,11 +217,13 @@ class Scheduler:
         """Reserve hosts for a sharded check, and return their addresses."""
         job, usable = self.backlog.get(ask.job), list(self.workers.usable.values())
         engineer = job.engineer if isinstance(job, CheckJob) else self.backlog.owners.get(ask.job, "")
-        self.reservations.review(bool(self.searches.needed), len(usable), now)
+        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
-        usable = [worker for worker in usable if worker.shard or not worker.is_draining]
         self.hosting.allow(ask.subject)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
+        if len(hosts) < ask.least and not self.workers.lendable:  # It stays queued, and its director drains.
+            for director in list(self.placing.holders.get(ask.job, ())):
+                self.placing.take(director, ask.job)
         is_refused = ask.most and not hosts and any(worker.lent_to for worker in usable)
         if is_refused and isinstance(job, ProveJob) and (search := self.hosting.proving(job.id)):
             search.candidates.wait_for_hosts(text_digest(job.source), timing.ASK_AGAIN)
@@ -320,6 +322,7 @@ class Scheduler:
             all_answers=True,
             staff=staff,
             generation=self.searches.generation,
+            is_reading=self._is_reading,
         )
 
     def _searchers(self) -> int:
@@ -376,7 +379,7 @@ class Scheduler:
                 return
             self.placing.adopt(worker)
         worker.is_seen = worker.poll is not None
-        if worker.is_draining and worker.lent_to != worker.shard:
+        if worker.lent_to and not self.reservations.may_host(worker, worker.lent_to):
             worker.lent_to = None
         self.workers.changed(worker)
         for job_id in list(worker.jobs):
@@ -400,7 +403,7 @@ class Scheduler:
             {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
             for workers in (self.strays, self.outdated)
         )
-        self.reservations.review(bool(self.searches.needed), len(self.workers.usable), now)
+        self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)
