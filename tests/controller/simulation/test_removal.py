@@ -339,3 +339,14 @@ def test_a_removed_liar_that_serves_none_of_its_heads_cannot_put_off_the_closing
     liar.name("abc", *(liar.chain(2, None, (1, 0))[-1] for _ in range(20)))
     world.run(15)
     assert world.all_are_up()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")
+def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_restarted():
+    world = World.running("two-crashes-5")
+    world.cut("e", "abc")
+    world.stop("e")
+    world.change("crash-3", "abc")
+    world.start("e")
+    world.run(60)
+    assert not world["e"].is_running
