@@ -19,7 +19,7 @@ from rbfoundry.cli.checking import (
     print_outcome,
 )
 from rbfoundry.cli.connect import connected
-from rbfoundry.cli.files import Fitting, Plan, fit_plan, read_plans
+from rbfoundry.cli.files import Fitting, Plan, fit_plan, lack_in_words, read_plan_file
 from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.problem import Problem
@@ -28,6 +28,7 @@ from rbfoundry.explain.words import counted
 from rbfoundry.language.cost import floodable
 from rbfoundry.language.fit import Misfit
 from rbfoundry.language.lint import slips
+from rbfoundry.language.stated_ranks import overridden
 from rbfoundry.language.tariff import Charges, undelayed
 from rbfoundry.proof.prove import PlanVerdict, check_plan, confirm_plan
 
@@ -44,13 +45,20 @@ def check_plans(
     as_json: bool,
 ) -> set[int]:
     """Returns an exit code for each kind of result. Bad input in any file stops it before the first check."""
+    saved = {path: read_plan_file(path) for path in files}
     plans = [
-        (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in read_plans(path)
+        (path, plan, fit_plan(path, plan, problem, has_ranks)) for path in files for plan in saved[path].plans
     ]
     for warning in problem.warnings if as_json else ():
         click.echo(f"warning: {warning}", err=True)
     with connected(cluster, None) if cluster is not None else nullcontext() as client:
-        return _check_each(plans, problem, partial(_decide, client, options), as_json)
+        codes = _check_each(plans, problem, partial(_decide, client, options), as_json)
+    for path, (_, unserved) in saved.items():
+        if unserved:
+            codes.add(EXIT_CODES["inconclusive"])
+            outcome = click.style("INCOMPLETE", fg="yellow", bold=True)
+            click.echo(f"{outcome}: {lack_in_words(path, unserved)}.", err=as_json)
+    return codes
 
 
 def _check_each(
@@ -61,7 +69,7 @@ def _check_each(
 ) -> set[int]:
     codes, checked = set(), []
     for path, plan, fit in plans:
-        ranks = plan.ranks or problem.ranks
+        ranks = fit.problem.ranks if isinstance(fit, Fitting) else plan.ranks or problem.ranks
         subject = f"{path} from {ranks[0]} under {problem.adversary.fault}"
         fields: dict[str, Any] = {
             "origin": ranks[0],
@@ -75,7 +83,7 @@ def _check_each(
                 fit, subject, fields | {"model": faults_to_json(problem.adversary)["model"]}, as_json
             )
             continue
-        notes = slips(fit.protocol, fit.problem.adversary)
+        notes = overridden(plan.source, ranks) + slips(fit.protocol, fit.problem.adversary)
         for note in notes:
             click.echo(printable(f"note: {path} from {ranks[0]}: {note}"), err=True)
         verdict, charges = result = decide(plan.source, fit)

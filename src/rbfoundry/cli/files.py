@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
+import click
 import msgspec
 
 from rbfoundry.cli.terminal import printable
@@ -16,6 +17,7 @@ from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.trace import Trace
 from rbfoundry.language.fit import Misfit, misfit
 from rbfoundry.language.parse import parse, read_source
+from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import require_links
 
 MAX_SAVED = 16 << 20  # characters in a command's saved output
@@ -46,6 +48,13 @@ class Plan(NamedTuple):
     ranks: tuple[str, ...] | None = None
 
 
+class PlanFile(NamedTuple):
+    """`unserved` are the origins that a saved answer was asked for, and has no plan from."""
+
+    plans: list[Plan]
+    unserved: tuple[str, ...] = ()
+
+
 class Fitting(NamedTuple):
     """`problem` has the plan's ranks."""
 
@@ -61,6 +70,7 @@ class _SavedPlan(msgspec.Struct):
 
 class _Answer(msgspec.Struct):
     plans: list[_SavedPlan] | None = None
+    unserved: tuple[str, ...] = ()
 
 
 class _NamedFaults(msgspec.Struct):
@@ -89,28 +99,39 @@ def read_protocol(path: Path | str, model: Faults) -> tuple[str, Protocol]:
 
 
 def read_plans(path: Path | str) -> list[Plan]:
+    return read_plan_file(path).plans
+
+
+def lack_in_words(path: Path, unserved: tuple[str, ...]) -> str:
+    return printable(f"{path} is a partial answer, with no plan from {', '.join(unserved)[:2000]}")
+
+
+def read_plan_file(path: Path | str) -> PlanFile:
     """The plans in what `search --json` printed, or else the one in a protocol file, which has no ranks."""
     name = printable(str(path))
     text = read_source(path, MAX_SAVED)
     if not (name.lower().endswith(".json") or text.lstrip().startswith("{")):
-        return [Plan(text)]
+        return PlanFile([Plan(text)])
     expected = f"{name}: expected a protocol, or the output of `search --network --json`"
     try:
-        plans = msgspec.json.decode(text, type=_Answer).plans
+        answer = msgspec.json.decode(text, type=_Answer)
     except (RecursionError, msgspec.DecodeError) as error:
         raise InputError(f"{expected}: {error}") from None
-    if not plans:
+    if not (plans := answer.plans):
         raise InputError(f"{expected}: this has no plans")
     for number, plan in enumerate(plans, 1):
         if plan.origin not in (None, plan.ranks[0]):
             raise InputError(f"{name}: plan {number}: its origin is not the first of its ranks")
-    return [Plan(plan.source, plan.ranks) for plan in plans]
+    return PlanFile([Plan(plan.source, plan.ranks) for plan in plans], answer.unserved)
 
 
 def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitting | Misfit:
     """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
     if plan.ranks is None:
         with naming(path):
+            if not has_ranks and (stated := stated_ranks(plan.source)):
+                with naming("the --ranks in its comment"):
+                    problem = problem.ranked(stated)
             protocol = parse(plan.source, problem.adversary)
             require_links(protocol, problem.network)
             return Fitting(problem, protocol)
@@ -125,7 +146,10 @@ def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitti
 
 def read_fitting_plans(path: Path, problem: Problem, has_ranks: bool) -> Iterator[tuple[str, Problem]]:
     """Each text, with the problem in its ranks. A plan that does not fit is bad input."""
-    for plan in read_plans(path):
+    plans, unserved = read_plan_file(path)
+    if unserved:
+        click.echo(f"warning: {lack_in_words(path, unserved)}", err=True)
+    for plan in plans:
         if isinstance(fit := fit_plan(path, plan, problem, has_ranks), Misfit):
             with naming(f"{path}: from {(plan.ranks or problem.ranks)[0][:64]}"):
                 raise InputError(fit.detail)

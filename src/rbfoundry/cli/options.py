@@ -73,6 +73,7 @@ ranks_option = click.option(
     "--ranks",
     metavar="NODE,...",
     callback=_names,
-    help="With --network: every node in the plan's order, the origin first.  [default: the file's order]",
+    help="With --network: every node in the plan's order, the origin first.  "
+    "[default: those in the plan's comment, or else the network file's order]",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")

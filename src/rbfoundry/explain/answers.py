@@ -17,7 +17,7 @@ from rbfoundry.language.theorems import lower_bound
 
 ATLAS = (
     "The atlas holds the proven protocols that this cluster's search has found or engineers have offered. "
-    "A file that was only checked is not in it: offer it with `search --from` to add it."
+    "A file that was only checked is not in it: offer it with a request to add it."
 )
 """Answers choose from the atlas and speak of nothing else, so whatever calls a protocol cheapest names it."""
 
@@ -78,8 +78,11 @@ def leader(request: Request) -> Found | None:
     """The winner, or while the request is open, the best so far."""
     if request.answer:
         return request.answer.winner
-    rank = request.question.rank
-    return min(request.front, key=lambda one: rank(one.messages, one.steps, one.lines), default=None)
+    return min(request.front, key=lambda one: _place(request, one), default=None)
+
+
+def _place(request: Request, found: Found) -> tuple[int, int, int]:
+    return request.question.rank(found.messages, found.steps, found.lines)
 
 
 def progress_in_words(request: Request) -> str:
@@ -165,6 +168,8 @@ def cheaper_in_words(request: Request) -> str | None:
     if (found := request.cheaper) is None:
         return None
     known = f"A cheaper protocol is now known: {cost_in_words(found)} (key {found.key[:12]})"
+    if (winner := leader(request)) and _place(request, winner) <= _place(request, found):
+        return f"{known}, but it is not the {request.question.preference}. To get it, ask for the cheapest."
     if found.messages <= request.question.most_messages:
         return f"{known}, within the budget. This answer stays as it was; ask again to get the new one."
     return f"{known}, still over the budget. To get it, ask again with a budget of {found.messages:,}."

@@ -6,6 +6,7 @@ from jinja2 import ChoiceLoader, Environment, PackageLoader, StrictUndefined
 
 from rbfoundry.explain import answers, claims, plans, steering, words
 from rbfoundry.explain.plot import atlas_plot, history_plot, plot, price_plot
+from rbfoundry.language.stated_ranks import with_ranks
 
 _HELPERS = (
     answers.against_textbook,
@@ -21,21 +22,26 @@ _HELPERS = (
     answers.workers_in_words,
     claims.assumed,
     claims.proven,
+    plans.charges_in_words,
     plans.live_outcome,
     plans.marks_of,
     plans.mean_price,
     plans.plans_in_words,
+    plans.point_in_words,
     plans.run_in_words,
+    plans.served_in_words,
     plans.sites_in_words,
     plans.worst_delay,
     steering.gain_in_words,
     steering.offers_in_words,
+    steering.refused,
     words.counted,
     words.faults_in_words,
     atlas_plot,
     history_plot,
     plot,
     price_plot,
+    with_ranks,
 )
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from rbfoundry.api import LiveRun, Plan, PlanFront, Question, Request
+from rbfoundry.api import LiveRun, Plan, PlanFront, PlanPoint, Question, Request
 from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.explain.words import counted
@@ -43,7 +43,9 @@ def run_in_words(request: Request) -> str:
     if (run := live_run(request)) is None:
         return "Both checkers have proved each plan. There is no live run of them yet."
     covered = run.report.get("placements_covered")
-    return f"Both checkers have proved each plan. Their live run, from every origin, was {run.outcome}" + (
+    count, n = len(request.plans), request.question.n
+    origins = "every origin" if count == n else f"{count} of the {n} nodes"
+    return f"Both checkers have proved each plan. Their live run, from {origins}, was {run.outcome}" + (
         f", and covered {counted(covered, 'placement')} of faults." if covered else "."
     )
 
@@ -92,11 +94,25 @@ def limits_in_words(question: Question) -> list[str]:
 def plans_in_words(request: Request) -> str:
     """Only for one that has a plan."""
     count = counted(len(request.plans), "plan")
+    if request.unserved:
+        count = f"plans for {served_in_words(request)}"
     return f"{count}, mean price {mean_price(request):,.1f}, worst delay {worst_delay(request):,} ms"
 
 
+def served_in_words(request: Request) -> str:
+    return f"{len(request.plans)} of {counted(len(request.plans) + len(request.unserved), 'origin')}"
+
+
+def charges_in_words(point: PlanPoint) -> str:
+    return f"price {point.price:,}, {point.delay:,} ms, at most {counted(point.most_sends, 'send')} a node"
+
+
+def point_in_words(point: PlanPoint) -> str:
+    return f"{point.price}@{point.delay}/{point.most_sends}"
+
+
 def front_in_words(front: PlanFront) -> str:
-    return " ".join(f"{point.price}@{point.delay}" for point in front.plans)
+    return " ".join(map(point_in_words, front.plans))
 
 
 def sites_in_words(sites: tuple[str, str]) -> str:

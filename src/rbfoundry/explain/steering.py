@@ -31,7 +31,9 @@ def best_results(requests: Iterable[Sequence[OfferResult]]) -> list[OfferResult]
 
 def gain_in_words(gain: Gain, question: Question) -> str:
     if question.is_on_network:
-        return f"after {gain.seconds:,.1f} s: mean price {gain.cost:,.1f}, worst delay {gain.time:,} ms"
-    over = ", over the budget" * (gain.cost > question.most_messages)
-    cost = f"{counted(int(gain.cost), 'message')}, {counted(gain.time, 'step')}"
+        cost = f"mean price {gain.cost:,.1f}, worst delay {gain.time:,} ms"
+        cost += f", with no plan from {counted(gain.unserved, 'origin')}" * bool(gain.unserved)
+    else:
+        cost = f"{counted(int(gain.cost), 'message')}, {counted(gain.time, 'step')}"
+    over = ", over the budget" * (question.budget is not None and gain.cost > question.budget)
     return f"after {gain.seconds:,.1f} s: {cost}{over}"

@@ -24,6 +24,7 @@ ENGINEER = web.RequestKey("engineer", api.Engineer)
 TOKEN = web.RequestKey("token", str)
 
 T = TypeVar("T")
+_Cost = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
 class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -39,6 +40,11 @@ class Query(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     faults: Annotated[str, msgspec.Meta(max_length=1000)] | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
     outcome: api.Ending | None = None
+    request: str | None = None
+    origin: Annotated[str, msgspec.Meta(max_length=1000)] = ""
+    price: _Cost = 0
+    delay: _Cost = 0
+    sends: _Cost = 0
 
     @property
     def before_alarm(self) -> int | None:

@@ -14,7 +14,9 @@ from aiohttp.web import HTTPNotFound, Request, Response, RouteDef, get
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.core.errors import InputError
+from rbfoundry.language.tariff import Charges
 from rbfoundry.web import pages
 from rbfoundry.web.calls import Call, Query, alarm_number, reply
 
@@ -72,6 +74,18 @@ def _is_wanted(cell: api.Cell | api.Design, asked: Query) -> bool:
     return asked.n in (None, cell.n) and asked.faults in (None, name) and (asked.text or "").lower() in name
 
 
+async def _key(call: Call) -> pages.KeyPage:
+    """A key alone fixes neither a plan's origin nor its network, so a link to a plan names those too."""
+    asked = call.query
+    if asked.request is None:
+        return pages.KeyPage(await call.service.show(call.name))
+    request = await call.service.request(api.require_name("the request's id", asked.request))
+    costs = asked.price, asked.delay, asked.sends
+    report = await call.service.show(call.name, PlanPlace(request.id, asked.origin, Charges(*costs)))
+    placed = pages.Placed(request, api.PlanPoint(report.key, *costs))
+    return pages.KeyPage(report, placed if report.front else None)
+
+
 async def _listing(call: Call) -> pages.Listing:
     found = await call.service.requests(call.query.listing(PAGE_SIZE + 1))
     return pages.Listing(found[:PAGE_SIZE], len(found) > PAGE_SIZE, call.query, call.engineer.name)
@@ -121,7 +135,7 @@ table = [
     _page("ask/{name}", lambda call: call.service.request(call.name), pages.ask_again),
     _page("network", lambda call: asyncio.sleep(0), pages.ask_plans),
     _page("atlas", _atlas, pages.atlas),
-    _page("keys/{name}", lambda call: call.service.show(call.name), pages.key),
+    _page("keys/{name}", _key, pages.key),
     _page("check", _checks, pages.checks),
     _page("check/{name}", lambda call: call.service.check(call.name), pages.check_again),
     _page("checks/{name}", _check, pages.check),

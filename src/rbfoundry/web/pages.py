@@ -10,13 +10,14 @@ import msgspec
 from rbfoundry import api
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.model import MAX_NODES, Model
+from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.explain import learning as learning_words
 from rbfoundry.explain.answers import live_result
 from rbfoundry.explain.claims import review_plan
 from rbfoundry.explain.diagram import diagram
 from rbfoundry.explain.facts import facts
-from rbfoundry.explain.plans import bytes_by_link, flows
+from rbfoundry.explain.plans import bytes_by_link, flows, plans_json
 from rbfoundry.explain.saved import (
     STANDINGS,
     Counterexample,
@@ -28,8 +29,10 @@ from rbfoundry.explain.saved import (
 )
 from rbfoundry.explain.sites import site_map
 from rbfoundry.explain.words import protocol_in_words
+from rbfoundry.language.cost import floodable
 from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
+from rbfoundry.language.stated_ranks import overridden, stated_ranks
 from rbfoundry.ledger.health import RECENT_SECONDS
 from rbfoundry.web.calls import Query
 
@@ -68,6 +71,18 @@ class AtlasPage(NamedTuple):
     next: str | None
     asked: Query
     networks: Sequence[api.Design] = ()
+
+
+class Placed(NamedTuple):
+    """What a plan costs on a request's network."""
+
+    request: api.Request
+    point: api.PlanPoint
+
+
+class KeyPage(NamedTuple):
+    report: api.KeyReport
+    placed: Placed | None = None
 
 
 class _FaultFields(NamedTuple):
@@ -169,17 +184,12 @@ def _plans(shown: api.Request) -> str:
         ],
         claims=review_plan(problem.adversary),
         links=bytes_by_link(shown) if shown.closed and shown.plans else [],
-        saved=msgspec.json.encode(
-            {
-                "plans": [
-                    {"origin": one.origin, "ranks": one.ranks, "source": one.source} for one in shown.plans
-                ]
-            }
-        ).decode(),
+        saved=msgspec.json.encode(plans_json(shown)).decode() if shown.closed else "",
     )
 
 
-def key(report: api.KeyReport) -> str:
+def key(shown: KeyPage) -> str:
+    report = shown.report
     model = report.faults()
     protocol = parse(report.source, model)
     return _protocol_page(
@@ -194,16 +204,21 @@ def key(report: api.KeyReport) -> str:
         records=records(report, protocol, model),
         check=None,
         front=report.front,
+        placed=shown.placed,
         warnings=report.problem.warnings if report.problem else [],
     )
 
 
 def checks(listing: Checks) -> str:
-    return _render("checks", question=_EXAMPLE, max_nodes=MAX_NODES, **listing._asdict())
+    return _render("checks", question=_EXAMPLE, ranks=(), max_nodes=MAX_NODES, **listing._asdict())
 
 
 def check_again(earlier: api.Check) -> str:
-    return _render("check", question=earlier.question, max_nodes=MAX_NODES)
+    """Ranks that go without saying are left blank, or they would override those of the next plan."""
+    question = earlier.question
+    usual = stated_ranks(question.source) or (question.network and parse_network(question.network).nodes)
+    ranks = question.ranks if question.ranks and question.ranks != usual else ()
+    return _render("check", question=question, ranks=ranks, max_nodes=MAX_NODES)
 
 
 def check(shown: api.Check) -> str:
@@ -211,7 +226,7 @@ def check(shown: api.Check) -> str:
     (model,) = problem.models
     protocol = parse(shown.question.source, model)
     verdict = shown.result()
-    notes = [verdict and verdict.detail, *slips(protocol, model)]
+    notes = [verdict and verdict.detail]
     if verdict and verdict.steps is not None:
         notes.append(f"Messages in a broadcast with no faults: {verdict.messages}. Steps: {verdict.steps}.")
     if (fields := shown.verdict or {}).get("delay") is not None:
@@ -225,13 +240,13 @@ def check(shown: api.Check) -> str:
         problem.ranks,
         verdict.outcome.value if verdict else shown.state,
         counterexample_of(verdict, protocol, model) if verdict else None,
-        title=f"{'Protocol' if problem.is_threshold else 'Plan'} {protocol.name}",
+        title=f"Protocol {protocol.name}" if problem.is_threshold else f"Plan from {problem.ranks[0]}",
         warnings=problem.warnings,
         source=shown.question.source,
         key=verdict and verdict.key,
         records=[note for note in notes if note],
         check=shown,
-        front=None,
+        placed=None,
     )
 
 
@@ -264,12 +279,17 @@ def _protocol_page(
     ranks: Sequence[str],
     standing: str,
     broken: Counterexample | None,
+    source: str,
     **context: object,
 ) -> str:
     is_verified = standing == "verified"
     return _render(
         "protocol",
         model=model,
+        source=source,
+        ranks=ranks,
+        notes=overridden(source, ranks) + slips(protocol, model),
+        is_floodable=floodable(protocol, model),
         subject=subject(model, ranks),
         claims=review_plan(model) if is_verified and isinstance(model, Adversary) else None,
         standing=standing,

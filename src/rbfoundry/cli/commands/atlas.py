@@ -41,7 +41,7 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
         ("Faults", "n", "Front", "Bound", "Gap", "CPU s", "Requests", "State", "Messages"),
         (
             (
-                " and ".join(cell.faults),
+                " or ".join(cell.faults),
                 cell.n,
                 " ".join(f"{point.messages}@{point.steps}{'*' * point.offered}" for point in cell.front)
                 or None,
@@ -61,14 +61,14 @@ def command(client: Client, n: int | None, faults: tuple[str, ...], as_json: boo
         "\nWith a gap of 0 a front's cheapest is optimal, and the search stays open only for fewer steps."
     )
     if networks:
-        click.echo("\nOn networks, a front is price@delay in ms.\n")
+        click.echo("\nOn networks, a front is price@delay/sends: ms, and the most that one node sends.\n")
         table(
             ("Request", "Label", "Faults", "n", "Origins", "Front"),
             (
                 (
                     one.request,
                     one.label,
-                    " and ".join(one.faults),
+                    " or ".join(one.faults),
                     one.n,
                     ",".join(front.origins),
                     front_in_words(front) or None,

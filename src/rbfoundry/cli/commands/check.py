@@ -92,7 +92,8 @@ def command(
     against the network as it is now. --fault may then be repeated.
 
     Exits with 0 if all are verified, 10 if any failed, and otherwise 20 (inconclusive). It exits with 2 if a
-    saved plan no longer fits the network.
+    saved plan no longer fits the network. A saved answer that lacks an origin that was asked for is
+    inconclusive at best.
     """
     if network is None:
         only_one(None, None, faults)

@@ -7,8 +7,10 @@ from rbfoundry.cli.options import json_option
 from rbfoundry.cli.terminal import bullets, heading, listing, print_json
 from rbfoundry.client import Client
 from rbfoundry.explain import claims, saved
+from rbfoundry.explain.plans import charges_in_words
 from rbfoundry.explain.story import by_name, story
 from rbfoundry.explain.words import protocol_in_words
+from rbfoundry.language.lint import slips
 from rbfoundry.language.parse import parse
 
 
@@ -28,6 +30,8 @@ def command(client: Client, key: str, as_json: bool) -> None:
     if as_json:
         print_json(report)
         return
+    for note in slips(protocol, model):
+        click.echo(f"note: {note}", err=True)
     click.echo(f"{report.standing.upper()}: {saved.STANDINGS[report.standing]}\n")
     heading(f"{report.key}: {saved.subject(model, ranks)}")
     listing(report.source)
@@ -38,6 +42,6 @@ def command(client: Client, key: str, as_json: bool) -> None:
         for title, sentences in claims.review(protocol, model).items():
             bullets(title, sentences)
     if report.front:
-        points = (f"price {one.price:,}, {one.delay:,} ms: {one.key[:12]}" for one in report.front.plans)
-        bullets(f"The atlas's plans from {report.front.origins[0]}", list(points))
+        points = (f"{charges_in_words(one)}: {one.key[:12]}" for one in report.front.plans)
+        bullets(f"The atlas's plans from {report.front.origins[0]}, where this one was first proved", list(points))
     bullets("On record", saved.records(report, protocol, model))

@@ -174,6 +174,11 @@ function saveDraft(form) {
   }
 }
 
+// Files are offered to one request. "Edit and ask again" has them from that request.
+function forgetOffers({ dataset: { draft } }) {
+  if (sessionStorage[draft]) sessionStorage[draft] = JSON.stringify({ ...JSON.parse(sessionStorage[draft]), offered: undefined });
+}
+
 function restoreDraft(path) {
   const form = find("[data-form=request], [data-form=plans], [data-form=check]", page);
   if (!form) return;
@@ -188,9 +193,10 @@ function restoreDraft(path) {
 
 function showRelevant(form) {
   for (const label of form.querySelectorAll("[data-offering]")) {
-    const count = JSON.parse(form.elements.offered.value || "[]").length;
+    const names = JSON.parse(form.elements.offered.value || "[]").map(({ name }) => name || "unnamed");
+    const count = names.length;
     label.hidden = !count;
-    find("span", label).textContent = `Offer ${count} ${count === 1 ? "file" : "files"}`;
+    find("span", label).textContent = `Offer ${count} ${count === 1 ? "file" : "files"}: ${names.slice(0, 3).join(", ")}${count > 3 ? ", …" : ""}`;
   }
   const hasNetwork = Boolean(form.elements.network?.value.trim());
   for (const field of form.querySelectorAll("[data-without-network]")) field.disabled = hasNetwork;
@@ -309,6 +315,7 @@ async function save(form, collection, body) {
 async function create(form, collection, body) {
   const path = await save(form, collection, body);
   if (!path) return;
+  forgetOffers(form);
   if (!form.isConnected) return tell(`Your ${noun(path)} is saved.`, `#/${path}`);
   tellUnsure();
   location.hash = `#/${path}`;
@@ -347,6 +354,8 @@ function installedPlans(text) {
 // A plan that no longer fits the network is refused, and the others are still checked.
 async function checkEach(form, question) {
   const plans = installedPlans(question.source);
+  const { unserved } = JSON.parse(question.source);
+  const lack = unserved?.length ? ` This is a partial answer, with no plan from ${[unserved].flat().join(", ")}.` : "";
   const refusals = [];
   for (const plan of plans) {
     try {
@@ -356,8 +365,8 @@ async function checkEach(form, question) {
       refusals.push(`From ${plan.ranks?.[0]}: ${error.message}`);
     }
   }
-  if (refusals.length) throw new Error(`${refusals.length} of ${plans.length} plans cannot be checked.\n${refusals.join("\n")}`);
-  if (form.isConnected) tell(`${plans.length} checks are saved, and listed below.`);
+  if (refusals.length) throw new Error(`${refusals.length} of ${plans.length} plans cannot be checked.${lack}\n${refusals.join("\n")}`);
+  if (form.isConnected) tell(`${plans.length} checks are saved, and listed below.${lack}`);
 }
 
 const forms = {
@@ -373,7 +382,11 @@ const forms = {
   check: ({ source, n, fault, network, ranks }, form) => {
     const plan = { source, fault: fault.split(/\s+or\s+/), network, ranks: ranks.match(/[^\s,]+/g) ?? undefined };
     if (ranks.trim() && !network.trim()) throw new Error("Ranks name the nodes of a network: add its file, or clear the ranks.");
-    if (network.trim() && source.trim().startsWith("{")) return checkEach(form, plan);
+    if (source.trim().startsWith("{")) {
+      if (!network.trim()) throw new Error("This is a saved answer: add its network file under “A plan on a network”.");
+      if (ranks.trim()) throw new Error("The plans of a saved answer have their own ranks: clear the ranks.");
+      return checkEach(form, plan);
+    }
     return create(form, "checks", JSON.stringify(network.trim() ? plan : { source, n: Number(n), fault }));
   },
   plans: (values, form) => {
@@ -411,6 +424,7 @@ document.addEventListener("submit", async (event) => {
   const message = find("[data-error]", form);
   const isOnPage = page.contains(form);
   try {
+    if (form.reading) await form.reading;
     if (message) say(message, null);
     await forms[form.dataset.form](Object.fromEntries(new FormData(form)), form);
     if (!isOnPage) form.reset();
@@ -427,11 +441,25 @@ async function textOf(file) {
   return new TextDecoder(encoding).decode(bytes);
 }
 
+// The picker is emptied, since a browser says nothing when the file that it holds is chosen again.
+async function readChosen(picker) {
+  const files = [...picker.files];
+  const { elements } = picker.form;
+  const field = elements[picker.dataset.fills ?? "offered"];
+  const message = find("[data-error]", picker.form);
+  picker.value = field.value = "";
+  say(message, null);
+  try {
+    const read = await Promise.all(files.map(async (file) => ({ name: file.name.slice(-200), source: await textOf(file) })));
+    field.value = picker.multiple ? JSON.stringify(read) : read[0].source;
+    if (picker.multiple) elements.offer.checked = true;
+  } catch {
+    say(message, "A file could not be read. Choose it again.");
+  }
+}
+
 document.addEventListener("input", async ({ target, target: { form } }) => {
-  if (target.multiple) {
-    const read = async (file) => ({ name: file.name.slice(-200), source: await textOf(file) });
-    form.elements.offered.value = target.files.length ? JSON.stringify(await Promise.all([...target.files].map(read))) : "";
-  } else if (target.files?.length) form.elements[target.dataset.fills].value = await textOf(target.files[0]);
+  if (target.files?.length) await (form.reading = readChosen(target));
   if (form.dataset.draft) saveDraft(form);
   showRelevant(form);
 });
