@@ -215,7 +215,7 @@ def test_the_console_asks_for_plans_and_draws_them(cluster, page):  # noqa: F811
     assert cluster.run("check", download.value.path(), *on("mesh-12-outage")).count("VERIFIED") == 2
     request = page.url
     page.locator("#front td a").first.click()
-    expect(page.locator("#page")).to_contain_text("for which this plan was found")
+    expect(page.locator("#costs")).to_contain_text(f"On the network of request {request.rpartition('/')[2]}")
     page.get_by_role("link", name="Atlas").click()
     expect(page.locator(f"#network-{request.rpartition('/')[2]}")).to_contain_text("a1, b2")
     assert "a1,b2" in cluster.call("atlas", "--fault", "byzantine:1,outage:1@site")

@@ -158,15 +158,17 @@ class OfferResult(Struct, frozen=True):
     key: str | None = None
 
 
-class Gain(Struct, frozen=True):
+class Gain(Struct, frozen=True, omit_defaults=True):
     """The best proven cost, from so many `seconds` into a request's search.
 
     `cost` and `time` are messages and steps. On a network they are the plans' mean price and worst delay.
+    `unserved` counts the origins that those leave out, since they had no plan within the limits.
     """
 
     seconds: float
     cost: float
     time: int
+    unserved: int = 0
 
 
 class Request(Struct, frozen=True):

@@ -52,6 +52,8 @@ class ListedCheck(Struct, frozen=True):
     outcome: Literal["verified", "failed", "inconclusive"] | None = None
     key: str | None = None
     origin: str | None = None
+    price: int | None = None
+    delay: int | None = None
     """Of a plan on a network."""
 
 

@@ -14,6 +14,7 @@ from rbfoundry.core.model import MAX_NODES, Model
 from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem
+from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import Limits
 
 MAX_MODELS = 4
@@ -232,7 +233,7 @@ class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
     """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker.
 
     With the text of a `network` file it is a plan. Then `fault` may be several models, `n` may be left out,
-    and `ranks` are the nodes in the plan's order, which by default is the file's.
+    and `ranks` are the nodes in the plan's order: by default those in its comment, or else the network's.
     """
 
     source: str
@@ -251,7 +252,8 @@ class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
     def problem(self) -> Problem:
         """Raises InputError. On a network this lists the placements, so keep it off an event loop."""
         if self.network is not UNSET:
-            return _on_network(self.network, self.n, self.faults, None if self.ranks is UNSET else self.ranks)
+            ranks = stated_ranks(self.source) if self.ranks is UNSET else self.ranks
+            return _on_network(self.network, self.n, self.faults, ranks)
         if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
             raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")
         return Problem.of_size(self.n, self.faults)

@@ -113,6 +113,7 @@ class Status(Struct, frozen=True):
     """The cluster's health. `counts` is None without a quorum; `warnings` then says why and what to do.
 
     `searches` and `jobs` count all that is queued or running. Idle workers took up `background` of them.
+    `silent_workers` have stopped answering without closing their connections. They are not among `workers`.
     """
 
     writable: bool
@@ -128,3 +129,4 @@ class Status(Struct, frozen=True):
     sharded_checks: tuple[dict[str, Any], ...] = ()
     background: int = 0
     tasks: tuple[Task, ...] = ()
+    silent_workers: tuple[WorkerStatus, ...] = ()

@@ -304,6 +304,8 @@ def _answer(tables: Tables, query: c.AnyQuery) -> object:
             return audits.load(tables, query.id)
         case c.ShowKey():
             report = standing.report(tables, query.prefix)
+            if query.place:
+                return plan_requests.placed(tables, report, query.place)
             home = tables.plan_homes.get(report.key) if report.problem else None
             return (
                 replace(

@@ -59,4 +59,6 @@ def _summary(check: api.Check, submitted: float | None) -> api.ListedCheck:
         verdict.get("verdict"),
         verdict.get("key") or None,
         question.ranks[0] if question.ranks else None,
+        verdict.get("price"),
+        verdict.get("delay"),
     )

@@ -6,83 +6,84 @@ what is still proven. It is stored when the request closes.
 
 from collections.abc import Iterator
 from itertools import groupby
-from typing import NamedTuple
+from operator import itemgetter
 
 from rbfoundry import api
 from rbfoundry.catalog import plans
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import rank_of
-from rbfoundry.catalog.records import Origins, RequestRecord
+from rbfoundry.catalog.records import Indexed, IndexedPlan, Origins, RequestRecord
 from rbfoundry.catalog.tables import Tables
 
 MOST_GAINS = 50
 """Those are the first and the latest."""
 
 
-class _Entry(NamedTuple):
-    """`began` is how long its problem had been searched before the request, and `weight` its origins."""
-
-    arrival: float
-    began: float
-    fits: bool
-    cost: int
-    time: int
-    lines: int
-    problem: str = ""
-    weight: int = 1
-
-    @property
-    def seconds(self) -> float:
-        return round(max(0.0, self.arrival - self.began), 1)
-
-
 def of_protocols(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
     question, problem = record.question, record.question.problem()
     began = (record.searched - record.effort).seconds
 
-    def entries() -> Iterator[_Entry]:
-        for one in fronts.indexed(problem):
-            if question.in_time(one.steps) and fronts.stands(one, problem):
-                fits = question.admits(one.messages, one.steps)
-                yield _Entry(one.arrival, began, fits, one.messages, one.steps, one.lines)
+    def rank(one: Indexed) -> tuple[int, ...]:
+        return rank_of(question, question.admits(one.messages, one.steps), one.messages, one.steps, one.lines)
 
-    return _gains(record, entries(), 1)
+    def arrival(one: Indexed) -> float:
+        return _since(began, one.arrival)
+
+    def bests() -> Iterator[api.Gain]:
+        in_time = (one for one in fronts.indexed(problem) if question.in_time(one.steps))
+        entries = sorted((one for one in in_time if fronts.stands(one, problem)), key=arrival)
+        best: list[Indexed] = []
+        for seconds, new in groupby(entries, arrival):
+            best = [min([*best, *new], key=rank)]
+            yield api.Gain(seconds, float(best[0].messages), best[0].steps)
+
+    return _gains(record, bests())
 
 
 def of_plans(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[api.Gain, ...]:
-    limits = record.question.limits
-    entries = (
-        _Entry(
-            one.arrival,
-            alike[0].began.seconds,
-            limits.admit(one.charges),
-            *plans.rank(one.charges),
-            one.lines,
-            name,
-            len(alike),
-        )
-        for name, alike in origins.by_problem().items()
-        for one in plans.standing(tables, name)
-        if limits._replace(budget=None).admit(one.charges)
-    )
-    return _gains(record, entries, len(origins.each))
+    return _gains(record, _best_plans(tables, record.question, origins))
 
 
-def _gains(record: RequestRecord, entries: Iterator[_Entry], origins: int) -> tuple[api.Gain, ...]:
-    """They begin once every origin has a protocol. Until one fits the budget, the cheapest is the best."""
+def _best_plans(tables: Tables, question: api.Question, origins: Origins) -> Iterator[api.Gain]:
+    """The figures that the answer would have had at each arrival, once every origin had some plan.
+
+    Until one fits the budget they are those of the cheapest. Log entries from before format 7 must come out
+    as they did, so they count each origin's best plan, whatever is installed or over the budget.
+    """
+    limits, alike = question.limits, origins.by_problem()
+
+    def rank(one: IndexedPlan) -> tuple[int, ...]:
+        return rank_of(question, limits.admit(one.charges), *plans.rank(one.charges), one.lines)
+
+    entries = {
+        name: [
+            (_since(alike[name][0].began.seconds, one.arrival), one)
+            for one in plans.standing(tables, name)
+            if limits._replace(budget=None).admit(one.charges)
+        ]
+        for name in alike
+    }
+    arrivals = sorted({(seconds, name) for name in alike for seconds, _ in entries[name]})
+    best, chosen = dict[str, IndexedPlan](), dict[str, IndexedPlan | None]()
+    for seconds, new in groupby(arrivals, itemgetter(0)):
+        for _, name in new:
+            known = [one for at, one in entries[name] if at <= seconds]
+            best |= dict.fromkeys((origin.name for origin in alike[name]), min(known, key=rank))
+            if tables.format >= 7:
+                chosen |= {origin.name: plans.chosen(known, question, origin) for origin in alike[name]}
+        if len(best) == len(origins.each):
+            served = list(filter(None, chosen.values())) or list(best.values())
+            prices, delays = zip(*(plans.rank(one.charges) for one in served), strict=True)
+            yield api.Gain(seconds, round(sum(prices) / len(served), 1), max(delays), len(best) - len(served))
+
+
+def _since(began: float, arrival: float) -> float:
+    """Both are seconds for which the problem had been searched."""
+    return round(max(0.0, arrival - began), 1)
+
+
+def _gains(record: RequestRecord, bests: Iterator[api.Gain]) -> tuple[api.Gain, ...]:
     if not record.has_history or record.offers_job:
         return ()
-
-    def rank(one: _Entry) -> tuple[int, ...]:
-        return rank_of(record.question, one.fits, one.cost, one.time, one.lines)
-
-    best, gains = dict[str, _Entry](), list[api.Gain]()
-    for seconds, new in groupby(sorted(entries, key=lambda one: one.seconds), key=lambda one: one.seconds):
-        for one in new:
-            best[one.problem] = min(best.get(one.problem, one), one, key=rank)
-        if sum(one.weight for one in best.values()) == origins:
-            cost = round(sum(one.cost * one.weight for one in best.values()) / origins, 1)
-            time = max(one.time for one in best.values())
-            if not gains or (gains[-1].cost, gains[-1].time) != (cost, time):
-                gains.append(api.Gain(seconds, cost, time))
+    gains = [next(same) for _, same in groupby(bests, lambda one: (one.cost, one.time, one.unserved))]
     return (*gains[:1], *gains[1:][1 - MOST_GAINS :])

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import fronts, history, plan_runs, plans, problems, starts
+from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.catalog.jobs import enqueue
 from rbfoundry.catalog.records import (
-    IndexedPlan,
     Origin,
     Origins,
     ReproveJob,
@@ -21,8 +21,6 @@ from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
 from rbfoundry.core.problem import Problem
 
-WORTH_A_CHANGE = 5
-"""The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
 ATLAS_PAGE = 16
 _DESIGNS = "networks/"
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
@@ -46,7 +44,7 @@ def as_it_stands(tables: Tables, record: RequestRecord) -> RequestRecord:
     each, effort, searched = dict[str, Origin](), api.Effort(), api.Effort()
     for problem_id, alike in origins.by_problem().items():
         entries, spent = plans.standing(tables, problem_id), problems.load(tables, problem_id).effort
-        each |= {one.name: replace(one, plan=_chosen(entries, record.question, one)) for one in alike}
+        each |= {one.name: replace(one, plan=plans.chosen(entries, record.question, one)) for one in alike}
         effort, searched = _beside(effort, spent - alike[0].began), _beside(searched, spent)
     origins = replace(origins, each=tuple(each[one.name] for one in origins.each))
     outcome: api.Outcome = "found" if all(one.plan for one in origins.each) else "none-found"
@@ -115,19 +113,6 @@ def _beside(one: api.Effort, other: api.Effort) -> api.Effort:
     return replace(one + other, seconds=max(one.seconds, other.seconds))
 
 
-def _chosen(entries: list[IndexedPlan], question: api.Question, origin: Origin) -> IndexedPlan | None:
-    def rank(entry: IndexedPlan) -> tuple[int, ...]:
-        return question.rank(*plans.rank(entry.charges), entry.lines)
-
-    limits = question.limits
-    admitted = sorted((entry for entry in entries if limits.admit(entry.charges)), key=rank)
-    for entry in admitted:
-        is_close = 100 * rank(admitted[0])[0] > (100 - WORTH_A_CHANGE) * rank(entry)[0]
-        if is_close and (entry.digest, entry.order) == origin.installed:
-            return entry
-    return admitted[0] if admitted else None
-
-
 def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request:
     record = as_it_stands(tables, record)
     origins, proof_of = record.origins or origins, cache(partial(plans.proof_of, tables))
@@ -183,6 +168,34 @@ def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> t
     return tuple(
         plans.shown_front(tables, name, held.get(name, []), *(one.name for one in alike[name]))
         for name in alike
+    )
+
+
+def placed(tables: Tables, report: api.KeyReport, place: PlanPlace) -> api.KeyReport:
+    """With that plan's text, network, ranks and front. One that no longer stands gets no front."""
+    record = tables.requests.get(place.request)
+    each = record.origins.each if record and record.origins else ()
+    origin = next((one for one in each if one.name == place.origin), None)
+    entries = [
+        entry
+        for entry in (tables.plans.values(f"{origin.problem_id}/") if origin else ())
+        if entry.charges == place.charges and tables.texts[entry.digest].proofs[0].key == report.key
+    ]
+    if not (record and origin and entries):
+        raise api.NotFound(f"the network of request {place.request} has no such plan")
+    entry, question = max(entries, key=partial(plans.stands, tables)), record.question
+    if not plans.stands(tables, entry):
+        return report
+    return replace(
+        report,
+        source=tables.texts[entry.digest].source,
+        fault=" or ".join(question.faults),
+        problem=Problem(
+            question.n, question.faults, question.network or "", replace(origin, plan=entry).ranks
+        ),
+        front=plans.shown_front(
+            tables, origin.problem_id, plans.front_of(tables, origin.problem_id), origin.name
+        ),
     )
 
 

@@ -12,13 +12,15 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import fronts, problems, repeats
 from rbfoundry.catalog.commands import OfferPlan, PlanState
-from rbfoundry.catalog.records import IndexedPlan, Order, ProofRecord, Text, plan_digest
+from rbfoundry.catalog.records import IndexedPlan, Order, Origin, ProofRecord, Text, plan_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.batches import credit
 from rbfoundry.catalog.verdicts.disputes import tie
 from rbfoundry.core.problem import ProblemId, family_of
 from rbfoundry.language.tariff import Charges
 
+WORTH_A_CHANGE = 5
+"""The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
 LATEST_PLANS = 128
 """Of a family, that are tried under a new tariff."""
 
@@ -114,6 +116,21 @@ def standing(tables: Tables, problem_id: ProblemId) -> list[IndexedPlan]:
 def rank(charges: Charges) -> tuple[int, int]:
     """Price and delay. By default an answer takes the least."""
     return charges.price, charges.delay or 0
+
+
+def chosen(entries: list[IndexedPlan], question: api.Question, origin: Origin) -> IndexedPlan | None:
+    """The one that answers for the origin. The entries are in the order of `standing`."""
+
+    def place(entry: IndexedPlan) -> tuple[int, ...]:
+        return question.rank(*rank(entry.charges), entry.lines)
+
+    limits = question.limits
+    admitted = sorted((entry for entry in entries if limits.admit(entry.charges)), key=place)
+    for entry in admitted:
+        is_close = 100 * place(admitted[0])[0] > (100 - WORTH_A_CHANGE) * place(entry)[0]
+        if is_close and (entry.digest, entry.order) == origin.installed:
+            return entry
+    return admitted[0] if admitted else None
 
 
 def is_beaten(charges: Charges, others: Iterable[Charges]) -> bool:

@@ -21,6 +21,8 @@ from rbfoundry.net import timing
 from rbfoundry.net.messages import Overview
 
 MOST_SHOWN, MOST_WARNINGS = 1000, 5
+SILENT = "silent"
+"""What a worker is doing that is listed only because it is missed."""
 _NO_WORKER = "no worker can take it: see `rbfoundry status`"
 _BARRED = (
     "1 worker runs a withdrawn build and gets no work: upgrade it",
@@ -45,6 +47,7 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
         yield
     listed += [_status(worker, "wrong ledger", now) for worker in scheduler.strays.values()]
     listed += [_status(worker, "old release", now) for worker in scheduler.outdated.values()]
+    listed += [_status(worker, SILENT, now) for worker in scheduler.silent.values()]
     yield from tasks.add_background()
 
     delays = scheduler.placing.delays(now)
@@ -118,6 +121,8 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
         yield "no worker is connected, so requests queue: start one with `rbfoundry worker`"
     if draining := [worker.name for worker in present if worker.is_draining]:
         yield f"{_some(draining)} drain, because of a file named drain in their folder or `up --workers`"
+    if scheduler.silent:
+        yield f"{_some(scheduler.silent)} are silent and get no work: they may be paused or cut off"
     if scheduler.strays:
         yield f"{_some(scheduler.strays)} use another ledger and get no work: correct their --replicas"
     if scheduler.outdated:

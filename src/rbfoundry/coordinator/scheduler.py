@@ -71,6 +71,8 @@ class Scheduler:
         """Workers that use another ledger."""
         self.outdated: dict[str, WorkerRecord] = {}
         """Workers of an earlier release."""
+        self.silent: dict[str, WorkerRecord] = {}
+        """Workers that stopped polling without closing their connections, until they count as gone."""
         self._ledger: str | None = None
         self._fenced: dict[str, int] = {}
         self._expired: dict[Stamp, None] = {}
@@ -132,6 +134,7 @@ class Scheduler:
             worker = self._admit(stamp, worker)
         if (earlier := worker.poll) is None:
             worker.number = 0
+            self.silent.pop(worker.name, None)
             self._unheard.discard(worker.name)
         if worker.brought is None:
             worker.brought = poll.shard[0]
@@ -366,6 +369,7 @@ class Scheduler:
 
     def _visit(self, worker: WorkerRecord) -> None:
         if worker.poll and self._now > worker.heard + timing.SILENT:
+            self.silent[worker.name] = worker
             self.lose(worker.name)
         if self._now > worker.heard + timing.LEASE:
             self._fence(worker.stamp)
@@ -399,6 +403,7 @@ class Scheduler:
 
     def _tidy(self) -> None:
         now = self._now
+        self.silent = {name: one for name, one in self.silent.items() if now < one.heard + timing.AWAY}
         self.strays, self.outdated = (
             {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
             for workers in (self.strays, self.outdated)

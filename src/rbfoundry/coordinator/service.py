@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.commands.queries import PlanPlace
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import TASK_PREFIX, CheckJob
 from rbfoundry.catalog.verdicts.admission import is_costly
@@ -168,8 +169,8 @@ class Service:
         )
         return replace(page, cells=tuple(cells))
 
-    async def show(self, key: str) -> api.KeyReport:
-        report = await self._call(c.ShowKey(key))
+    async def show(self, key: str, place: PlanPlace | None = None) -> api.KeyReport:
+        report = await self._call(c.ShowKey(key, place))
         return replace(report, disputes=tuple(map(_with_next, report.disputes)))
 
     async def submit_check(

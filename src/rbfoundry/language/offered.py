@@ -15,11 +15,11 @@ from rbfoundry.language.fit import misfit
 from rbfoundry.language.parse import parse
 from rbfoundry.language.printer import render
 from rbfoundry.language.resize import resized
+from rbfoundry.language.stated_ranks import stated_ranks
 from rbfoundry.language.tariff import charges
 from rbfoundry.language.theorems import lower_bound
 
 _SIZE = re.compile(r"--n[ =]([0-9]{1,2})\b|\bprotocol n([0-9]{1,2})-")
-_RANKS = re.compile(r"""--ranks[ =]["']?([^\s,"']+(?: *, *[^\s,"']+)*)""")
 _STUCK = "some correct nodes never deliver if the faulty ones stay silent"
 _FLOODABLE = "liars alone can trigger one of its relay rules, and so make correct nodes send without limit"
 
@@ -93,12 +93,12 @@ def _readings(source: str, own: int, model: Model) -> list[Protocol]:
 
 def plans_from(source: str, origins: Sequence[Problem]) -> list[Way]:
     """In the ranks that a comment gives as `--ranks`, or else from each origin. Raises UselessError."""
-    said, names = _RANKS.search(source), [one.ranks[0] for one in origins]
+    said, names = stated_ranks(source), [one.ranks[0] for one in origins]
     ways, why = [], UselessError("unfit", "the request does not ask for a plan from its origin")
     nodes = parse_network(origins[0].network_text).nodes
     rotated = (nodes[at:] + nodes[:at] for at in map(nodes.index, names))
     unstated = dict.fromkeys([*rotated, *(one.ranks for one in origins)])
-    for ranks in [tuple(map(str.strip, said[1].split(",")))] if said else unstated:
+    for ranks in [said] if said else unstated:
         try:
             ways += [_plan(source, ranks, origins[0])] if ranks[0] in names else []
         except UselessError as error:

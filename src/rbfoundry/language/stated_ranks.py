@@ -28,4 +28,6 @@ def overridden(source: str, ranks: Sequence[str]) -> list[str]:
     """A remark, if a plan is taken in other ranks than it states."""
     if not ranks or (stated := stated_ranks(source)) is None or stated == tuple(ranks):
         return []
-    return [f"the ranks that were given replace those in the plan's comment, which start with {stated[0][:64]}"]
+    return [
+        f"the ranks that were given replace those in the plan's comment, which start with {stated[0][:64]}"
+    ]

@@ -22,6 +22,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, ProblemId
+from rbfoundry.language.tariff import Charges
 
 
 class GetRequest(Query[api.Request], frozen=True):
@@ -131,8 +132,17 @@ class GetAudit(Query[api.Audit], frozen=True):
     id: str
 
 
+class PlanPlace(Record, frozen=True):
+    """Picks one of the plans that share a key: that with these charges, from an origin of a request."""
+
+    request: str
+    origin: str
+    charges: Charges
+
+
 class ShowKey(Query[api.KeyReport], frozen=True):
     prefix: str
+    place: PlanPlace | None = None
 
 
 class ListAlarms(Query[list[api.Alarm]], frozen=True):

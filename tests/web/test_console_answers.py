@@ -1,0 +1,102 @@
+"""In a real browser: forms send what was chosen, and pages show the answer's own figures."""
+
+import pytest
+from playwright.sync_api import expect
+
+from rbfoundry import api
+from testbed.known import source
+from tests.catalog.bench import committee
+from tests.coordinator.test_networks import GOOD, LOCAL, PAIR, Networked, price
+from tests.web.staged import found
+from tests.web.test_console_truth import ask, console, go, save  # noqa: F401
+
+
+def choose(console, label, file):  # noqa: F811
+    """A browser fires no event for the file that a picker already holds. Playwright always does."""
+    picker = console.get_by_label(label)
+    if not picker.input_value().endswith(file.name):
+        picker.set_input_files(file)
+
+
+def test_a_file_that_is_chosen_again_is_read_again(console, service, tmp_path):  # noqa: F811
+    shown, network, offer = go(console, "network"), tmp_path / "net.toml", tmp_path / "own.rbp"
+    for text, rules in (PAIR, "mistaken"), (PAIR.replace("= 20", "= 30"), GOOD):
+        network.write_text(text)
+        offer.write_text(rules)
+        choose(console, "Open a network file", network)
+        choose(console, "Offer your own", offer)
+        expect(shown.locator("[name=network]")).not_to_be_empty()
+        expect(shown.get_by_label("Offer 1 file")).to_be_checked()
+    with console.expect_response("**/api/v1/requests/*"):
+        shown.get_by_role("button", name="Find plans").click()
+    (request,) = service.saved.values()
+    assert (request.question.network, request.question.offered[0].source) == (text, GOOD)
+
+
+def test_files_are_offered_to_one_request_and_failures_are_in_view(console, service, tmp_path):  # noqa: F811
+    (offer := tmp_path / "own.rbp").write_text(GOOD)
+    choose(console, "Offer your own", offer)
+    expect(console.get_by_label("Offer 1 file: own.rbp")).to_be_checked()
+    ask(console)
+    expect(console.locator("#offering")).to_be_visible()
+    service.change(*service.saved, offers=(api.OfferResult("own.rbp", "failed", "it violates totality"),))
+    expect(console.get_by_text("it violates totality")).to_be_visible()
+    go(console, "requests")
+    ask(console)
+    expect(console.locator("h1")).to_contain_text("searching")
+    assert [bool(one.question.offered) for one in service.saved.values()] == [True, False]
+
+
+@pytest.fixture
+def cheap_and_fast():
+    cheap, fast = (found(text, 7, "crash:1") for text in (committee(7), source("eager")))
+    assert cheap.messages < fast.messages and fast.steps < cheap.steps
+    return cheap, fast
+
+
+FASTEST = api.Question(7, ("crash:1",), 80, prefer="fastest")
+
+
+def test_the_list_shows_the_winner(console, service, cheap_and_fast):  # noqa: F811
+    _, fast = cheap_and_fast
+    save(service, "r", FASTEST, answer=api.Answer("found", cheap_and_fast, winner_key=fast.key))
+    expect(cells := console.locator("#request-r .number")).to_have_count(2)
+    assert [text.split()[0] for text in cells.all_inner_texts()] == [str(fast.messages), str(fast.steps)]
+
+
+def test_asking_again_is_not_advised_for_what_would_not_win(console, service, cheap_and_fast):  # noqa: F811
+    cheap, fast = cheap_and_fast
+    save(service, "r", FASTEST, answer=api.Answer("found", (fast,)), cheaper=cheap)
+    assert (
+        "not the fastest. To get it, ask for the cheapest"
+        in go(console, "requests/r").locator("#cheaper").inner_text()
+    )
+
+
+def last_gain(console, service, request):  # noqa: F811
+    service.saved[request.id] = request
+    shown = go(console, f"requests/{request.id}")
+    last = shown.locator("#history li").last.inner_text()
+    _, mean, delay, _ = shown.locator("#overview strong").all_inner_texts()
+    assert request.closed and f"mean price {float(mean):,.1f}, worst delay {delay}" in last
+    return last
+
+
+def test_the_history_of_a_partial_answer_ends_on_its_figures(console, service):  # noqa: F811
+    world, network = Networked(), PAIR.replace('"a4"]', '"a4", "b1"]').replace('["b1", ', "[")
+    world.search("r", network, seconds=2, budget=price(GOOD, LOCAL[::-1], network) - 1)
+    for ranks in LOCAL, LOCAL[::-1]:
+        world.find_plan(GOOD, ranks, network)
+    world.run(8)
+    assert world.request("r").unserved == ("b2", "b3", "b4")
+    assert "with no plan from 3 origins" in last_gain(console, service, world.request("r"))
+
+
+def test_the_history_counts_the_installed_plans_that_are_kept(console, service):  # noqa: F811
+    world, installed = Networked(), GOOD + "on broadcast: send SPARE to next 2 of others\n"
+    world.search("r", seconds=2, installed=(api.InstalledPlan(installed, LOCAL),))
+    world.find_plan(GOOD)
+    world.run(8)
+    kept, other, *_ = world.request("r").plans
+    assert kept.kept and kept.price > other.price
+    last_gain(console, service, world.request("r"))
