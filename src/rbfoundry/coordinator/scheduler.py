@@ -71,8 +71,7 @@ class Scheduler:
         """Workers that use another ledger."""
         self.outdated: dict[str, WorkerRecord] = {}
         """Workers of an earlier release."""
-        self.silent: dict[str, WorkerRecord] = {}
-        """Workers that stopped polling without closing their connections, until they count as gone."""
+        self._silent: dict[str, WorkerRecord] = {}
         self._ledger: str | None = None
         self._fenced: dict[str, int] = {}
         self._expired: dict[Stamp, None] = {}
@@ -134,7 +133,7 @@ class Scheduler:
             worker = self._admit(stamp, worker)
         if (earlier := worker.poll) is None:
             worker.number = 0
-            self.silent.pop(worker.name, None)
+            self._silent.pop(worker.name, None)
             self._unheard.discard(worker.name)
         if worker.brought is None:
             worker.brought = poll.shard[0]
@@ -165,6 +164,12 @@ class Scheduler:
         worker.answered = now
         if self.workers.get(worker.name) is worker:
             self.workers.to_visit.advance(worker.name, now + timing.LATE)
+
+    @property
+    def silent(self) -> dict[str, WorkerRecord]:
+        """Workers that stopped polling without closing their connections, until they count as gone."""
+        refused = self.strays | self.outdated
+        return {name: worker for name, worker in self._silent.items() if name not in refused}
 
     def heard_outdated(self, stamp: Stamp, now: float) -> None:
         self.outdated[stamp.worker] = WorkerRecord(stamp, now)
@@ -369,7 +374,7 @@ class Scheduler:
 
     def _visit(self, worker: WorkerRecord) -> None:
         if worker.poll and self._now > worker.heard + timing.SILENT:
-            self.silent[worker.name] = worker
+            self._silent[worker.name] = worker
             self.lose(worker.name)
         if self._now > worker.heard + timing.LEASE:
             self._fence(worker.stamp)
@@ -403,7 +408,7 @@ class Scheduler:
 
     def _tidy(self) -> None:
         now = self._now
-        self.silent = {name: one for name, one in self.silent.items() if now < one.heard + timing.AWAY}
+        self._silent = {name: one for name, one in self._silent.items() if now < one.heard + timing.AWAY}
         self.strays, self.outdated = (
             {name: worker for name, worker in workers.items() if now < worker.heard + timing.SILENT}
             for workers in (self.strays, self.outdated)
