@@ -239,7 +239,7 @@ def _receive(connection: socket.socket, unread: bytearray) -> Iterator[Reply]:
         reply = messages.decode_reply(bytes(unread[messages.LENGTH_BYTES : end]))
         del unread[:end]
         if isinstance(reply, Error):
-            raise InputError(reply.error)
+            raise (ConnectionError if reply.busy else InputError)(reply.error)
         yield reply
 
 

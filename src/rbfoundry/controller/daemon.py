@@ -82,7 +82,7 @@ class Daemon:
                     services.callback(serve_metrics(controller, port).close)
                 if local:
                     await services.enter_async_context(listener.serving(local))
-                await self._serve(controller, printer, intake)
+                await self._serve(controller, listener, printer, intake)
             intake.finish()
         finally:  # Closing the controller has answered the last broadcasts.
             await listener.part()
@@ -94,10 +94,10 @@ class Daemon:
         if not has_answered:
             raise ControllerStopped("the reader took no more output, so some lines got no answer")
 
-    async def _serve(self, controller: Controller, printer: Printer, intake: Intake) -> None:
+    async def _serve(self, controller: Controller, listener: Listener, printer: Printer, intake: Intake) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
-        jobs.append(self._watch(controller))
+        jobs.append(self._watch(controller, listener))
         async with AsyncExitStack() as pipes:
             if options.pipes:
                 following = asyncio.create_task(printer.follow_reader(self._stop))
@@ -113,10 +113,11 @@ class Daemon:
         for task in done:
             task.result()
 
-    async def _watch(self, controller: Controller) -> None:
+    async def _watch(self, controller: Controller, listener: Listener) -> None:
         try:
             await controller.ended()
         except Removed:
+            await listener.finish_reading()
             if self._options.pipes:
                 await self._stop.wait()  # The printer raises it too, after the last event.
             raise

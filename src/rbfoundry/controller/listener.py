@@ -30,6 +30,7 @@ _AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
 _REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
 _MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
+_LAST_READING_SECONDS = 10.0
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
 
 
@@ -59,6 +60,27 @@ def bound(path: Path) -> Iterator[socket.socket]:
         listening.close()
 
 
+class _Stream(asyncio.StreamReaderProtocol):
+    """A client that leaves without reading its replies breaks the connection. Its requests still count."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection, self._requests = connection, asyncio.StreamReader()
+        super().__init__(self._requests)
+
+    async def open(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.create_unix_connection(lambda: self, sock=self._connection)
+        return self._requests, asyncio.StreamWriter(transport, self, self._requests, loop)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if error:
+            with suppress(OSError):
+                self._connection.shutdown(socket.SHUT_RD)
+                while data := self._connection.recv(messages.MAX_MESSAGE_BYTES):
+                    self._requests.feed_data(data)
+        super().connection_lost(None)
+
+
 class Listener:
     def __init__(self, controller: Controller, marks: Marks) -> None:
         self._controller, self._marks = controller, marks
@@ -85,12 +107,17 @@ class Listener:
                 connections.append((await loop.sock_accept(listening))[0])
                 while len(connections) < _ACCEPTED_AT_ONCE:
                     connections.append(listening.accept()[0])
-            opening = (asyncio.open_unix_connection(sock=each) for each in connections)
+            opening = (_Stream(each).open() for each in connections)
             for streams in await asyncio.gather(*opening, return_exceptions=True):
                 if not isinstance(streams, BaseException):
                     self._admit(*streams)
             if not connections:
                 await asyncio.sleep(_HANG_UP_SECONDS)
+
+    async def finish_reading(self) -> None:
+        """Once the log has ended, its readers get a moment to take the rest."""
+        if readers := [client.following for client in self._clients if client.following]:
+            await asyncio.wait(readers, timeout=_LAST_READING_SECONDS)
 
     async def part(self) -> None:
         """Once the controller has closed, which answers the broadcasts that waited."""
@@ -106,7 +133,7 @@ class Listener:
                 self._clients.pop(gone).cancel()
                 gone.abort()
         if len(self._clients) >= MAX_CLIENTS:
-            client.reply(Error(f"the node has {MAX_CLIENTS} clients already"))
+            client.reply(Error(f"the node has {MAX_CLIENTS} clients already", busy=True))
             client.flush()
             writer.close()
         else:
@@ -136,7 +163,7 @@ class _Client:
         self._spool, self._is_spooling = spool, False
         self._owed = 0  # answers and confirmations
         self._settled = asyncio.Event()
-        self._following: asyncio.Task[None] | None = None
+        self.following: asyncio.Task[None] | None = None
 
     async def serve(self) -> None:
         """Until the client has finished writing and has all that it asked for, or is gone."""
@@ -147,14 +174,14 @@ class _Client:
                 self._give_up(error)
             except (asyncio.IncompleteReadError, ConnectionError, ControllerStopped):
                 pass
-            while (self._owed or self._following) and not (self._feed.is_empty and self.has_hung_up()):
+            while (self._owed or self.following) and not (self._feed.is_empty and self.has_hung_up()):
                 self._settled.clear()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_HANG_UP_SECONDS):
                         await self._settled.wait()
         finally:
-            if self._following:
-                self._following.cancel()
+            if self.following:
+                self.following.cancel()
 
     async def _take_requests(self) -> None:
         while True:
@@ -183,8 +210,8 @@ class _Client:
             await self._feed.wait_for_room()
         elif not isinstance(request, Follow):
             self.reply(self._controller.health())
-        elif self._following is None:
-            self._following = asyncio.create_task(self._follow(request.after))
+        elif self.following is None:
+            self.following = asyncio.create_task(self._follow(request.after))
         else:
             raise InputError("expected one request to follow on each connection")
         while self._is_spooling and len(self._unwritten) > _MOST_HELD_REPLIES:
@@ -219,9 +246,9 @@ class _Client:
     def _give_up(self, error: InputError) -> None:
         self.reply(Error(str(error)))
         self._reader.set_exception(ConnectionAbortedError())
-        if self._following:
-            self._following.cancel()
-        self._following = None
+        if self.following:
+            self.following.cancel()
+        self.following = None
         self._settled.set()
 
     def _on_answer(self, answer: Accepted | Refused, confirm: bool) -> None:

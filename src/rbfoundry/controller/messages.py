@@ -55,10 +55,11 @@ class Confirmed(msgspec.Struct, frozen=True, tag="confirmed", tag_field="event")
     id: str
 
 
-class Error(msgspec.Struct, frozen=True, tag="error", tag_field="event"):
+class Error(msgspec.Struct, frozen=True, tag="error", tag_field="event", omit_defaults=True):
     """The node cannot follow a request, and reads no later one from that connection."""
 
     error: str
+    busy: bool = False  # the request may be right, and the client should try again
 
 
 Request = Send | Follow | AskHealth

@@ -16,6 +16,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.files import write_json
 from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.messages import prefixed
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 from tests.controller.runtime.rig import PATIENCE_SECONDS, QUICK, until
@@ -150,3 +151,11 @@ async def ended(process):
 
 def make_socket_pair():
     return tuple(end.detach() for end in socket.socketpair())
+
+
+def connect(pair, *requests):
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(PATIENCE_SECONDS)
+    connection.connect(str(pair.socket))
+    connection.sendall(b"".join(prefixed(json.dumps(request).encode()) for request in requests))
+    return connection

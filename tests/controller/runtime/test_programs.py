@@ -21,7 +21,7 @@ from rbfoundry.controller.intake import _Answers
 from rbfoundry.controller.messages import Accepted, Refused
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.reading import ReadingTime
-from tests.controller.runtime.pair import WATCHED, Pair, answers, ended, read_until, verdicts
+from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
 
 
@@ -236,3 +236,28 @@ async def test_readers_that_stall_take_little_memory_and_lose_nothing(tmp_path):
         for reader in readers:
             assert [(await to_thread(next, reader)).payload for _ in range(2)] == files[1:]
             reader.close()
+
+
+async def test_all_that_a_client_wrote_is_sent_though_it_leaves_without_reading(tmp_path):
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        lines = numbered(20_000)
+        requests = [{"request": "send", "text": line.decode()} for line in lines]
+        await to_thread(lambda: connect(pair, *requests).close())
+        await until(lambda: pair.got == lines)
+
+
+@pytest.mark.xfail(strict=True, reason="a pipe does not show that an earlier run left half an event in it")
+async def test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one(tmp_path):
+    async with Pair(tmp_path) as pair:
+        reading, writing = os.pipe()
+        with open(reading, "rb", buffering=0) as pipe, open(writing, "wb") as output:
+            node, data = await pair.start("--first-start", stdout=output), bytearray()
+            await pair.send([bytes(1 << 20)])
+            while b"u0000" not in data:
+                data += await to_thread(pipe.read, 1000)
+            node.kill()
+            await ended(node)
+            await pair.start(stdout=output)
+            await read_until(reading, data, lambda: data.endswith(b"\n"))
+            assert max(line.count(b'{"event"') for line in data.split(b"\n")) == 1

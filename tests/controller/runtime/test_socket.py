@@ -28,16 +28,8 @@ from rbfoundry.controller.listener import MAX_CLIENTS, Listener
 from rbfoundry.controller.messages import Accepted, Confirmed, prefixed
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
-from tests.controller.runtime.pair import Pair, ended, events, read_until, texts
-from tests.controller.runtime.rig import PATIENCE_SECONDS, numbered, until
-
-
-def connect(pair, *requests):
-    connection = socket.socket(socket.AF_UNIX)
-    connection.settimeout(PATIENCE_SECONDS)
-    connection.connect(str(pair.socket))
-    connection.sendall(b"".join(prefixed(json.dumps(request).encode()) for request in requests))
-    return connection
+from tests.controller.runtime.pair import Pair, connect, ended, events, read_until, texts
+from tests.controller.runtime.rig import numbered, until
 
 
 def replies(connection):
@@ -203,7 +195,7 @@ async def test_clients_that_have_gone_make_room_and_one_too_many_is_told_so(tmp_
                     connect(pair, {"request": "follow"}, {"request": "health"})
                 )
                 assert connection.recv(4)
-            with pytest.raises(InputError, match="clients already"):
+            with pytest.raises(ConnectionError, match="clients already"):
                 pair.client.health()
         assert pair.client.health().member == "b"
 
