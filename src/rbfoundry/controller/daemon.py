@@ -94,7 +94,9 @@ class Daemon:
         if not has_answered:
             raise ControllerStopped("the reader took no more output, so some lines got no answer")
 
-    async def _serve(self, controller: Controller, listener: Listener, printer: Printer, intake: Intake) -> None:
+    async def _serve(
+        self, controller: Controller, listener: Listener, printer: Printer, intake: Intake
+    ) -> None:
         options = self._options
         jobs: list[Coroutine[Any, Any, object]] = [self._stop.wait(), self._reconfigure(controller)]
         jobs.append(self._watch(controller, listener))

@@ -330,3 +330,12 @@ def test_a_stolen_key_has_one_say_at_each_member_and_is_served_nothing():
     assert [world.got(label, "d") for label in "abce"] == [payloads(world, first)] * 4
     world.change(close=True)
     assert not thief.links
+
+
+def test_a_removed_liar_that_serves_none_of_its_heads_cannot_put_off_the_closing():
+    world = World.running("liar-4")
+    liar = liar_in(world, "d")
+    world.change("liar-4", "abce")
+    liar.name("abc", *(liar.chain(2, None, (1, 0))[-1] for _ in range(20)))
+    world.run(15)
+    assert world.all_are_up()

@@ -54,9 +54,9 @@ class Named:
         self.vouchers = 0
         self.probes, self.probe_at = 0, math.inf
 
-    @property
-    def is_being_inherited(self) -> bool:
-        return not self.vouchers and not self.want.tried and self.want.has_source()
+    def is_being_inherited(self, since: float) -> bool:
+        """Only for a while, or a removed liar could put off the closing that silences it."""
+        return self.since > since and not (self.vouchers or self.want.tried) and self.want.has_source()
 
     def awaits(self, peer: Peer) -> bool:
         """Whether it has yet to be tried on that peer's word, which ends with the connection."""
@@ -446,7 +446,8 @@ class Handovers:
             if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):
                 return False
         return not any(
-            (named.since <= due and named.vouchers & link.peer.bit) or named.is_being_inherited
+            (named.since <= due and named.vouchers & link.peer.bit)
+            or named.is_being_inherited(self._context.now - self._context.timing.overdue)
             for lane, waiting in self.named.items()
             for ref, named in waiting.items()
             if self.may_follow(ref, named) and not lane.is_in_gap(ref)
