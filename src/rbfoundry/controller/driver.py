@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import os
 import secrets
 import socket
 import time
@@ -24,6 +25,7 @@ from rbfoundry.controller.saver import Saver
 from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
+from rbfoundry.system.unshared import unshared
 
 _log = logging.getLogger("rbfoundry.live")
 _TIMER_STEP_SECONDS = 0.001  # a loop may round a shorter pause down to none, and spin
@@ -129,10 +131,14 @@ class Driver:
         with ExitStack() as resources:
             self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
+            if isinstance(store, Disk):
+                resources.enter_context(unshared(self.folder.stat()))
             damaged = store.set_aside if isinstance(store, Disk) else None
             self.machine = self._open_machine(store, first_start and not damaged)
             listening = self._listen(self.machine)
             resources.callback(listening.close)
+            if listening is not self._listening:
+                resources.enter_context(unshared(os.fstat(listening.fileno())))
             self.machine.expire_unsent(self.expiry_of_resent)
             self.sending = Sending(self.machine)
             self.links = Links(self.machine, group, keys, self._limits, self._run)

@@ -8,19 +8,22 @@ import subprocess
 import threading
 import time
 from asyncio import to_thread
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 from unittest.mock import Mock, patch
 
 import psutil
 import pytest
 
-from rbfoundry.controller.controller import ControllerStopped
+from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
 from rbfoundry.controller.messages import Accepted, Refused
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.reading import ReadingTime
+from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
 
@@ -261,3 +264,16 @@ async def test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one(tmp_path
             await pair.start(stdout=output)
             await read_until(reading, data, lambda: data.endswith(b"\n"))
             assert max(line.count(b'{"event"') for line in data.split(b"\n")) == 1
+
+
+async def test_a_forked_worker_keeps_neither_the_folder_nor_the_port(tmp_path):
+    rig = Rig(tmp_path, "eager", "ab", "crash:0")
+    with (
+        rig.sockets["a"],
+        rig.sockets["b"],
+        reserved_ports(1) as [port],
+        ProcessPoolExecutor(1, get_context("fork")) as pool,
+    ):
+        for _ in range(2):
+            async with Controller(*rig.files("a"), tmp_path / "a", listening=f"127.0.0.1:{port}"):
+                assert await asyncio.wrap_future(pool.submit(os.getpid)) != os.getpid()
