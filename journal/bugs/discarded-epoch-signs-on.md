@@ -1,9 +1,13 @@
-# `keys` went on from an epoch that had been discarded
+# `keys` goes on from an epoch that was discarded
 
-Status: open
+Status: fixed
 
-Rank 3. Found by the testing of the operator's tools, on release 0.6.0.
+Rank 3. Found by the testing of the operator's upkeep.
 
-**How it showed.** A mistaken epoch 2 was replaced with `--discard`. `keys --after` on the discarded folder then signed an epoch 3. With `--operator FILE` it refused.
+**How it showed.** An epoch 3 was signed after a discarded epoch 2.
 
-**Cause.** The record of what a key has signed lies beside the key, and by default `keys` copies the key to each new folder. So each record knows only the epoch after its own.
+**Cause.** Each folder's copy of the operator's key has a record of its own.
+
+**Fix.** A record lists the copies made from its key, and `--discard` gives them the new chain. It cannot find a folder that has been moved.
+
+**Tests.** `test_no_epoch_follows_one_that_was_discarded` in `tests/controller/certificates/test_keys_command.py`.
