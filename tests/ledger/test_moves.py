@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import random
 import signal
 from contextlib import asynccontextmanager, closing, suppress
@@ -16,7 +17,8 @@ from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
-from rbfoundry.net.ledger_wire import Whereabouts
+from rbfoundry.net.ledger_wire import ShareMoves, Whereabouts
+from rbfoundry.replica import process
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
@@ -289,11 +291,35 @@ async def start_three_retired_folders_and_lose_the_other_two(rig, client) -> dic
     return saved
 
 
+def stay_new() -> None:
+    process.BLANK_SECONDS = math.inf
+
+
+async def test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger():
+    blank = Directory([Address("old", port) for port in ALL])
+    offer = Whereabouts("ledger", [blank.draft(0, Address("new", 1))])
+    telling = asyncio.create_task(blank.tell(ShareMoves(offer, 3600), is_trusted=True))
+    await asyncio.sleep(0)
+    blank.keep_to("ledger")
+    await asyncio.sleep(0)
+    assert blank.known == offer
+    telling.cancel()
+
+
 @trial
 async def test_two_empty_replacements_hear_of_moves_before_they_join_three_retired_folders(rig, client):
     saved = await start_three_retired_folders_and_lose_the_other_two(rig, client)
-    rig.start(4, 5)
-    await until(client, lambda health: all(replica.recovered for replica in health.replicas))
+    for number in 11, 12, 13:
+        rig.send_signal(number, signal.SIGSTOP)
+    rig.start(4, 5, prepare=stay_new)
+    with closing(rig.client()) as with_the_old_list, pytest.raises(LedgerUnavailable):
+        await until(with_the_old_list, lambda health: all(replica.identity for replica in health.replicas))
+        await read(with_the_old_list, saved, timeout=3)
+    rig.kill(1, 2, 3)
+    for number in 11, 12, 13:
+        rig.send_signal(number, signal.SIGCONT)
+    await until(client, lambda _: all(len(load_moves(folder).moves) == 3 for folder in rig.folders[3:]))
+    rig.kill(4, 5), rig.start(4, 5)
     assert await read(client, saved) == saved
     assert not list(rig.data.glob("replica-*/set-aside-*"))
 
