@@ -69,7 +69,11 @@ def test_a_replica_that_empties_itself_too_soon_is_caught(monkeypatch):
     plants.discard_whatever_it_holds(monkeypatch)
     with pytest.raises(Violation, match="was left on"):
         for seed in range(300):
-            simulate(seed, cramped=True, slow_appliers=True)
+            try:
+                simulate(seed, cramped=True, slow_appliers=True)
+            except Violation as violation:
+                if "was saved on" not in str(violation):  # In some seeds, the check of commits sees it first.
+                    raise
 
 
 @pytest.mark.parametrize("beside", ["slow_appliers", "upgraded", "twins", "second_chances"])

@@ -196,7 +196,7 @@ class Incarnation:
         identity, applied = self._volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
-                return self.lender.lend(identity, applied, as_rows=is_full)
+                return self.lender.lend(identity, applied, is_full)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
 
     @property

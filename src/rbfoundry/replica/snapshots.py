@@ -43,7 +43,7 @@ class Lender:
         self._volume, self._on_failure = volume, on_failure
         self._lent: dict[str, _Lent] = {}
 
-    def lend(self, identity: Identity, applied: Position, *, as_rows: bool) -> Loan:
+    def lend(self, identity: Identity, applied: Position, as_rows: bool) -> Loan:
         if len(self._lent) >= MAX_LOANS:
             self._end(min(self._lent, key=lambda name: self._lent[name].used_at))
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
