@@ -1,9 +1,12 @@
 """In a real browser: forms send what was chosen, and pages show the answer's own figures."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 from playwright.sync_api import expect
 
 from rbfoundry import api
+from rbfoundry.catalog import commands as c
 from testbed.known import source
 from tests.catalog.bench import committee
 from tests.coordinator.test_networks import GOOD, LOCAL, PAIR, Networked, price
@@ -100,3 +103,37 @@ def test_the_history_counts_the_installed_plans_that_are_kept(console, service):
     kept, other, *_ = world.request("r").plans
     assert kept.kept and kept.price > other.price
     last_gain(console, service, world.request("r"))
+
+
+def test_the_atlas_fills_its_first_page_with_fault_models_and_networks(console, service, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("rbfoundry.catalog.problems.ATLAS_PAGE", 1)
+    monkeypatch.setattr("rbfoundry.catalog.plan_requests.ATLAS_PAGE", 1)
+    monkeypatch.setattr("rbfoundry.web.console.ATLAS_ROWS", 3, raising=False)
+    world = Networked()
+    for number in range(1, 6):
+        world.do(c.Submit(f"r{number}", "ada", api.Question(8, (f"crash:{number}",), 90, seconds=0), None))
+        world.search(f"n{number}", PAIR.replace("= 20", f"= 2{number}"), seconds=0)
+    pages = {}
+    for after in None, "networks/":
+        while after not in pages:
+            pages[after] = world.ask(c.GetAtlas(after))
+            after = pages[after].next
+    service.atlas = AsyncMock(side_effect=pages.get)
+    for link, counts in ("More sizes and fault models", (2, 0)), ("More networks", (0, 2)):
+        shown = go(console, "atlas?n=8")
+        lists = shown.locator("#index tbody tr"), shown.locator("details")
+        for one in lists:
+            expect(one).to_have_count(3)
+        shown.get_by_role("link", name=link).click()
+        for one, count in zip(lists, counts, strict=True):
+            expect(one).to_have_count(count)
+
+
+def test_the_atlas_lists_a_network_once_under_its_first_label(console, service):  # noqa: F811
+    world, network = Networked(), PAIR.replace('"a4"]', '"a4", "b1"]').replace('["b1", ', "[")
+    for name, label, origins in ("r1", "", ()), ("r2", "Harbour", ("b2",)), ("r3", "Trial", ("a1",)):
+        world.search(name, network, seconds=0, label=label, origins=origins)
+    service.atlas = AsyncMock(return_value=world.ask(c.GetAtlas(None)))
+    expect((listed := go(console, "atlas").locator("details")).first).to_contain_text("on a network")
+    assert [text.partition(":")[0] for text in listed.locator("summary").all_inner_texts()] == ["Harbour"]
+    expect(listed.locator("td.text")).to_have_text(["a1, a2, a3, a4, b1", "b2, b3, b4"])

@@ -22,7 +22,8 @@ from rbfoundry.catalog.verdicts.standing import is_ruled_out
 from rbfoundry.core.problem import Problem
 
 ATLAS_PAGE = 16
-_DESIGNS = "networks/"
+NETWORKS = "networks/"
+"""The `after` that asks the atlas for its networks alone."""
 RETRACTED = "a plan of this answer has since been disputed or withdrawn, or awaits a new proof: ask again"
 
 
@@ -205,12 +206,12 @@ def note_design(tables: Tables, request_id: str, origins: Origins) -> None:
 
 def atlas(tables: Tables, after: str | None) -> api.Atlas:
     """Networks begin on the last page of cells."""
-    start = after.removeprefix(_DESIGNS) if after and after.startswith(_DESIGNS) else ""
-    page = api.Atlas(()) if start else problems.atlas(tables, after)
+    start = after.removeprefix(NETWORKS) if after and after.startswith(NETWORKS) else None
+    page = api.Atlas(()) if start is not None else problems.atlas(tables, after)
     if page.next:
         return page
-    listed = list(islice(tables.designs.items(start=start), ATLAS_PAGE + 1))
-    rest = _DESIGNS + listed.pop()[0] if len(listed) > ATLAS_PAGE else None
+    listed = list(islice(tables.designs.items(start=start or ""), ATLAS_PAGE + 1))
+    rest = NETWORKS + listed.pop()[0] if len(listed) > ATLAS_PAGE else None
     designs = (
         api.Design(one.id, one.question.label, one.question.n, one.question.faults, _fronts(tables, one))
         for one in (tables.requests[request_id] for _, request_id in listed)

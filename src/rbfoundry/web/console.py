@@ -5,7 +5,7 @@ rendered at a time, so that many open consoles hold up only their owner.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -15,12 +15,13 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands.queries import PlanPlace
+from rbfoundry.catalog.plan_requests import NETWORKS
 from rbfoundry.core.errors import InputError
 from rbfoundry.language.tariff import Charges
 from rbfoundry.web import pages
 from rbfoundry.web.calls import Call, Query, alarm_number, reply
 
-PAGE_SIZE, ALARMS_A_PAGE = 50, 10
+PAGE_SIZE, ALARMS_A_PAGE, ATLAS_ROWS = 50, 10, 16
 BRIEF_WAIT = 0.05
 """A call that waits is refused if waiting would not help. A page then shows the reason."""
 
@@ -58,15 +59,31 @@ async def _alarm_count(request: Request) -> Response:
 
 
 async def _atlas(call: Call) -> pages.AtlasPage:
-    """The first page of the atlas that has anything which the filter lets through."""
-    asked, after = call.query, call.query.after
-    while True:
-        page = await call.service.atlas(after)
-        cells = [cell for cell in page.cells if _is_wanted(cell, asked)]
-        networks = [one for one in page.networks if _is_wanted(one, asked) and not asked.faults]
-        if cells or networks or page.next is None:
-            return pages.AtlasPage(cells, page.next, asked, networks)
-        after = page.next
+    """The first page has both cells and networks. Each list then goes on in pages of its own."""
+    asked, shown = call.query, pages.AtlasPage([], None, call.query)
+    is_of_networks = (asked.after or "").startswith(NETWORKS)
+    if not is_of_networks:
+        async for page in _atlas_pages(call, asked.after):
+            shown.cells.extend(cell for cell in page.cells if _is_wanted(cell, asked))
+            if page.next is None or page.next.startswith(NETWORKS):
+                break
+            if len({cell.faults for cell in shown.cells}) >= (1 if asked.faults else ATLAS_ROWS):
+                shown = shown._replace(next=page.next)
+                break
+    networks: list[api.Design] = []
+    if is_of_networks or not (asked.after or asked.faults):
+        async for page in _atlas_pages(call, asked.after or NETWORKS):
+            networks += (one for one in page.networks if _is_wanted(one, asked))
+            if len(networks) >= ATLAS_ROWS:
+                shown = shown._replace(more_networks=page.next)
+                break
+    return shown._replace(networks=networks)
+
+
+async def _atlas_pages(call: Call, after: str | None) -> AsyncIterator[api.Atlas]:
+    yield (page := await call.service.atlas(after))
+    while page.next is not None:
+        yield (page := await call.service.atlas(page.next))
 
 
 def _is_wanted(cell: api.Cell | api.Design, asked: Query) -> bool:

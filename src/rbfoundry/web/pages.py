@@ -71,6 +71,7 @@ class AtlasPage(NamedTuple):
     next: str | None
     asked: Query
     networks: Sequence[api.Design] = ()
+    more_networks: str | None = None
 
 
 class Placed(NamedTuple):
@@ -143,6 +144,7 @@ def atlas(shown: AtlasPage) -> str:
         "atlas",
         families=families,
         networks=shown.networks,
+        more_networks=shown.more_networks,
         sizes=sorted({cell.n for cell in shown.cells}),
         after=None if shown.asked.faults else shown.next,
         filters=filters,
