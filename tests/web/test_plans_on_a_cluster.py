@@ -217,8 +217,9 @@ def test_the_console_asks_for_plans_and_draws_them(cluster, page):  # noqa: F811
     page.locator("#front td a").first.click()
     expect(page.locator("#costs")).to_contain_text(f"On the network of request {request.rpartition('/')[2]}")
     page.get_by_role("link", name="Atlas").click()
-    expect(page.locator(f"#network-{request.rpartition('/')[2]}")).to_contain_text("a1, b2")
-    assert "a1,b2" in cluster.call("atlas", "--fault", "byzantine:1,outage:1@site")
+    nodes = problem_of("mesh-12-outage").ranks
+    expect(page.locator(f"#network-{request.rpartition('/')[2]}")).to_contain_text(", ".join(nodes))
+    assert ",".join(nodes) in cluster.call("atlas", "--fault", "byzantine:1,outage:1@site")
     page.goto(request)
     page.get_by_role("link", name="Edit and ask again").click()
     expect(page.get_by_label("Origins")).to_have_value("a1, b2")

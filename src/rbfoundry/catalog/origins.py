@@ -45,6 +45,9 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
         bound = lowest_price(like, limits.max_delay, limits.max_sends) if refusal else floors(like).price
         delay = floors(like).slowest.delay if question.prefer == "fastest" and bound is not None else 0
         each.append(Origin(like.id, nodes, bound, kept, least_delay=delay))
+    unasked = tuple(
+        Origin(one.id, one.identity.ranks, None) for one in problem.origins() if one not in origins
+    )
     question = replace(question, n=problem.n, faults=problem.faults)
     reason, ruled_out = (refusal.reason, refusal.origin) if refusal else (None, None)
     return Submit(
@@ -52,7 +55,7 @@ def submission(request_id: str, engineer: str, question: api.Question) -> Submit
         engineer,
         question,
         reason,
-        Origins(tuple(each), problem.ranks, tuple(warnings), ruled_out),
+        Origins(tuple(each), problem.ranks, tuple(warnings), ruled_out, unasked=unasked),
     )
 
 

@@ -175,7 +175,7 @@ def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> t
 def placed(tables: Tables, report: api.KeyReport, place: PlanPlace) -> api.KeyReport:
     """With that plan's text, network, ranks and front. One that no longer stands gets no front."""
     record = tables.requests.get(place.request)
-    each = record.origins.each if record and record.origins else ()
+    each = record.origins.of_whole_network().each if record and record.origins else ()
     origin = next((one for one in each if one.name == place.origin), None)
     entries = [
         entry
@@ -200,8 +200,20 @@ def placed(tables: Tables, report: api.KeyReport, place: PlanPlace) -> api.KeyRe
     )
 
 
-def note_design(tables: Tables, request_id: str, origins: Origins) -> None:
-    tables.designs.put(text_digest(" ".join(sorted(one.problem_id for one in origins.each))), request_id)
+def note_design(tables: Tables, record: RequestRecord, origins: Origins) -> None:
+    """A network goes by its first request that has a label, and until then by its latest."""
+    name = text_digest(" ".join(sorted(one.problem_id for one in origins.of_whole_network().each)))
+    earlier = tables.designs.get(name) if tables.format >= 7 else None
+    if not (earlier and tables.requests[earlier].question.label):
+        tables.designs.put(name, record.id)
+
+
+def _design(tables: Tables, record: RequestRecord) -> api.Design:
+    question, whole = (
+        record.question,
+        replace(record, origins=record.origins and record.origins.of_whole_network()),
+    )
+    return api.Design(record.id, question.label, question.n, question.faults, _fronts(tables, whole))
 
 
 def atlas(tables: Tables, after: str | None) -> api.Atlas:
@@ -212,10 +224,7 @@ def atlas(tables: Tables, after: str | None) -> api.Atlas:
         return page
     listed = list(islice(tables.designs.items(start=start or ""), ATLAS_PAGE + 1))
     rest = NETWORKS + listed.pop()[0] if len(listed) > ATLAS_PAGE else None
-    designs = (
-        api.Design(one.id, one.question.label, one.question.n, one.question.faults, _fronts(tables, one))
-        for one in (tables.requests[request_id] for _, request_id in listed)
-    )
+    designs = (_design(tables, tables.requests[request_id]) for _, request_id in listed)
     return api.Atlas(page.cells, rest, tuple(designs))
 
 

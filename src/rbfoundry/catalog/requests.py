@@ -126,7 +126,7 @@ class Requests:
             record = plan_requests.with_fronts(tables, record)
         elif command.origins:
             self._open(record)
-            plan_requests.note_design(tables, record.id, command.origins)
+            plan_requests.note_design(tables, record, command.origins)
         elif problem:
             record = self._admit(replace(record, searched=self._search(problem).effort), problem)
             tables.asked.put(problem.id, (tables.asked.get(problem.id) or 0) + 1)

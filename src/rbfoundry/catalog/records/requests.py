@@ -49,6 +49,12 @@ class Origins(Record, frozen=True):
     """While the request is `confirming`, the id of the job that runs its plans."""
     generation: int = 0
     """The catalog's, when the request's search began."""
+    unasked: tuple[Origin, ...] = ()
+    """The network's other origins, from format 7 on. Only the atlas reads them."""
+
+    def of_whole_network(self) -> "Origins":
+        each = sorted((*self.each, *self.unasked), key=lambda one: self.nodes.index(one.name))
+        return Origins(tuple(each), self.nodes)
 
     def by_problem(self) -> dict[ProblemId, list[Origin]]:
         alike: dict[ProblemId, list[Origin]] = {}
