@@ -244,7 +244,7 @@ class Cell(Struct, frozen=True):
 
 
 class Design(Struct, frozen=True):
-    """A network with its fault models, in the names of its first `request` with a label, or else its latest."""
+    """A network with its fault models, in the names of its first labelled `request`, or else its latest."""
 
     request: str
     label: str
