@@ -25,8 +25,8 @@ KEY = Keys.generate("monitor")
 
 
 class Monitored(Rig):
-    def new_epoch(self, protocol, names, monitor=KEY.public):
-        super().new_epoch(protocol, names, monitor=monitor)
+    def new_epoch(self, protocol, names, monitor=KEY.public, **options):
+        super().new_epoch(protocol, names, monitor=monitor, **options)
 
 
 async def status_of(group, key=KEY, seconds=PATIENCE_SECONDS):

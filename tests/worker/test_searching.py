@@ -32,6 +32,9 @@ class Ledger:
     def __init__(self):
         self.saved, self.offers = [], []
 
+    async def query(self, which_teach):
+        return (True,) * len(which_teach.digests)
+
     async def submit(self, command):
         if isinstance(command, Offer):
             self.offers.append(command.evidence)
