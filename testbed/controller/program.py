@@ -67,6 +67,10 @@ class Program:
     def take_answers(self, effects):
         now = self._world.now
         self.sending.answer(effects)
+        for id, reason in effects.unconfirmed:
+            if (sent := self._accepted.get(id)) and sent.confirmed_at is None:
+                sent.failed_at = now
+                self._world.note(f"{self._label}: gave up {sent.payload[:16]}: {reason}")
         for id in effects.confirmed:
             # A crash may have come between a line's sync and its `accepted`.
             if (sent := self._accepted.get(id)) and sent.confirmed_at is None:

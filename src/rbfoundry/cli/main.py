@@ -45,6 +45,7 @@ _SECTIONS = {
         "send": "Broadcast through a running controller.",
         "receive": "Print a running controller's events.",
         "health": "Show a running controller's view of its group.",
+        "attest": "End a restarted controller's wait for absent peers.",
         "live-host": "Run nodes for `live --host` on this machine.",
     },
     "Run a cluster": {

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller import messages
 from rbfoundry.controller.config import check_payload
-from rbfoundry.controller.events import Event, Health, as_of
+from rbfoundry.controller.events import Event, Health, NotConfirmed, as_of
 from rbfoundry.controller.input import LOOK_SECONDS, READ_BYTES, Arrivals, whole_lines
 from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Refused, Reply, Request, Send
 from rbfoundry.core.errors import InputError
@@ -35,7 +35,7 @@ class NodeClient:
     ) -> str:
         """Broadcast, and return the id once the node has it on disk, or with `confirm` once a quorum has.
 
-        Raises `InputError` if the node refuses it.
+        Raises `InputError` if the node refuses it, and its subclass `NotConfirmed` if it cannot confirm it.
         """
         request = _send(payload, urgent, expires_in, confirm, time.time())
         with self._connect() as (connection, replies):
@@ -43,6 +43,8 @@ class NodeClient:
             for reply in replies:
                 if isinstance(reply, Refused):
                     raise InputError(reply.error)
+                if isinstance(reply, messages.Unconfirmed):
+                    raise NotConfirmed.because(reply.error)
                 if isinstance(reply, Confirmed if confirm else Accepted):
                     return reply.id
         raise self._lost()
@@ -114,8 +116,15 @@ class NodeClient:
         raise self._lost()
 
     def health(self) -> Health:
+        return self._ask_health(messages.AskHealth())
+
+    def attest(self) -> Health:
+        """As `Controller.attest`."""
+        return self._ask_health(messages.Attest())
+
+    def _ask_health(self, request: Request) -> Health:
         with self._connect() as (connection, replies):
-            _write(connection, messages.AskHealth())
+            _write(connection, request)
             if isinstance(reply := next(replies, None), Health):
                 return reply
         raise self._lost()

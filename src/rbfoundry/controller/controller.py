@@ -10,9 +10,9 @@ from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
-from rbfoundry.controller.events import Event, Health
+from rbfoundry.controller.events import Event, Health, NotConfirmed
 from rbfoundry.controller.group import Group, Keys
-from rbfoundry.controller.messages import checked_expiry
+from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
@@ -87,16 +87,28 @@ class Controller(Driver):
             broadcast.on_answer(broadcast, self._stopped())
 
     async def confirmed(self, broadcast_id: str) -> None:
-        """Wait until a quorum has this node's broadcast on disk, so that it outlasts this node."""
+        """Wait until this node's broadcast will outlast it. Raises `NotConfirmed` if that cannot be known."""
         self._check_running()
         with self._calling():
             is_confirmed = self.machine.is_confirmed(broadcast_id := broadcast_id.lower())
         if not is_confirmed:
             self._run(self.machine.ask_confirmation, broadcast_id)
             self._check_running()
+            verdicts: list[Verdict] = []
+            self.sending.when_confirmed(broadcast_id, verdicts.append)
             await self._unconfirmed.setdefault(broadcast_id, asyncio.Event()).wait()
-            if broadcast_id in self._unconfirmed:
+            if not verdicts:
                 raise self._stopped()
+            if isinstance(verdicts[0], Unconfirmed):
+                raise NotConfirmed.because(verdicts[0].error)
+
+    def attest(self) -> None:
+        """Give the operator's word that the absent peers know no more of this member's past than the rest.
+
+        It ends this run's wait for them. If it is false, an earlier broadcast may outrank a confirmed one.
+        """
+        self._check_running()
+        self._run(self.machine.attest)
 
     async def deliveries(
         self, after: int | None = None, *, confirm: bool = True

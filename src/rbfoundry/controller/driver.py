@@ -20,8 +20,10 @@ from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore, Store
+from rbfoundry.controller.messages import Verdict
 from rbfoundry.controller.saver import Saver
-from rbfoundry.controller.sending import Broadcast, Sending
+from rbfoundry.controller.seal import fingerprint
+from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.listening import bind
 
@@ -62,7 +64,7 @@ class Driver:
         self._entry = group.entry_of(keys)
         self.check_bundle(bundle, group)
         self.folder, self.alarms_raised = Path(folder), 0
-        self.on_confirmed: Callable[[str], None] | None = None  # is given each id that a quorum has
+        self.on_verdict: Callable[[Verdict], None] | None = None  # on each of this member's broadcasts
         # In seconds, for each payload that an upgrade has left to send again. The start asks.
         self.expiry_of_resent: Callable[[bytes], float | None] = lambda _: None
         self.required_position: int | None = None  # the start is refused unless a reader can go on from it
@@ -99,9 +101,10 @@ class Driver:
         if not isinstance(self._listening, socket.socket):
             self._listen(machine).close()
 
-    def _open_machine(self, store: Store, first_start: bool) -> Machine:
+    def _open_machine(self, store: Store, first_start: bool, mark: str = "") -> Machine:
         given = self._keys, self._group.chain, self._bundle
-        machine = self.machine_class(*given, store, self.surroundings, self._limits, first_start=first_start)
+        world = self.surroundings._replace(fingerprint=mark)
+        machine = self.machine_class(*given, store, world, self._limits, first_start=first_start)
         if self.required_position is not None:
             machine.open_reader(self.required_position)
         return machine
@@ -130,7 +133,8 @@ class Driver:
             self._store = store = self.open_store(self.folder)
             resources.callback(store.close)
             damaged = store.set_aside if isinstance(store, Disk) else None
-            self.machine = self._open_machine(store, first_start and not damaged)
+            mark = fingerprint(self.folder) if isinstance(store, Disk) else ""
+            self.machine = self._open_machine(store, first_start and not damaged, mark)
             listening = self._listen(self.machine)
             resources.callback(listening.close)
             self.machine.expire_unsent(self.expiry_of_resent)
@@ -288,11 +292,11 @@ class Driver:
         for key in effects.hang_up:
             self.links.hang_up(key)
         self.sending.answer(effects)
-        for broadcast_id in effects.confirmed:
-            if self._unconfirmed and broadcast_id in self._unconfirmed:
-                self._unconfirmed.pop(broadcast_id).set()
-            if self.on_confirmed is not None:
-                self.on_confirmed(broadcast_id)
+        for verdict in verdicts_in(effects) if self._unconfirmed or self.on_verdict else ():
+            if verdict.id in self._unconfirmed:
+                self._unconfirmed.pop(verdict.id).set()
+            if self.on_verdict is not None:
+                self.on_verdict(verdict)
         for text in effects.alarms:
             self.alarms_raised += 1
             self._on_alarm(text)

@@ -5,6 +5,16 @@
 
 import msgspec
 
+from rbfoundry.core.errors import InputError
+
+
+class NotConfirmed(InputError):
+    """An accepted broadcast will never be confirmed. Members may still deliver it."""
+
+    @classmethod
+    def because(cls, reason: str) -> "NotConfirmed":
+        return cls(f"an accepted broadcast will not be confirmed, though it may be delivered: {reason}")
+
 
 class Delivery(msgspec.Struct, frozen=True, tag="delivery", tag_field="event"):
     """One broadcast. `id` is what `broadcast` returned at the origin, and names one payload.
@@ -82,7 +92,7 @@ class Health(msgspec.Struct, frozen=True, tag="health", tag_field="event"):
     digest: str
     faults_left: int  # below 0, the group is outside what was proven
     members: dict[str, str]
-    unconfirmed: int  # own broadcasts that a quorum has not vouched for yet
+    unconfirmed: int  # own broadcasts that wait to be confirmed
     backlog_bytes: int  # of messages that wait for a slow link
     messages_sent: int  # votes
     messages_received: int

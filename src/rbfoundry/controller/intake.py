@@ -12,7 +12,7 @@ from rbfoundry.controller.config import MAX_PAYLOAD
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.feed import Feed, Marks
 from rbfoundry.controller.input import MAX_LINE_BYTES, Input, MarkFailed, TornLine, whole_lines
-from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Refused
+from rbfoundry.controller.messages import Accepted, Answer, Refused, Verdict
 from rbfoundry.controller.printer import Printer
 from rbfoundry.core.errors import InputError
 
@@ -55,11 +55,11 @@ class _Answers:
         while self._answered < last:
             self.give(Refused(self._answered + 1, "the node stopped before it had room for this line"), False)
 
-    def confirm(self, broadcast_id: str) -> None:
-        if (line := self._held_lines.get(broadcast_id)) is None:
-            self._reply(Confirmed(broadcast_id))
+    def conclude(self, verdict: Verdict) -> None:
+        if (line := self._held_lines.get(verdict.id)) is None:
+            self._reply(verdict)
         else:
-            self._held[line].append(Confirmed(broadcast_id))
+            self._held[line].append(verdict)
 
 
 class Intake:
@@ -76,7 +76,7 @@ class Intake:
         self._marks, self._begins_inside_a_line = marks, False
 
     def start(self) -> None:
-        self._controller.on_confirmed = self._answers.confirm
+        self._controller.on_verdict = self._answers.conclude
         threading.Thread(target=self._read, daemon=True).start()
 
     def close(self) -> None:

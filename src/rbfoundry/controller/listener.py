@@ -19,7 +19,7 @@ from rbfoundry.controller import messages
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Event
 from rbfoundry.controller.feed import Feed, Marks
-from rbfoundry.controller.messages import Accepted, Confirmed, Error, Follow, Refused, Send
+from rbfoundry.controller.messages import Accepted, Attest, Error, Follow, Refused, Send
 from rbfoundry.controller.spool import Spool
 from rbfoundry.core.errors import InputError
 
@@ -182,6 +182,9 @@ class _Client:
             self._feed.add(payload, request.urgent, request.expires_in, request.confirm, made_ns)
             await self._feed.wait_for_room()
         elif not isinstance(request, Follow):
+            if isinstance(request, Attest):
+                with suppress(ControllerStopped):
+                    self._controller.attest()
             self.reply(self._controller.health())
         elif self._following is None:
             self._following = asyncio.create_task(self._follow(request.after))
@@ -227,7 +230,7 @@ class _Client:
     def _on_answer(self, answer: Accepted | Refused, confirm: bool) -> None:
         if confirm and isinstance(answer, Accepted):
             self.reply(answer)
-            self._controller.sending.when_confirmed(answer.id, lambda: self._settle(Confirmed(answer.id)))
+            self._controller.sending.when_confirmed(answer.id, self._settle)
         else:
             self._settle(answer)
 

@@ -35,6 +35,10 @@ class AskHealth(_Request, tag="health"):
     pass
 
 
+class Attest(_Request, tag="attest"):
+    pass
+
+
 class Accepted(msgspec.Struct, frozen=True, tag="accepted", tag_field="event"):
     """The broadcast is on the node's disk. `line` counts its writer's broadcasts from 1."""
 
@@ -50,9 +54,16 @@ class Refused(msgspec.Struct, frozen=True, tag="refused", tag_field="event"):
 
 
 class Confirmed(msgspec.Struct, frozen=True, tag="confirmed", tag_field="event"):
-    """A quorum has the broadcast on disk."""
+    """Members of which one must survive have the broadcast on disk, and its version is right."""
 
     id: str
+
+
+class Unconfirmed(msgspec.Struct, frozen=True, tag="unconfirmed", tag_field="event"):
+    """It was accepted and may be delivered, but it will never be confirmed."""
+
+    id: str
+    error: str
 
 
 class Error(msgspec.Struct, frozen=True, tag="error", tag_field="event"):
@@ -61,8 +72,9 @@ class Error(msgspec.Struct, frozen=True, tag="error", tag_field="event"):
     error: str
 
 
-Request = Send | Follow | AskHealth
-Answer = Accepted | Refused | Confirmed
+Request = Send | Follow | AskHealth | Attest
+Verdict = Confirmed | Unconfirmed
+Answer = Accepted | Refused | Verdict
 Reply = Answer | Event | Health | Error
 
 encode = msgspec.json.Encoder().encode

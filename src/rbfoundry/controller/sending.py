@@ -8,6 +8,7 @@ import msgspec
 from rbfoundry.controller.machine.effects import Effects
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.origin import Turn
+from rbfoundry.controller.messages import Confirmed, Unconfirmed, Verdict
 from rbfoundry.core.errors import InputError
 
 
@@ -24,6 +25,10 @@ class Broadcast(msgspec.Struct, gc=False):
     turn: Turn | None = None  # once it has been offered
 
 
+def verdicts_in(effects: Effects) -> list[Verdict]:
+    return [*map(Confirmed, effects.confirmed), *(Unconfirmed(*each) for each in effects.unconfirmed)]
+
+
 class Sending:
     """A broadcast takes its turn when it is offered, and keeps it while it waits for room in its lane.
 
@@ -37,7 +42,7 @@ class Sending:
         self._waiting: list[OrderedDict[Turn | None, Broadcast]] = [OrderedDict(), OrderedDict()]  # by lane
         self._last: list[dict[object, Broadcast]] = [{}, {}]  # of those, by writer
         self._taken: dict[int, Broadcast] = {}  # by ticket
-        self._on_confirmed: defaultdict[str, list[Callable[[], object]]] = defaultdict(list)
+        self._on_confirmed: defaultdict[str, list[Callable[[Verdict], object]]] = defaultdict(list)
 
     def has_room(self, urgent: bool) -> bool:
         return not self._waiting[urgent] and self._machine.has_room(urgent)
@@ -86,7 +91,7 @@ class Sending:
         for one in [one for waiting in self._waiting for one in waiting.values() if one.on_answer == writer]:
             self.cancel(one)
 
-    def when_confirmed(self, broadcast_id: str, callback: Callable[[], object]) -> None:
+    def when_confirmed(self, broadcast_id: str, callback: Callable[[Verdict], object]) -> None:
         self._on_confirmed[broadcast_id].append(callback)
 
     def answer(self, effects: Effects) -> None:
@@ -97,9 +102,9 @@ class Sending:
             if (one := self._taken.pop(ticket, None)) is not None:
                 one.on_answer(one, InputError(reason))
         if self._on_confirmed:
-            for broadcast_id in effects.confirmed:
-                for callback in self._on_confirmed.pop(broadcast_id, ()):
-                    callback()
+            for verdict in verdicts_in(effects):
+                for callback in self._on_confirmed.pop(verdict.id, ()):
+                    callback(verdict)
 
     def give_up(self, error: Exception) -> None:
         unanswered = [*self._taken.values(), *(one for lane in self._waiting for one in lane.values())]

@@ -80,7 +80,7 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
 def _frame_sizes() -> list[int]:
     """Counters take the room that they need after a thousand broadcasts."""
     slot, digest, body = 1000, bytes(32), wire.pack([Line(bytes(ALARM_BYTES), 1 << 60)])
-    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body)
+    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body, 1 << 60, True)
     messages: list[wire.Message] = [
         wire.Status([], True, True, 0),
         wire.Status([(0, [(slot, digest)])], True, True, 0),

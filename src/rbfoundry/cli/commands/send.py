@@ -11,7 +11,8 @@ import click
 
 from rbfoundry.cli.terminal import print_json
 from rbfoundry.controller.client import NodeClient
-from rbfoundry.controller.messages import Refused
+from rbfoundry.controller.events import NotConfirmed
+from rbfoundry.controller.messages import Refused, Unconfirmed
 from rbfoundry.core.errors import InputError
 
 
@@ -48,16 +49,21 @@ def command(
     """Broadcast through a running controller.
 
     Each TEXT is one broadcast. Without any, each line of input is. The node's answers are printed as JSON.
-    The exit code is 0 if all were accepted, 2 if one was refused, and 1 if the node stopped or was silent.
+    The exit code is 0 if all were accepted, 2 if one was refused or will not be confirmed, and 1 if the
+    node stopped or was silent.
     """
     decode: Callable[[bytes], bytes] = partial(_decoded, count(1)) if binary else bytes
     client, payloads = NodeClient(socket, timeout=timeout), [decode(os.fsencode(text)) for text in texts]
     send = partial(client.send_all, payloads) if texts else partial(client.send_lines, 0, decode)
     answers = send(urgent=urgent, expires_in=expire, confirm=confirm)
-    refusal = None
+    refusal = failure = None
     for answer in answers:
         print_json(answer)
         if isinstance(answer, Refused):
             refusal = refusal or answer
+        elif isinstance(answer, Unconfirmed):
+            failure = failure or answer
     if refusal:
         raise InputError(f"line {refusal.line} was refused: {refusal.error}")
+    if failure:
+        raise NotConfirmed.because(failure.error)

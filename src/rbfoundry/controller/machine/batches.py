@@ -19,7 +19,6 @@ from rbfoundry.controller.machine.wire import (
     Header,
     Inline,
     Malformed,
-    Place,
     Ref,
     Vote,
     pack,
@@ -28,9 +27,10 @@ from rbfoundry.controller.machine.wire import (
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
 MAX_LINES = 4096  # in one batch
 FORMER_BYTES = 24
+FIRST_RUN = 1 << 32  # above the number of any certificate
 
 # The purposes for which a member signs.
-BATCH, READY, FOLDER = b"batch", b"ready", b"folder"
+BATCH, READY, FOLDER, CLAIM = b"batch", b"ready", b"folder", b"claim"
 
 
 class Signer(Protocol):
@@ -48,7 +48,7 @@ class Line(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One broadcast. Times are in microseconds."""
 
     payload: Annotated[bytes, Meta(max_length=MAX_PAYLOAD)]
-    time: Count  # orders versions, so it rises along a chain even if the origin's clock goes back
+    time: Count  # orders versions, so it rises within a run even if the origin's clock goes back
     ahead: Count = 0  # by how much `time` is ahead of the origin's clock
     lifetime: Count = 0  # from that clock's reading to the expiry; 0 never expires
 
@@ -76,7 +76,8 @@ def weight_of(body: bytes) -> int:
 
 def ref_of(group: bytes, header: Header) -> Ref:
     h = header
-    signed = pack((group, h.lane, h.certificate, h.round, h.slot, h.parent, h.body, h.lines, h.size, h.asks))
+    fields = group, h.lane, h.certificate, h.round, h.slot, h.parent, h.body, h.lines, h.size, h.asks
+    signed = pack((*fields, h.run, h.informed) if h.run or h.informed else fields)
     return Ref(h.certificate, h.round, h.slot, sha256(signed).digest())
 
 
@@ -107,6 +108,8 @@ def make_batch(
     parent: Header | None,
     lines: Sequence[Line],
     asks: bool = False,
+    run: int = 0,
+    informed: bool = False,
 ) -> Signed:
     """The batch that follows `parent` in `epoch`."""
     body = pack(lines)
@@ -114,13 +117,15 @@ def make_batch(
     slot = before.slot + 1 if before and before.epoch == epoch else 0
     count = len(lines) + (parent.lines if parent else 0)
     size = weight_of(body) + (parent.size if parent else 0)
-    header = Header(lane, *epoch, slot, before, sha256(body).digest(), count, size, asks, b"")
+    header = Header(lane, *epoch, slot, before, sha256(body).digest(), count, size, asks, b"", run, informed)
     return Signed(*sign_header(key, group, header), body)
 
 
 def inline(header: Header, body: bytes) -> Inline:
     parent = header.parent.hash if header.slot and header.parent else header.parent
-    return Inline(parent, header.lines, header.size, header.asks, header.signature, body)
+    return Inline(
+        parent, header.lines, header.size, header.asks, header.signature, body, header.run, header.informed
+    )
 
 
 def expand(vote: Vote, batch: Inline, epoch: EpochId) -> Header:
@@ -131,9 +136,8 @@ def expand(vote: Vote, batch: Inline, epoch: EpochId) -> Header:
             raise Malformed("a batch whose parent has no place")
         parent = Ref(*epoch, vote.slot - 1, parent)
     digest = sha256(batch.body).digest()
-    return Header(
-        vote.lane, *epoch, vote.slot, parent, digest, batch.lines, batch.size, batch.asks, batch.signature
-    )
+    rest = batch.lines, batch.size, batch.asks, batch.signature, batch.run, batch.informed
+    return Header(vote.lane, *epoch, vote.slot, parent, digest, *rest)
 
 
 def ready_text(certificate: Certificate, round: int, bundle: bytes) -> bytes:
@@ -141,10 +145,24 @@ def ready_text(certificate: Certificate, round: int, bundle: bytes) -> bytes:
     return pack((certificate.digest, round, bundle))
 
 
+def claim_text(group: bytes, number: int, nonce: bytes, settled: int) -> bytes:
+    """What a member signs for the purpose `CLAIM`."""
+    return pack((group, number, nonce, settled))
+
+
 def line_id(ref: Ref, index: int) -> str:
     return f"{ref.hash.hex()}{index:03x}"
 
 
-def version(place: Place, time: int, id: str) -> str:
-    """Sorts above the versions of earlier releases, which are all hex digits."""
-    return f"v{place[0]:08x}{time:016x}{id}"
+def era(header: Header) -> int:
+    """What orders one key's versions before their times do."""
+    return header.run or header.certificate
+
+
+def version(joined: int, header: Header, time: int, id: str) -> str:
+    """`joined` is the first certificate that lists the origin's key, so a new key outranks the last.
+
+    Each release's versions sort above those before it: 0.6.0's begin with v, and earlier ones are hex digits.
+    """
+    start = f"w{joined:08x}{header.run:016x}" if header.run else f"v{header.certificate:08x}"
+    return f"{start}{time:016x}{id}"

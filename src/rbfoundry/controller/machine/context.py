@@ -54,6 +54,8 @@ class Context:
         self.quorum_since = math.inf  # when a quorum of the epoch was last joined
         self.levels_changed = False  # whether a status may have to say something new about `level`
         self.heard = False  # rule 12: enough peers have spoken since the start
+        self.suspect = False  # rule 13: the folder is empty or old, and the member has yet to catch up
+        self.joinings: dict[bytes, int] = {}  # the first certificate that lists each key
         self.chain = chain
         self._last_numbered = 0
         self.set_chain(chain)
@@ -65,6 +67,7 @@ class Context:
         self.chain = chain
         for certificate in chain.after(self._last_numbered):
             for member in certificate.members:
+                self.joinings.setdefault(member.key, certificate.number)
                 if member.key == self.keys.public and not self.joined:
                     self.joined = certificate.number
                     self.numbered.append(member.key)
@@ -95,7 +98,7 @@ class Context:
         key = self.numbered[id >> 1]
         name = self.chain.name_of(key) or ""
         lane = self.lanes[id] = Lane(id, key, name, key == self.keys.public, state, self.agenda)
-        lane.caught_up = self.heard
+        lane.caught_up = self.heard and not self.suspect
         lane.stir()
         return lane
 

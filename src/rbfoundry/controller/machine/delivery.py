@@ -8,6 +8,7 @@ from the last batch that was delivered. This module also finds which places a st
 from collections.abc import Callable, Generator, Iterator
 from typing import NamedTuple
 
+from rbfoundry.controller.machine.batches import era
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
@@ -177,7 +178,7 @@ class Deliveries:
         elif not record.fork:
             chains.count_fork(lane, record)
         chains.save(lane, ref, record)
-        state.newest = max(state.newest, (ref.certificate, record.time))
+        state.newest = max(state.newest, (era(record.header), record.time))
         lane.account(ref, record.header.lines, record.count)
         if ref[:2] != self._context.running.id and lane.caught_up:
             self._charge(lane, record)

@@ -14,6 +14,7 @@ class Surroundings(NamedTuple):
     time_ns: Callable[[], int]
     random_bytes: Callable[[int], bytes]
     verify: Callable[[bytes, bytes, bytes, bytes], bool] = keys.verify  # key, purpose, data and signature
+    fingerprint: str = ""  # whatever a copy of the store would not share with it
 
 
 @dataclass(slots=True)
@@ -25,6 +26,7 @@ class Effects:
     accepted: list[tuple[int, str]] = field(default_factory=list)  # ticket and id
     refused: list[tuple[int, str]] = field(default_factory=list)  # ticket and reason
     confirmed: list[str] = field(default_factory=list)  # ids
+    unconfirmed: list[tuple[str, str]] = field(default_factory=list)  # ids that never will be, and why
     alarms: list[str] = field(default_factory=list)
     readable: bool = False  # a reader may have new events
     regrouped: bool = False  # `Machine.peers`, `chain`, `epoch` or `removed` has changed
@@ -35,6 +37,7 @@ class Effects:
         self.accepted += later.accepted
         self.refused += later.refused
         self.confirmed += later.confirmed
+        self.unconfirmed += later.unconfirmed
         self.readable |= later.readable
         self.regrouped |= later.regrouped
 

@@ -4,14 +4,15 @@ import math
 from hashlib import sha256
 
 from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
-from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.margin import Margin
 from rbfoundry.core.protocol import mask, ranks
@@ -20,6 +21,9 @@ OUTSIDE = "more members or links are down than the proof allows: members may del
 UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
 OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
+SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
+UNSETTLED = "this member confirms nothing until it is attested, or more of these peers answer: "
+UNHELD = "the members that hold a broadcast could all fail, so its confirmation waits for: "
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
@@ -57,11 +61,12 @@ class Watch:
         vouching: Vouching,
         handovers: Handovers,
         losses: Losses,
-        origin: Origin,
+        settling: Settling,
+        confirming: Confirming,
         log: Log,
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
-        self._losses, self._origin, self._log = losses, origin, log
+        self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
         self.started = False
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
@@ -96,7 +101,7 @@ class Watch:
             digest=sha256(certificate.digest + (epoch.bundle if epoch else b"")).hexdigest()[:32],
             faults_left=faults_left,
             members=dict(zip(certificate.names, states, strict=True)),
-            unconfirmed=self._origin.unconfirmed,
+            unconfirmed=self._confirming.unconfirmed,
             backlog_bytes=sum(link.queued_bytes for link in context.links),
             messages_sent=sum(each.votes_sent for each in traffic),
             messages_received=sum(each.votes_received for each in traffic),
@@ -164,6 +169,20 @@ class Watch:
         lanes.clear()
         return context.now < self._missed_at + _MISSED_SECONDS
 
+    def _own_waits(self, due: float) -> list[str]:
+        """An answer that is on its way is no reason to warn."""
+        context, settling, waits = self._context, self._settling, {}
+        awaited = settling.awaited()
+        if settling.unsettled_since <= due or not any(context.peers[key].link for key in awaited):
+            waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited
+        if self._confirming.waiting_since <= due:
+            waits[UNHELD] = self._confirming.awaited()
+        return [
+            text + ", ".join(sorted(context.peers[key].name for key in keys))
+            for text, keys in waits.items()
+            if keys
+        ]
+
     def _warnings(self, faults_left: int, uncovered: list[str]) -> list[str]:
         context = self._context
         due, lanes = context.now - context.timing.overdue, context.lanes.values()
@@ -176,7 +195,8 @@ class Watch:
         conditions = {
             OUTSIDE: faults_left < 0,
             UNCOVERED + ", ".join(uncovered): bool(uncovered),
-            OVERDUE: self._origin.waiting_since <= due,
+            OVERDUE: self._confirming.waiting_since <= due,
+            **dict.fromkeys(self._own_waits(due), True),
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
             HUNG: self.syncing_since <= due,
@@ -191,7 +211,7 @@ class Watch:
         self._raised &= set(warnings)
         for text in warnings:
             if text not in self._raised | {CHANGING, FLOODED} and (
-                not text.startswith(OF_THE_MARGIN) or self._since[text] <= due
+                not text.startswith((*OF_THE_MARGIN, SUSPECT, UNSETTLED)) or self._since[text] <= due
             ):
                 self._raised.add(text)
                 context.alarm(text)

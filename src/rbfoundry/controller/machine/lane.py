@@ -35,13 +35,13 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     highest: Ref | None = None  # the highest head
     highest_header: Header | None = None
     other_heads: int = 0
-    signed: Ref | None = None  # the last batch that this folder has signed
-    passed_by: Header | None = None  # its header, once a lost folder's branch is known to be higher
+    signed: Ref | None = None  # only 0.6.0 used these two, and its rows have them
+    passed_by: Header | None = None
     reach: Place = NOWHERE  # the highest place of any batch that has been kept
     delivered: Place = NOWHERE  # the highest place that has been delivered or skipped
     lines: int = 0  # the running total there
     last: Ref | None = None  # the batch that was delivered there
-    newest: tuple[int, int] = (0, 0)  # the certificate and time of the highest version delivered
+    newest: tuple[int, int] = (0, 0)  # the era and time of the highest version delivered
     skipped: Place = NOWHERE  # nothing at or before it is delivered any more
     old_before: Place = NOWHERE
     doubted: int = 0  # the certificate under which a closed batch with too few vouches was reported
@@ -76,7 +76,6 @@ class Lane:
         self._fetched = 0  # bytes since then
         self.pushed_at = -math.inf  # when it last sent a piece of an own batch that a quorum still lacked
         self.follow_at = -math.inf  # rule 8: when one member's word is next enough
-        self.shown: Place = NOWHERE  # the highest own batch in any `Hello` that may have made places old
         self.steps = 0  # how many more rows it may work through in this tick
         self.due = math.inf
         self._agenda = agenda

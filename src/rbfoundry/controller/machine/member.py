@@ -23,12 +23,13 @@ The runtime that drives it owns the sockets, the handshake, the disk's syncs and
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.events import Health
+from rbfoundry.controller.events import Health, NotConfirmed
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.batches import Signer
 from rbfoundry.controller.machine.effects import Effects, Surroundings, Traffic
@@ -122,6 +123,11 @@ class Machine(Rules):
         self._begin_input()
         self.epochs.take_certificate(data)
         self.regroup()
+
+    def attest(self) -> None:
+        """End this run's wait for absent peers, on the operator's word that they know no more of its past."""
+        self._begin_input()
+        self.settling.attest()
 
     def alarm(self, text: str) -> None:
         self.context.alarm(text)
@@ -238,14 +244,20 @@ class Machine(Rules):
         self.origin.expire_unsent(expiry_of)
 
     def is_confirmed(self, id: str) -> bool:
-        """Raises `InputError` for an id that is not this member's, or is older than its history."""
-        return self.origin.find_unconfirmed(id) is None
+        """Raises `NotConfirmed` if it never will be, and `InputError` for an id that its history lacks."""
+        self._begin_input()
+        lane, ref, record = self.confirming.find(id)
+        tally = self.vouching.tallies.get(lane)
+        is_stable = bool(record.entry) and not (tally and ref in tally.unsettled)
+        return self.confirming.is_confirmed(lane, ref, record, is_stable)
 
     def ask_confirmation(self, id: str) -> None:
         """Ask the peers about an unconfirmed broadcast now, without waiting for their heartbeats."""
-        self._begin_input()
-        if (found := self.origin.find_unconfirmed(id)) and found[1].epoch == self.epoch:
-            self.vouching.ask_about(*found)
+        with suppress(NotConfirmed):  # `Effects.unconfirmed` says so
+            if not self.is_confirmed(id):
+                lane, ref, _ = self.confirming.find(id)
+                if ref.epoch == self.epoch:
+                    self.vouching.ask_about(lane, ref)
 
     def open_reader(self, after: int | None, *, from_oldest: bool = False) -> Reader:
         """Without `after` it begins after the last position given to `handled`, or else `from_oldest`.

@@ -10,7 +10,7 @@ from collections import deque
 from msgspec import Raw
 
 from rbfoundry.controller.machine.effects import Traffic
-from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_MESSAGES, EpochId, Message, Receipt, Ref, pack
 
 FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
 MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
@@ -61,6 +61,9 @@ class Link:
         # What its `Hello` said.
         self.epoch: EpochId | None = None
         self.bundle = b""
+        self.claimed = 0  # the number that it has last claimed on this connection
+        self.receipts: list[Receipt | None] = [None, None]  # its last, for each of this member's lanes
+        self.told_receipts: list[Receipt | None] = [None, None]  # and this member's, for its lanes
         self.status_due = False
         self.pinged: int | None = None  # the nonce that it waits to get back
         self.begin_epoch(common=False)

@@ -12,12 +12,12 @@ import msgspec
 
 from rbfoundry.controller.events import Delivery, Event, Missed, Replayed, as_of
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.batches import FullLine, line_id, read_body, version
+from rbfoundry.controller.machine.batches import FullLine, era, line_id, read_body, version
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.log import Lines, Log
 from rbfoundry.controller.machine.positions import Doubt, Positions, Run
-from rbfoundry.controller.machine.wire import NOWHERE, Place, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, Header, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
@@ -175,7 +175,7 @@ class Reader:
         self._done, self._blind = done, blind
         self.opened = 0  # it gives out nothing until its positions are on disk
         self._visits = visits  # it has nothing to do with the position that `handled` saves
-        self._lines: tuple[int, Lines, list[FullLine]] | None = None  # the entry that it is in the middle of
+        self._lines: tuple[int, Lines, Header, list[FullLine]] | None = None  # the entry that it is amid
         self._newest = (0, 0)
 
     @property
@@ -224,30 +224,34 @@ class Reader:
                 if isinstance(event, Delivery) and last <= self.tail.doubt.through:
                     event = Replayed(0, event.origin, event.id, event.payload, event.version, event.time)
                 return msgspec.structs.replace(event, position=self.position)
-            body = self._readers.chains.body(self._readers.context.lanes[entry.lane], entry.ref)
-            if body is None:
+            chains, lane = self._readers.chains, self._readers.context.lanes[entry.lane]
+            record, body = chains.record(lane, entry.ref), chains.body(lane, entry.ref)
+            if record is None or body is None:
                 return self._pruned(last)
             lines = read_body(body)
-            self._lines = first, entry, lines
-            times = [(entry.ref.certificate, line.time) for line in lines[: number - first]]
+            self._lines = first, entry, record.header, lines
+            times = [(era(record.header), line.time) for line in lines[: number - first]]
             self._newest = max([entry.newest, *times])
-        first, entry, lines = self._lines
+        first, entry, header, lines = self._lines
         self._done = number
         if number - first + 1 == len(lines):
             self._lines = None
-        return self._event(number, entry, number - first, lines[number - first])
+        return self._event(number, entry, header, number - first, lines[number - first])
 
     def _pruned(self, last: int) -> Missed:
         count, self._done = last - self._done, last
         return Missed(self.position, None, count)
 
-    def _event(self, number: int, entry: Lines, index: int, line: FullLine) -> Delivery | Replayed:
-        position, origin = self.position, self._readers.context.lanes[entry.lane].name
-        id, stamp = line_id(entry.ref, index), (entry.ref.certificate, line.time)
+    def _event(
+        self, number: int, entry: Lines, header: Header, index: int, line: FullLine
+    ) -> Delivery | Replayed:
+        lane = self._readers.context.lanes[entry.lane]
+        position, origin = self.position, lane.name
+        id, stamp = line_id(entry.ref, index), (era(header), line.time)
         late, self._newest = stamp < self._newest, max(stamp, self._newest)
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
-        its_version = version(entry.ref.place, line.time, id)
+        its_version = version(self._readers.context.joinings[lane.key], header, line.time, id)
         is_repeat = line.former and self._log.has_imported(origin, line.former)
         if is_repeat or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)

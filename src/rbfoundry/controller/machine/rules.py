@@ -4,12 +4,14 @@
 |---|---|
 | 1, accept | `origin` |
 | 2, decide | `voting`, `instance`, `pacing` |
-| 3 and 4, follow and confirm | `vouching` in the current epoch, `handover` for earlier ones |
+| 3, follow | `vouching` in the current epoch, `handover` for earlier ones |
+| 4, confirm | the same, and `confirming`, `receipts` |
 | 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `skipping`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles`, `leaving` |
 | 8 and 10, hand over and close | `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
+| 13, settle | `settling`, `claims` |
 """
 
 import math
@@ -17,10 +19,12 @@ import math
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
-from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine import rows, wire
 from rbfoundry.controller.machine.batches import Signer, ref_of
 from rbfoundry.controller.machine.bundles import Bundles
 from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.claims import Claims
+from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context, Epoch
 from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.effects import Surroundings
@@ -38,7 +42,9 @@ from rbfoundry.controller.machine.origin import Origin
 from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.machine.pruning import Pruning
 from rbfoundry.controller.machine.reader import Readers
+from rbfoundry.controller.machine.receipts import Receipts
 from rbfoundry.controller.machine.serving import Serving
+from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
 from rbfoundry.controller.machine.starting import Starting, load_identity
 from rbfoundry.controller.machine.store import Store
@@ -65,6 +71,7 @@ class Rules:
         limits: Limits,
         first_start: bool,
     ) -> None:
+        empty = not store.scan(rows.NOTE, limit=1)
         chain = stored_chain(store, given)
         identity = load_identity(store, keys, chain, world, first_start)
         context = self.context = Context(keys, chain, store, world, limits)
@@ -74,6 +81,9 @@ class Rules:
         self.imported = Imported(context, self.log)
         chains = self.chains = self.chains_class(context, Marks(store, identity.secret))
         self.readers = Readers(context, chains, self.log, first_start)
+        self.settling = Settling(context, chains, empty=empty, first_start=first_start)
+        self.confirming = Confirming(context, chains, self.settling)
+        self.claims, self.receipts = Claims(context, chains), Receipts(context, chains)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
         self.losses = Losses(context, self.log)
@@ -84,12 +94,26 @@ class Rules:
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
-        self.origin = Origin(context, chains, self.voting, self.handovers)
+        self.origin = Origin(context, chains, self.voting, self.settling, self.confirming)
         self.starting = Starting(
-            context, identity, chains, self.fetching, self.vouching, self.handovers, self.readers
+            context,
+            identity,
+            chains,
+            self.fetching,
+            self.vouching,
+            self.handovers,
+            self.readers,
+            self.settling,
         )
         self.watch = Watch(
-            context, self.epochs, self.vouching, self.handovers, self.losses, self.origin, self.log
+            context,
+            self.epochs,
+            self.vouching,
+            self.handovers,
+            self.losses,
+            self.settling,
+            self.confirming,
+            self.log,
         )
         self.bequests = Bequests(context, chains, self.handovers)
         self.leaving = Leaving(context, chains) if self.epochs.removed else None
@@ -104,7 +128,7 @@ class Rules:
         self.regroup()
 
     def _confirm(self, lane: Lane, stable: Ref) -> None:
-        self.origin.confirm(lane, stable)
+        self.confirming.on_stable(lane, stable)
 
     def save(self) -> None:
         self.voting.save()
@@ -120,7 +144,7 @@ class Rules:
         for peer in self.context.peers.values():
             peer.index = epoch.certificate.index.get(peer.key, -1)
             peer.bit = 1 << peer.index if peer.index >= 0 else 0
-        self.origin.count_closed()
+        self.confirming.count_closed()
         epoch.peers = [peer for peer in self.context.peers.values() if peer.bit]
         self.on_links_changed()
 
@@ -136,7 +160,7 @@ class Rules:
                 link.begin_epoch(common=False)
                 self._greet(link)
         elif epoch := epochs.open(epochs.coming):
-            self.origin.end_epoch(0 < epochs.proof.epoch[0] < epoch.id[0])
+            self.origin.end_epoch()
             self.deliveries.end_epoch()
             self.sources.end_epoch()
             self.voting.end_epoch()
@@ -183,6 +207,7 @@ class Rules:
         link = peer.link = Link(peer, known, context.busy_links)
         context.links[link], peer.refused = None, False
         self._admit(link)
+        self.settling.tell(link)
         self._greet(link)
         self.serving.on_connect(link)
         for urgent in (False, True):
@@ -302,6 +327,12 @@ class Rules:
                 self.serving.on_cancel(link, message)
             case Hello():
                 self._on_hello(link, message)
+            case wire.Receipt():
+                link.receipts[message.urgent] = message
+            case wire.Claimed():
+                self.claims.on_claimed(link, message)
+            case wire.Saved():
+                self.settling.on_saved(link, message)
             case wire.CaughtUp():
                 self.starting.on_caught_up(link, message)
             case wire.Ready():
@@ -403,6 +434,8 @@ class Rules:
             context.wake(context.now)
         if context.epoch:
             self.starting.listen()
+            self.settling.advance()
+        self.claims.advance()
 
     def _advance_lane(self, lane: Lane) -> None:
         lane.due = math.inf
@@ -414,6 +447,8 @@ class Rules:
         self.deliveries.advance(lane)
         while lane.newly_held:
             ref = lane.newly_held.pop()
+            if record := self.chains.record(lane, ref):
+                (self.settling.see if lane.own else self.receipts.on_held)(lane, ref, record.header)
             self.voting.on_held(lane, ref)
             self.vouching.on_held(lane, ref)
         self.handovers.advance(lane)
@@ -422,7 +457,7 @@ class Rules:
             if lane.own:
                 for link in self.context.links:
                     self.starting.announce(link, lane)
-                self.origin.resume(lane, self.starting.signed_time())
+                self.origin.resume(lane)
             self.voting.resume(lane)
         if lane.own:
             self.origin.advance(lane)
@@ -435,14 +470,17 @@ class Rules:
     def _tidy(self, epoch: Epoch) -> None:
         context, handovers = self.context, self.handovers
         self.imported.advance()
+        self.confirming.advance()
         self.pruning.make_room()
+        if context.suspect and self.starting.is_over():
+            self.settling.on_caught_up()
         if not self.watch.started and self.starting.is_over():
             self.watch.started = True
             self.vouching.tell_all()
         if context.levels_changed:
             context.levels_changed = False
             for link in context.common_links():
-                if link.told_level != self._is_level(link):
+                if link.told_level != handovers.is_level(link):
                     link.send_status()
         if epoch.certificate.closed_before and self.watch.started:
             handovers.forget()
@@ -458,13 +496,17 @@ class Rules:
             if frame.room > 0:
                 frame.add(pack(wire.Certified(certificate.to_bytes())))
                 link.known = certificate.number
+        vouches = link.status_due or bool(link.queue)  # a receipt goes with whatever may be a vouch
         link.fill(frame)
         if link.pinged is not None:
             frame.add(pack(wire.Received(link.pinged)))
             link.pinged = None
         if link.common:
             self.voting.fill(link, frame, urgent=True)
+            before = len(frame.parts)
             self.handovers.fill(link, frame)
+            if vouches or len(frame.parts) > before:
+                self.receipts.fill(link, frame)
         if link.status_due and frame.room > 0 and not self.handovers.is_writing(link):
             link.status_due = False
             frame.add(pack(self._status(link)))
@@ -483,13 +525,10 @@ class Rules:
         elif link.closing:
             self._hang_up(link)
 
-    def _is_level(self, link: Link) -> bool:
-        return self.handovers.is_level(link) and not self.origin.is_handing_over
-
     def _status(self, link: Link) -> Status:
         if not link.common:
             return Status([], self.watch.started, False, 0)
-        link.told_level = self._is_level(link)
+        link.told_level = self.handovers.is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
         filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

@@ -1,8 +1,8 @@
 """Rule 12: every start is the same, because a member cannot know whether its folder is current.
 
-It waits for its peers, and catches up in each lane before it signs or votes there. None of this waiting is
-needed for safety. It makes it rare that a member on an old folder signs or votes twice, which costs a round.
-It waits only for its own key's batches and for what an honest set has, so that liars cannot draw a start out.
+It waits for its peers, and catches up in each lane before it signs or votes there. That makes it rare that a
+member on an old image votes twice, which costs a round. One that knows its folder to be old gives up on no
+timer. It waits only for its own key's batches and for what an honest set has, so liars cannot draw it out.
 """
 
 import math
@@ -18,10 +18,11 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.handover import Handovers
-from rbfoundry.controller.machine.lane import Lane, Record
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.reader import Readers
+from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import CaughtUp, Folder, Hello, Ref
@@ -74,14 +75,15 @@ class Starting:
         vouching: Vouching,
         handovers: Handovers,
         readers: Readers,
+        settling: Settling,
     ) -> None:
         self._context, self.identity, self._chains, self._fetching = context, identity, chains, fetching
         self._vouching, self._handovers, self._readers = vouching, handovers, readers
+        self._settling = settling
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
-        self._read: set[Lane] = set()  # own lanes whose highest batches are on disk, or cannot be had
         self._deliveries: dict[Lane, int] = {}  # how many had been begun when it caught up
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
@@ -95,18 +97,18 @@ class Starting:
         differs = readers.first_start and met and met.id != self.identity.folder.id
         if differs and met and context.world.verify(context.keys.public, FOLDER, met.id, met.signature):
             readers.deny_first_start()
+            self._settling.suspect()
             context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
         for header in hello.highest:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
             is_new = (lane.own or not readers.is_settled(lane.id)) and ref.place > readers.seen(lane.id)
             adopts = lane.own and not lane.caught_up
             wanted = (adopts or context.epoch is None) and ref.place > lane.state.reach
-            ages = lane.own and header.size > context.share and ref.place > lane.shown
-            if is_new or wanted or ages:
+            if is_new or wanted:
                 self._chains.check_header(lane, ref, header)
                 readers.see(lane.id, ref)
-            if ages:
-                lane.shown = ref.place
+            if lane.own:
+                self._settling.see(lane, ref, header)
             if wanted and (lane, peer) not in self._shown:
                 self._shown[lane, peer] = ref
                 wants = self._wants.setdefault(lane, {})
@@ -192,7 +194,8 @@ class Starting:
 
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
-        if not context.heard:
+        insists = context.suspect and not (lane.own and lane.urgent)
+        if not context.heard or (insists and not self._settling.informed):
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
@@ -214,40 +217,26 @@ class Starting:
             ]
             self._goals[lane] = epoch, slots, attested
         _, slots, refs = self._goals[lane]
-        wants, was_read = self._wants.get(lane, {}).values(), lane in self._read
-        if lane.own and all(self._on_disk(lane, want.ref) for want in wants):
-            self._note_read(lane)
+        wants = self._wants.get(lane, {}).values()
         if lane.own and any(want.job for want in wants):
             return False  # its answers may be waiting behind those of other lanes
         lags = tally.own_slots < slots or any(ref in named and not named[ref].want.tried for ref in refs)
         if (lags or wants) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False
-        if lane.own:
-            self._note_read(lane)
-            other = context.own_lane(not lane.urgent)
-            if not other.caught_up and other not in self._read:
-                return False  # versions rise across both lanes
-            if not (other.caught_up or lane.urgent or was_read):
-                lane.stir()
-                return False  # the urgent lane has waited for this one, and goes first in the next pass
+        if lags and insists and not lane.given_up and self._is_on_offer(lane, refs):
+            lane.wake(context.now + context.timing.stall)
+            return False
         del self._goals[lane]
         self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True
 
-    def _on_disk(self, lane: Lane, ref: Ref) -> Record | None:
-        return self._chains.record(lane, ref) or self._chains.staged(lane, ref)
-
-    def _note_read(self, lane: Lane) -> None:
-        if lane not in self._read:
-            self._read.add(lane)
-            self._context.own_lane(not lane.urgent).stir()
-
-    def signed_time(self) -> int:
-        """The highest time that this member's key is known to have signed under the current certificate."""
-        context = self._context
-        heads = [(lane, lane.state.highest) for lane in (context.own_lane(False), context.own_lane(True))]
-        heads += [(lane, ref) for (lane, _), ref in self._shown.items() if lane.own]
-        current = [(lane, ref) for lane, ref in heads if ref and ref.certificate == context.running.id[0]]
-        return max((record.time for head in current if (record := self._on_disk(*head))), default=0)
+    def _is_on_offer(self, lane: Lane, refs: list[Ref]) -> bool:
+        """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""
+        context, tally, named = self._context, self._vouching.tally(lane), self._handovers.named.get(lane, {})
+        present = sum(link.peer.bit for link in context.common_links())
+        ahead = sum(peer.bit for peer, slots in tally.slots.items() if slots > tally.own_slots)
+        offers = [ahead, *(named[ref].vouchers for ref in refs if ref in named)]
+        is_honest = context.running.quorums.is_honest
+        return not context.has_quorum() or any(is_honest(each & present) for each in offers)

@@ -68,6 +68,8 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: Count  # the same, in bytes
     asks: bool  # whether the origin wants a status as soon as a member vouches for this batch
     signature: Signature
+    run: Count = 0  # the number that its origin had claimed. It is 0 for what an earlier release accepted
+    informed: bool = False  # that run knew its key's past when it signed this
 
 
 class Inline(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,6 +81,17 @@ class Inline(msgspec.Struct, frozen=True, array_like=True, gc=False):
     asks: bool
     signature: Signature
     body: Annotated[bytes, Meta(max_length=1 << 16)]
+    run: Count = 0
+    informed: bool = False
+
+
+class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The number of one run of a member, signed by it."""
+
+    number: Count
+    nonce: Annotated[bytes, Meta(max_length=16)]  # the same in all of a run's claims
+    settled: Small  # the last certificate under which the run has settled with this number, or 0
+    signature: Signature
 
 
 class Folder(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -311,6 +324,34 @@ class ImportedPiece(_Message, frozen=True, tag=33):
     data: bytes
 
 
+class Claimed(_Message, frozen=True, tag=21):
+    """The sender's claim. It comes before the first `Hello` on a connection, and again when it changes."""
+
+    claim: Claim
+    past: tuple[tuple[Small, Small, Count], tuple[Small, Small, Count]]  # the ends of its two lanes
+
+
+class Saved(_Message, frozen=True, tag=22):
+    """What the sender knows of the receiver's key. Only the first on a connection has the last two fields."""
+
+    claims: Annotated[
+        list[Claim], Meta(min_length=1, max_length=2)
+    ]  # the highest, and that of the run before
+    known: Small  # the sender's latest certificate
+    heads: Annotated[list[Header], Meta(max_length=2 * MAX_TIPS)] = []
+    witness: bool = False  # it has forgotten nothing of that key
+
+
+class Receipt(_Message, frozen=True, tag=23):
+    """What the sender has of one of the receiver's lanes, at places after `skipped`."""
+
+    urgent: bool
+    held: Ref  # with its window, as far as that is not before `old_before`
+    old_before: Place
+    delivered: Ref | None  # with its ancestors
+    skipped: Place
+
+
 Message = (
     Vote
     | Status
@@ -337,6 +378,9 @@ Message = (
     | ImportedList
     | ImportedPiece
     | Loss
+    | Claimed
+    | Saved
+    | Receipt
 )
 
 pack = msgspec.msgpack.Encoder().encode

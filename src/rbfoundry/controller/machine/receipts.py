@@ -1,0 +1,31 @@
+"""A peer's part of rule 4: it tells each origin what it has of that origin's lanes.
+
+A vouch does not say that, because a member also vouches for what it has skipped.
+"""
+
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Frame, Link
+from rbfoundry.controller.machine.wire import Header, Receipt, Ref, pack
+
+
+class Receipts:
+    def __init__(self, context: Context, chains: Chains) -> None:
+        self._context, self._chains = context, chains
+        self._latest: dict[Lane, tuple[int, Ref]] = {}  # the last held batch of the origin's last run
+        for lane in context.lanes.values():
+            for ref, header in chains.heads(lane):
+                self.on_held(lane, ref, header)
+
+    def on_held(self, lane: Lane, ref: Ref, header: Header) -> None:
+        self._latest[lane] = max((header.run, ref), self._latest.get(lane, (0, ref)))
+
+    def fill(self, link: Link, frame: Frame) -> None:
+        for urgent in (False, True):
+            if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
+                state = lane.state
+                receipt = Receipt(urgent, self._latest[lane][1], state.old_before, state.last, state.skipped)
+                if receipt != link.told_receipts[urgent]:
+                    link.told_receipts[urgent] = receipt
+                    frame.add(pack(receipt))

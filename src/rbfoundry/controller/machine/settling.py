@@ -1,0 +1,235 @@
+"""Rule 13: a run takes a number above those of its key's earlier runs, and learns where they have signed.
+
+No member can tell an image of its disk from a restart, so every run asks its peers. It is *informed* once
+enough have answered, and *settled* once a lasting set has also saved its number. No timer ends either wait.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import msgspec
+
+from rbfoundry.controller.certificate import Certificate
+from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.batches import CLAIM, FIRST_RUN, claim_text, ref_of
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.claims import check_claim
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.wire import (
+    MAX_COUNT,
+    NOWHERE,
+    Claim,
+    Claimed,
+    Header,
+    Malformed,
+    Place,
+    Ref,
+    Saved,
+)
+
+
+class _Note(msgspec.Struct, frozen=True, array_like=True):
+    number: int = 0  # the last that this folder has claimed
+    settled_number: int = 0  # the last under which it has settled
+    settled: int = 0  # and the certificate
+    suspect: bool = False
+    fingerprint: str = ""
+
+
+@dataclass(slots=True)
+class _Answer:
+    number: int = 0  # the highest that the peer has saved
+    known: int = 0  # its latest certificate
+    witness: bool = False
+
+
+class Settling:
+    def __init__(self, context: Context, chains: Chains, *, empty: bool, first_start: bool) -> None:
+        self._context, self._chains = context, chains
+        fingerprint = context.world.fingerprint
+        last = self._last = rows.read_note(context.store, "run", _Note, _Note(fingerprint=fingerprint))
+        self._note = last
+        self._nonce, self._numbers = context.world.random_bytes(16), set[int]()
+        self._answers: dict[bytes, _Answer] = {}
+        self._quorums: dict[int, Quorums] = {}
+        self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
+        self._first_start, self._attested = first_start, False
+        self._judged: object = None
+        self.informed = False
+        self.settled = 0  # the last certificate under which it has
+        self.unsettled_since = context.now
+        self.outranked = 0  # the highest number of another run
+        self.floors = [_top(context.own_lane(urgent)) for urgent in (False, True)]  # the same for places
+        self._on_disk = tuple(self.floors)
+        self._save(fingerprint=fingerprint)
+        if last.suspect or last.fingerprint != fingerprint or (empty and not first_start):
+            self.suspect()
+        self._claim(max(context.world.time_ns() // 1000, last.number + 1, FIRST_RUN))
+        self._is_usable = True  # each peer saves it before its status, and no start ends without a quorum's
+
+    def _save(self, **changes: object) -> None:
+        self._note = msgspec.structs.replace(self._note, **changes)
+        rows.write_note(self._context.store, "run", self._note)
+
+    # Claiming.
+
+    def _claim(self, number: int) -> None:
+        self.number, self.settled, self._is_usable = min(number, MAX_COUNT), 0, False
+        self._numbers.add(self.number)
+        self._save(number=self.number)
+        self._tell_all()
+
+    def _tell_all(self) -> None:
+        context, fields = self._context, (self.number, self._nonce, self.settled)
+        self._signed = Claim(*fields, context.keys.sign(CLAIM, claim_text(context.group, *fields)))
+        self._judged = None
+        for link in context.links:
+            self.tell(link)
+
+    def tell(self, link: Link) -> None:
+        ordinary, urgent = (max(self.floors[at], _top(self._context.own_lane(at))) for at in (False, True))
+        link.say(Claimed(self._signed, (ordinary, urgent)))
+
+    # Learning.
+
+    def on_saved(self, link: Link, saved: Saved) -> None:
+        context = self._context
+        for claim in saved.claims:
+            if claim.nonce != self._nonce and not self.informed:
+                check_claim(context, context.keys.public, claim)
+                self._since = max(self._since, claim.settled)
+                self._meet_run(claim.number)
+        for header in saved.heads:
+            if not (lane := context.lane(header.lane)).own:
+                raise Malformed("an answer with another key's batch")
+            self.see(lane, ref_of(context.group, header), header)
+        answer = self._answers.setdefault(link.peer.key, _Answer())
+        answer.number, answer.known = saved.claims[0].number, saved.known
+        answer.witness |= saved.witness
+        self._judged = None
+
+    def see(self, lane: Lane, ref: Ref, header: Header) -> None:
+        """A header in one of this member's lanes, from anyone."""
+        if ref.place <= self.floors[lane.urgent] and header.run <= self.outranked:
+            return
+        if self.is_mine(header.run):  # a lost folder may have chosen the same number
+            record = self._chains.record(lane, ref)
+            if record.signed_here if record else self._chains.has_passed(lane, ref):
+                return
+        self._chains.check_header(lane, ref, header)
+        self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
+        if ref.place > self._on_disk[lane.urgent] and header.run >= self._last.settled_number:
+            self.suspect()
+        self._meet_run(header.run)
+
+    def _meet_run(self, number: int) -> None:
+        self.outranked = max(self.outranked, number)
+        if number > self._last.number:
+            self.suspect()
+        if self.number <= number and self.number < MAX_COUNT:
+            self._claim(number + 1)
+
+    def suspect(self) -> None:
+        """The folder is empty or old, so the member catches up before it votes, and sends only alarms."""
+        context, self._first_start = self._context, False
+        if not (context.suspect or self.informed or self._attested):
+            context.suspect = True
+            self._save(suspect=True)
+            for lane in context.lanes.values():
+                lane.caught_up &= lane.own and lane.urgent
+
+    def on_caught_up(self) -> None:
+        self._context.suspect = False
+        self._save(suspect=False)
+
+    def attest(self) -> None:
+        """The operator's word that the absent members know nothing of this key that the others do not."""
+        self._attested, self._judged = not self.is_settled, None
+        self.advance()
+
+    # Judging.
+
+    def is_mine(self, number: int) -> bool:
+        return number in self._numbers
+
+    @property
+    def may_sign(self) -> bool:
+        context = self._context
+        return self._is_usable and context.running.id[0] >= context.chain.latest.closed_before
+
+    @property
+    def is_settled(self) -> bool:
+        return self._context.epoch is not None and self.settled == self._context.epoch.id[0]
+
+    def advance(self) -> None:
+        context = self._context
+        if not context.heard or self._judged == (judged := (context.chain, context.epoch)):
+            return
+        self._judged, running = judged, context.running.certificate
+        if self.is_settled:
+            return
+        before, self.unsettled_since = (self.informed, self._is_usable), context.now
+        self._is_usable |= context.running.quorums.is_quorum(self._savers(running))
+        self.informed = self.informed or self._first_start or self._attested or not any(self._uninformed())
+        if self.informed and not any(self._unsaved()):
+            self.settled, self._attested = running.number, False
+            self._since = max(self._since, running.number)
+            self._quorums.clear()
+            self._save(settled_number=self.number, settled=self.settled)
+            self._tell_all()
+        if before != (self.informed, self._is_usable):
+            context.stir_all()
+
+    def awaited(self) -> set[bytes]:
+        """The keys whose answers it lacks."""
+        if self.is_settled or not self._context.heard:
+            return set()
+        lacking = self._unsaved() if self.informed else self._uninformed()
+        return {key for each, have in lacking for key, at in each.index.items() if not have >> at & 1}
+
+    def _uninformed(self) -> Iterator[tuple[Certificate, int]]:
+        """The certificates under which too few have answered, each with those that have."""
+        witnesses = [key for key, answer in self._answers.items() if answer.witness]
+        for certificate, quorums in self._open():
+            answered = self._members(certificate, list(self._answers))
+            sure = sum(1 << certificate.index[key] for key in witnesses if key in certificate.index)
+            if not quorums.is_enough(answered, sure):
+                yield certificate, answered
+
+    def _unsaved(self) -> Iterator[tuple[Certificate, int]]:
+        """The same for those under which no lasting set has the claim, and knows of the running epoch."""
+        running = self._context.running
+        earlier = [] if self._attested else [each for each in self._open() if each[0].number < running.id[0]]
+        for certificate, quorums in [*earlier, (running.certificate, running.quorums)]:
+            if not quorums.is_lasting(savers := self._savers(certificate)):
+                yield certificate, savers
+
+    def _open(self) -> Iterator[tuple[Certificate, Quorums]]:
+        context, latest = self._context, self._context.chain.latest
+        for certificate in context.chain.after(
+            min(max(self._since, latest.closed_before), latest.number) - 1
+        ):
+            if context.keys.public in certificate.index:
+                if certificate.number not in self._quorums:
+                    self._quorums[certificate.number] = Quorums(certificate)
+                yield certificate, self._quorums[certificate.number]
+
+    def _savers(self, certificate: Certificate) -> int:
+        running, answers = self._context.running.id[0], self._answers.items()
+        keys = [key for key, each in answers if each.number >= self.number and each.known >= running]
+        return self._members(certificate, keys)
+
+    def _members(self, certificate: Certificate, keys: list[bytes]) -> int:
+        """With this member, and those that have been removed, whom nobody can ask any more."""
+        context = self._context
+        absent = context.running.certificate.index.keys() - {context.keys.public, *keys}
+        if certificate.number > context.running.id[0]:
+            absent = certificate.index.keys() - {context.keys.public, *keys}
+        return sum(1 << at for key, at in certificate.index.items() if key not in absent)
+
+
+def _top(lane: Lane) -> Place:
+    return lane.state.highest.place if lane.state.highest else NOWHERE
