@@ -8,7 +8,7 @@ from rbfoundry.system.durable import sync_path
 
 
 def fingerprint(folder: Path) -> str:
-    """A new file has a new time of birth. A copy into the same files shows in the seal, which nobody writes."""
+    """A new file has a new time of birth. A copy into the same files shows in the seal, left unwritten."""
     seal, database = folder / "seal", folder / DATABASE
     if not seal.exists():
         seal.touch(0o600)

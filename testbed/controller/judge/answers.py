@@ -26,6 +26,11 @@ def confirmation_awaits(record, member, correct):
     return set() if settled else _awaited(record, member, correct)
 
 
+def is_held_back(record, member, correct):
+    """Whether it has lost a folder, and absent members may alone know what it had signed and voted for."""
+    return _is_unrecovered(record, member, record.now) and bool(_awaited(record, member, correct))
+
+
 def _unconfirmed(record, correct):
     for member in correct:
         for each in record.programs[member].sent_by_this_run():
@@ -57,8 +62,7 @@ def all_are_answered(record, correct):
     """
     for member, each in _unconfirmed(record, correct):
         if each.line is None:
-            waits = _is_unrecovered(record, member, record.now) and _awaited(record, member, correct)
-            if each.urgent or not waits:
+            if each.urgent or not is_held_back(record, member, correct):
                 raise Violation("answered", f"{member} has not accepted {each.payload[:30]}")
         elif each.failed_at is not None:
             if not _may_fail(record, member, each):

@@ -1,6 +1,6 @@
 """The promises about what health shows."""
 
-from testbed.controller.judge.answers import confirmation_awaits
+from testbed.controller.judge.answers import confirmation_awaits, is_held_back
 from testbed.controller.judge.record import MISSED, Violation
 
 UP, LIAR = "up", "liar"
@@ -46,6 +46,8 @@ def all_is_well(record, correct):
     for member in correct:
         health = record.last_health(member)
         for peer, state in health.states.items():
+            if state == "recovering" and peer in correct and is_held_back(record, peer, correct):
+                continue
             if peer not in record.liars and (state == UP) != (peer in correct):
                 raise Violation("health", f"at rest, {member} shows {peer} as {state}")
         if health.unconfirmed and not confirmation_awaits(record, member, correct):

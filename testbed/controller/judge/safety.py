@@ -152,18 +152,18 @@ def delivered_as_accepted(record):
 
 
 def versions_rise(record):
-    """Versions rise along a chain, and with the certificate. A line carries its origin's clock."""
+    """Versions rise along a chain, and with a new key. A line carries its origin's clock."""
     versions = {event.line: event for _, event, _ in record.lines()}
     for line, event in versions.items():
         batch = record.batches[line.batch]
         earlier = versions.get(record.before(line))
         if earlier and earlier.version >= event.version and batch.origin not in record.liars:
             raise Violation("versions", f"the version of {record.tell(line)} is not above the one before")
-    numbers = [
-        record.batches[line.batch].place[0] for line in sorted(versions, key=lambda x: versions[x].version)
-    ]
-    if numbers != sorted(numbers):
-        raise Violation("versions", "a line of an earlier certificate outranks one of a later")
+    keys = {}
+    for line in sorted(versions, key=lambda x: versions[x].version):
+        keys.setdefault(versions[line].origin, []).append(record.joined(record.batches[line.batch].origin))
+    if any(numbers != sorted(numbers) for numbers in keys.values()):
+        raise Violation("versions", "a line of an origin's earlier key outranks one of a later")
     for member, program in record.honest():
         for each in program.sent:
             event = versions.get(each.line)

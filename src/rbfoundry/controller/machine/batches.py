@@ -136,8 +136,10 @@ def expand(vote: Vote, batch: Inline, epoch: EpochId) -> Header:
             raise Malformed("a batch whose parent has no place")
         parent = Ref(*epoch, vote.slot - 1, parent)
     digest = sha256(batch.body).digest()
-    rest = batch.lines, batch.size, batch.asks, batch.signature, batch.run, batch.informed
-    return Header(vote.lane, *epoch, vote.slot, parent, digest, *rest)
+    b = batch
+    return Header(
+        vote.lane, *epoch, vote.slot, parent, digest, b.lines, b.size, b.asks, b.signature, b.run, b.informed
+    )
 
 
 def ready_text(certificate: Certificate, round: int, bundle: bytes) -> bytes:

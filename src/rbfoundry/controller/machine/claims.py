@@ -1,4 +1,4 @@
-"""A peer's part of rule 13: it saves each key's highest claim, and tells a start what it knows of its past."""
+"""A peer's part of rule 13: it saves each key's highest claim, and tells a start of its past."""
 
 import msgspec
 
