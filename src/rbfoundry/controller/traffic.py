@@ -59,13 +59,13 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     def link(one: str, other: str) -> tuple[str, str]:
         return min(site[one], site[other]), max(site[one], site[other])
 
-    heartbeat, vouch, vote, vote_with_alarm = _frame_sizes()
+    heartbeat, vouch, vote, vote_with_alarm, receipt = _frame_sizes()
     beats = 2 * _DAY_SECONDS / Timing().heartbeat
     for start, end in combinations(range(network.n), 2):
         route = cheapest_route(network, start, end)
         for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
             idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
-            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat))
+            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat + receipt / network.n))
     sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
     frames, sizes = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for plan in plans:
@@ -87,4 +87,8 @@ def _frame_sizes() -> list[int]:
         wire.Vote(0, slot, 0, digest),
         wire.Vote(0, slot, 0, batch),
     ]
-    return [len(wire.encode([message])) + _SEAL_BYTES for message in messages]
+    ref = wire.Ref(1, 0, slot, digest)
+    receipt = wire.pack(
+        wire.Receipt(False, ref, wire.NOWHERE, ref, wire.NOWHERE)
+    )  # it shares a status's frame
+    return [*(len(wire.encode([message])) + _SEAL_BYTES for message in messages), len(receipt)]

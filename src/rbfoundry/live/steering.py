@@ -75,7 +75,11 @@ class SteeredMachine(DisturbedMachine):
             for batch in self._batches:  # A node that has decided would take no vote for a new one.
                 instance.candidate(batch.ref)
             if self._me == 0 and not lies:
-                self.broadcast(STEERED[0], time_ns=1000 * _TIME)
+                lane, first = instance.lane, self._batches[0]
+                record = self.chains.check_body(lane, first.header, first.body)
+                self.chains.add(lane, first.ref, record, first.body)
+                self.voting.propose(lane, first.ref)
+                self._begin_input()
         elif lies:
             for node in ranks(step.nodes):
                 self.say(self._keys[node], Vote(0, 0, step.kind, inline(header, body)))

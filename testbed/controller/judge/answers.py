@@ -23,7 +23,19 @@ def confirmation_awaits(record, member, correct):
     if newest.faults.allow(crashers=correct):
         return set(newest.roster) - set(correct)
     settled = any(each.confirmed_at is not None for each in program.sent_by_this_run())
-    return set() if settled else _awaited(record, member, correct)
+    return _uninformed(record, member, correct) if settled else _awaited(record, member, correct)
+
+
+def _uninformed(record, member, correct):
+    """The absent members, if too few of an earlier group are left to tell a later start of the change."""
+    newest = record.certificates[max(record.certificates)]
+    absent = set(newest.roster) - set(correct)
+    for terms in record.certificates_from(max(newest.closed_before, record.joined(member))):
+        rest = set(terms.roster) - absent
+        may_forget = terms.faults.allow(crashers=rest) and newest.faults.allow(crashers=rest & set(correct))
+        if may_forget or not terms.faults.is_quorum(terms.roster, rest):
+            return absent
+    return set()
 
 
 def is_held_back(record, member, correct):
@@ -83,9 +95,8 @@ def failures_are_told(record, correct):
 def waits_are_named(record, correct):
     """While a line waits, a warning names a member that it waits for."""
     for member in {member for member, each in _unconfirmed(record, correct) if each.failed_at is None}:
-        awaited = {record.programs[each].name for each in confirmation_awaits(record, member, correct)}
-        words = {word.strip(",.:;") for text in record.last_health(member).warnings for word in text.split()}
-        if awaited and not awaited & words:
+        awaited = confirmation_awaits(record, member, correct)
+        if awaited and not record.names_any(member, awaited):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 
 

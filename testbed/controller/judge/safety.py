@@ -197,7 +197,15 @@ def prefixes(record):
         for each in program.sent:
             possible = (terms for terms in record.certificates.values() if terms.number >= each.number)
             if each.refused and all(each.payload.startswith(t.prefixes.get(member, b"")) for t in possible):
-                raise Violation("prefixes", f"{member} refused {each.payload[:30]}")
+                _must_have_been_overtaken(member, program, each)
+
+
+def _must_have_been_overtaken(member, program, sent):
+    """After a lost folder and a clock set back, no version may be left below that of a later line."""
+    later = program.sent[program.sent.index(sent) + 1 :]
+    overtaken = any(each.line and each.incarnation == sent.incarnation for each in later)
+    if not (overtaken and program.losses() and program.clock_went_back):
+        raise Violation("prefixes", f"{member} refused {sent.payload[:30]}")
 
 
 def positions(record):

@@ -30,7 +30,7 @@ def test_a_member_is_not_up_while_it_lacks_a_line_that_its_lost_folder_confirmed
     world.hold("c", trap=is_a(wire.Batch))
     world.start("b")
     world.run(8)
-    assert world.shows("c", "b") == "behind"
+    assert world.shows("c", "b") == "recovering"
     world.mend()
     world.run_until(world.all_are_up, step=0.001)
     world.lose_folder("c")
@@ -146,7 +146,7 @@ def test_a_count_covers_a_lost_branch_that_the_member_had_delivered():
 
 
 @pytest.mark.parametrize("changes", [1, 2])
-def test_lines_that_were_overtaken_keep_their_versions_and_their_epoch_stays_open(changes):
+def test_lines_that_were_overtaken_keep_their_versions_through_changes_and_a_closing(changes):
     world = short("liar-4")
     world.cut("a")
     lines = world.send("a", 1, SHARE)
@@ -156,12 +156,12 @@ def test_lines_that_were_overtaken_keep_their_versions_and_their_epoch_stays_ope
         world.change(via="b")
     world.mend()
     world.run_until(world.all_are_up, step=0.001)
-    assert all(each.confirmed_at for each in world.record.programs["a"].sent[:4])
     world.change(close=True)
     lines += world.send("a")
     world.rest()
     events = sorted(world.record.programs["b"].events, key=lambda event: event.version)
     assert [event.payload for event in events] == lines
+    assert all(each.confirmed_at for each in world.record.programs["a"].sent)
 
 
 def test_a_replay_ends_though_its_program_is_away_when_the_origin_is_met():

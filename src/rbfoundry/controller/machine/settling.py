@@ -200,11 +200,21 @@ class Settling:
                 yield certificate, answered
 
     def _unsaved(self) -> Iterator[tuple[Certificate, int]]:
-        """The same for those under which no lasting set has the claim, and knows of the running epoch."""
+        """The same for those under which no lasting set has the claim, and knows of the running epoch.
+
+        Otherwise an earlier group could tell a later run, which has lost its folder, that nothing has changed.
+        """
         running = self._context.running
         earlier = [] if self._attested else [each for each in self._open() if each[0].number < running.id[0]]
         for certificate, quorums in [*earlier, (running.certificate, running.quorums)]:
-            if not quorums.is_lasting(savers := self._savers(certificate)):
+            savers, index = self._savers(certificate), certificate.index
+            staying = sum(
+                1 << at
+                for key, at in running.certificate.index.items()
+                if key in index and savers >> index[key] & 1
+            )
+            survives = quorums.is_quorum(savers) and not running.quorums.may_all_fail(staying)
+            if not (survives or quorums.is_lasting(savers)):
                 yield certificate, savers
 
     def _open(self) -> Iterator[tuple[Certificate, Quorums]]:
