@@ -89,6 +89,6 @@ def _frame_sizes() -> list[int]:
     ]
     ref = wire.Ref(1, 0, slot, digest)
     receipt = wire.pack(
-        wire.Receipt(False, ref, wire.NOWHERE, ref, wire.NOWHERE)
+        wire.Receipt(False, None, wire.NOWHERE, ref, wire.NOWHERE)
     )  # it shares a status's frame
     return [*(len(wire.encode([message])) + _SEAL_BYTES for message in messages), len(receipt)]

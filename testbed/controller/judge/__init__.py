@@ -14,14 +14,10 @@ CHECKS_AT_REST = (
 )
 # The controller is known to fail these, so a run makes them only if its record `asks` for them.
 UNMET = (
-    "order_on_one_folder",
-    "order_across_folders",
     "confirmed_comes_once",
     "confirmed_arrives",
     "skips_have_evidence",
     "confirmed_is_counted",
-    "failures_are_told",
-    "waits_are_named",
 )
 
 

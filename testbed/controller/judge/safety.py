@@ -159,11 +159,13 @@ def versions_rise(record):
         earlier = versions.get(record.before(line))
         if earlier and earlier.version >= event.version and batch.origin not in record.liars:
             raise Violation("versions", f"the version of {record.tell(line)} is not above the one before")
-    keys = {}
+    honest_keys = {}
     for line in sorted(versions, key=lambda x: versions[x].version):
-        keys.setdefault(versions[line].origin, []).append(record.joined(record.batches[line.batch].origin))
-    if any(numbers != sorted(numbers) for numbers in keys.values()):
-        raise Violation("versions", "a line of an origin's earlier key outranks one of a later")
+        name, key = versions[line].origin, record.batches[line.batch].origin
+        if key not in record.liars:
+            honest_keys[name] = max(record.joined(key), honest_keys.get(name, 0))
+        if record.joined(key) < honest_keys.get(name, 0):
+            raise Violation("versions", "a line of an origin's earlier key outranks one of a later")
     for member, program in record.honest():
         for each in program.sent:
             event = versions.get(each.line)

@@ -150,6 +150,8 @@ def test_a_member_that_was_away_skips_only_what_is_before_the_window():
         b > a  Fetch a:1.0/4
         a > b  Batch a:1.0/4; Batch a:1.0/3
         b > a  Fetch a:1.0/2; Status a/4
+        a: confirmed
+        a: confirmed
         b: missed 3 of a
         b: delivery 4
         b: delivery 5

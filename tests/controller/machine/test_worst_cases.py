@@ -95,11 +95,12 @@ def test_a_liar_that_keeps_handing_over_leaves_everyone_up():
 
 def test_pieces_that_nobody_signed_do_not_put_off_a_round():
     world = World.running("two-liars-7")
-    liar = liar_in(world, "g")
-    lines = a_signs_a_slot_twice(world, "f")
+    liar = liar_in(world, "g", quiet=False)
+    liar.manners.votes = liar.manners.serves = ()
+    lines = a_signs_a_slot_twice(world, "bc")
     world.mend()
-    header = wire.Header(0, 1, 0, 1, None, bytes(32), 1, 1, False, bytes(64))
-    liar.say("a", wire.Vote(0, 1, 1, batches.ref_of(world.operator.chain.first.group, header).hash))
+    header = wire.Header(1, 1, 0, 1, None, bytes(32), 1, 1, False, bytes(64))
+    liar.say("a", wire.Vote(1, 1, 1, batches.ref_of(world.operator.chain.first.group, header).hash))
     world.run(0.3)
     offsets = iter(range(0, 1 << 20, 8192))
     world.every(0.2, lambda: liar.say("a", wire.Batch(header, 1 << 20, next(offsets), bytes(8192))))

@@ -88,7 +88,7 @@ async def test_broadcasts_cost_their_plans_prices_and_links_carry_the_bytes_that
 
 def test_the_report_for_a_site_has_only_its_votes_their_copies_and_its_statuses():
     """Timing can save two fifths there, so a real run could not show that this is reported too high."""
-    vote, copy, vouch, receipt, expected = 62, ALARM_BYTES + 105, 41, 91, Counter()
+    vote, copy, vouch, receipt, expected = 62, ALARM_BYTES + 105, 41, 52, Counter()
     for plan in (plans := known_plans(NAME)):
         for (one, other), count in traffic(parse(plan.source, plan.problem.adversary)).items():
             sites = sites_of(plan.problem.ranks[one], plan.problem.ranks[other])

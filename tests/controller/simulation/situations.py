@@ -58,18 +58,17 @@ def only_a_decides(world, liar):
     return batch
 
 
-def a_signs_a_slot_twice(world, dying):
-    """b has a line of a, and is away while a loses its folder and sends another. Too few vote for either."""
-    world.cut("ab", [label for label in world.roster if label not in "ab"])
-    lines = world.send("a")
+def a_signs_a_slot_twice(world, holders):
+    """The holders have an alarm of a, and are away while a loses its folder and sends another."""
+    world.cut("a" + holders, [label for label in world.roster if label not in "a" + holders])
+    lines = world.send("a", urgent=True)
     world.lose_folder("a")
     world.mend()
-    world.cut("b")
+    world.cut(holders)
     world.start("a")
-    world.run(3)
-    world.crash(dying)
-    lines += world.send("a")
-    assert len(world.record.heads(("a", False))) == 2
+    lines += world.send("a", urgent=True)
+    world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
+    assert len(world.record.heads(("a", True))) == 2
     return lines
 
 

@@ -188,8 +188,8 @@ def test_a_liar_that_has_used_up_its_rounds_leaves_a_lost_folder_its_own():
     world.every(0.5, lambda: liar.ask("abcde"))
     world.run(20)
     used = rounds(world)
-    lines = a_signs_a_slot_twice(world, "c")
-    world.rest(dead="c")
+    lines = a_signs_a_slot_twice(world, "bc")
+    world.rest()
     assert sorted(world.got("d")) == lines
     assert rounds(world) == used + 1
 

@@ -163,10 +163,11 @@ def a_version_falls(s):
 
 
 @ends_in("versions")
-def an_old_certificate_outranks_a_new_one(s):
+def an_old_key_outranks_a_new_one(s):
     s.give("abc", s.sign("a"), version="v9")
-    s.certify("abc")
-    s.give("abc", s.sign("b"))
+    s.certify("bcd")
+    s.record.programs["d"].name = "a"
+    s.give("bc", s.sign("d"), origin="a")
 
 
 @ends_in("time")

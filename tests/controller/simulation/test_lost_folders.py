@@ -79,10 +79,12 @@ def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock
 
 
 def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck():
-    world = World.running("liar-4")
-    lines = a_signs_a_slot_twice(world, "c")
-    world.rest(dead="c")
-    assert all(set(world.got(label)) == set(lines) for label in "abd")
+    world = World.running("mixed-6")
+    liar = liar_in(world, "f", quiet=False)
+    liar.manners.votes = liar.manners.serves = ()
+    lines = a_signs_a_slot_twice(world, "bc")
+    world.rest()
+    assert all(set(world.got(label)) == set(lines) for label in "abcde")
     assert rounds(world) == 1
 
 

@@ -14,6 +14,7 @@ from tests.controller.simulation import test_liars as liars
 from tests.controller.simulation import test_lost_folders as lost
 from tests.controller.simulation import test_removal as removal
 from tests.controller.simulation import test_skipping as skipping
+from tests.controller.simulation import test_starts as starts
 
 FORK = liars.test_a_fork_that_a_liar_hands_over_reaches_all_or_is_missed
 LAGGING_FORK = removal.test_all_deliver_both_sides_of_a_fork_that_removed_members_gave_a_lagging_member
@@ -41,7 +42,7 @@ CAUGHT = {
     "old-must-be-held": ("totality", LAGGING_FORK, 1, False, True),
     "deliver-on-honest-set": (
         "confirmed",
-        removal.test_a_removed_member_stops_and_what_it_accepts_afterwards_is_no_command,
+        starts.test_a_line_that_all_hold_is_not_confirmed_until_it_is_stable,
     ),
     "first-branch-wins": (
         "totality",

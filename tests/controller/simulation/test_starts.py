@@ -2,11 +2,63 @@
 
 import pytest
 
+from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import NotConfirmed
+from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
+from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.world import World
+from tests.controller.simulation.situations import SHARE, is_a, liar_in, short
+
+
+@pytest.fixture(autouse=True)
+def larger_groups(monkeypatch):
+    for n, f in (7, 2), (7, 3), (10, 3):
+        monkeypatch.setitem(DESIGNS, f"{f}-of-{n}", Design(n, (EAGER,), (f"crash:{f}",)))
 
 
 def sent(world, label, payload):
     return next(each for each in world.record.programs[label].sent if each.payload == payload)
+
+
+def fate(world, payload):
+    """Of a line of a."""
+    line = sent(world, "a", payload)
+    fates = {"refused": line.refused, "confirmed": line.confirmed_at, "failed": line.failed_at}
+    return next((name for name, holds in fates.items() if holds), "accepted" if line.line else "waits")
+
+
+def id_of(world, payload):
+    line = sent(world, "a", payload).line
+    return f"{line.batch.hex()}{line.index:03x}"
+
+
+def by_version(world, label):
+    versions = {event.payload: event.version for event in world.record.programs[label].events if event.line}
+    return sorted(versions, key=versions.get)
+
+
+def restart(world, labels):
+    world.crash(labels)
+    world.start(labels)
+    world.run(3)
+
+
+def a_forgets_beside_c(world, folder, count=1, clock_error=-3600):
+    """Only b, which is cut off, has the lines that a has confirmed. a comes back without them."""
+    image = world["a"].backup() if folder == "image" else None
+    world.stop("c")
+    if folder == "image":  # a later run, of which c has not heard either
+        restart(world, "a")
+        world["a"].machine.attest()
+    lines = world.send("a", count, confirm=True)
+    assert fate(world, lines[-1]) == "confirmed"
+    world.lose_folder("a", image)
+    world["a"].clock_error = clock_error
+    world.cut("b")
+    world.start("ca")
+    world.run(3)
+    return lines
 
 
 @pytest.mark.parametrize("urgent", [False, True])
@@ -26,3 +78,248 @@ def test_nothing_is_signed_in_an_epoch_that_is_known_to_be_closed(urgent):
     assert sent(world, "a", line).line is None
     world.rest()
     assert all(line in world.got(label) for label in "abc")
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_an_empty_folder_does_not_count_itself_and_says_for_whom_it_waits(restarts):
+    world = World.running("crash-3")
+    lines = a_forgets_beside_c(world, "empty")
+    restart(world, "a" * restarts)
+    lines += world.send("a", confirm=True, gap=60)
+    assert fate(world, lines[-1]) == "waits"
+    assert SUSPECT + "b" in world["a"].health().warnings
+    assert world.shows("c", "a") == "recovering"
+    world.rest()
+    assert by_version(world, "c") == lines
+
+
+@pytest.mark.parametrize(("folder", "urgent"), [("image", False), ("image", True), ("empty", True)])
+def test_a_line_that_went_out_below_a_lost_one_is_never_confirmed(folder, urgent):
+    world = World.running("crash-3")
+    lines = a_forgets_beside_c(world, folder)
+    [early] = world.send("a", urgent=urgent, confirm=True, gap=30)
+    assert (fate(world, early), world.got("c")) == ("accepted", [early])
+    world.rest()
+    assert fate(world, early) == "failed"
+    restart(world, "a")
+    with pytest.raises(NotConfirmed, match="lost its folder"):
+        world["a"].machine.is_confirmed(id_of(world, early))
+    assert world["a"].machine.is_confirmed(id_of(world, lines[0])) or not urgent
+    lines += world.send("a")
+    world.rest()
+    assert by_version(world, "c") == [early, *lines]
+
+
+@pytest.mark.parametrize("folder", ["empty", "image"])
+def test_nothing_is_confirmed_at_an_old_place(folder):
+    world = short("crash-3")
+    a_forgets_beside_c(world, folder, count=10, clock_error=0)
+    [line] = world.send("a", confirm=True, gap=8)
+    assert fate(world, line) != "confirmed"
+    world.rest()
+    assert fate(world, line) == ("failed" if folder == "image" else "confirmed")
+    assert folder == "image" or all(line in world.got(label) for label in "abc")
+
+
+def test_a_waiting_line_is_refused_if_it_could_only_outrank_the_alarm_that_passed_it():
+    world = World.running("crash-3")
+    a_forgets_beside_c(world, "empty")
+    lines = world.send("a") + world.send("a", urgent=True) + world.send("a")
+    world.rest()
+    assert [fate(world, line) for line in lines] == ["refused", "failed", "confirmed"]
+
+
+def test_early_alarms_come_once_and_are_confirmed_when_the_absent_return():
+    world = World.running("3-of-7")
+    world.crash("efg")
+    restart(world, "abcd")
+    lines = world.send("a", 2, urgent=True, confirm=True, gap=20)
+    assert (world.got("b"), fate(world, lines[0])) == (lines, "accepted")
+    world.rest()
+    assert world.got("b") == world.got("g") == by_version(world, "g") == lines
+    assert fate(world, lines[0]) == "confirmed"
+
+
+@pytest.mark.parametrize("clock_error", [0, -1e9])
+def test_a_sound_folder_sends_beside_three_dead_of_seven_and_confirms_once_attested(clock_error):
+    world = World.running("3-of-7")
+    lines = world.send("a")
+    world.crash("efg")
+    world["a"].clock_error = clock_error
+    for _ in range(2):  # an attestation holds for one run
+        restart(world, "a")
+        lines += world.send("a", confirm=True, gap=20)
+        assert (by_version(world, "b"), fate(world, lines[-1])) == (lines, "accepted")
+        assert world.shows("b", "a") == "up"
+        assert UNSETTLED + "e, f, g" in world["a"].health().warnings
+        world["a"].machine.attest()
+        world.run(3)
+        assert fate(world, lines[-1]) == "confirmed"
+
+
+@pytest.mark.parametrize(("restarted", "outcome"), [("a", "confirmed"), ("abcdef", "accepted")])
+def test_witnesses_let_a_start_confirm_beside_a_dead_member(restarted, outcome):
+    world = World.running("3-of-7")
+    world.send("a")
+    world.crash("g")
+    restart(world, restarted)
+    assert fate(world, *world.send("a", confirm=True, gap=20)) == outcome
+
+
+def test_a_peer_is_no_witness_until_it_holds_what_it_may_have_forgotten():
+    world = World.running("two-crashes-5")
+    world.cut("de")
+    lines = world.send("a", size=2000, confirm=True)
+    world.cut("c")
+    world.lose_folder("b")
+    world.hold("a", "b", trap=is_a(wire.Batch))
+    world.start("b")
+    world.run(3)
+    world.lose_folder("a")
+    world.mend()
+    world.cut("c")
+    world.start("a")
+    lines += world.send("a", gap=20)
+    assert fate(world, lines[-1]) == "waits"
+    world.rest()
+    assert world.got("e") == lines
+
+
+def test_an_alarm_from_an_empty_folder_outranks_what_its_peers_show():
+    world = World.running("3-of-7")
+    lines = world.send("a", urgent=True)
+    world.crash("abcdefg")
+    world.lose_folder("a")
+    world["a"].clock_error = -1e9
+    world.start("abcdef")
+    lines += world.send("a", urgent=True, gap=5)
+    assert by_version(world, "b") == lines
+
+
+def test_an_image_with_a_right_clock_outranks_its_lost_runs_while_their_holder_is_away():
+    world = World.running("crash-3")
+    lines = a_forgets_beside_c(world, "image", clock_error=0)
+    lines += world.send("a", urgent=True)
+    world.rest()
+    assert (by_version(world, "c"), fate(world, lines[-1])) == (lines, "confirmed")
+
+
+def test_a_larger_group_does_not_skip_what_the_smaller_one_confirmed():
+    world = World.running("crash-3", share=SHARE)
+    world.stop("c")
+    lines = world.send("a", 8, confirm=True)
+    world.hold("ab", "cdefg", trap=lambda message: type(message) is wire.Batch and message.header.slot < 4)
+    world.start("c")
+    world.change("2-of-7", "abcdefg")
+    world.run(2)
+    world.cut("ab")
+    world.run(60)
+    world.rest()
+    assert world.got("c") == world.got("g") == lines
+
+
+def test_a_start_does_not_wait_for_a_dead_member_of_a_group_that_has_since_grown():
+    world = World.running("crash-3")
+    world.change("3-of-10", "abcdefghij")
+    world.rest()
+    world.crash("c")
+    world.lose_folder("a")
+    world.start("a")
+    assert fate(world, *world.send("a", confirm=True, gap=5)) == "confirmed"
+
+
+def test_a_liar_that_holds_a_change_up_does_not_hold_up_a_start():
+    world = World.running("liar-4")
+    liar_in(world, "d")
+    world.certify("liar-5", "abcde")
+    world.give_files("a")
+    world.run(1)
+    restart(world, "a")
+    assert fate(world, *world.send("a", confirm=True)) == "confirmed"
+    assert world["a"].machine.epoch == (1, 0)
+
+
+def test_nothing_is_confirmed_under_a_change_that_the_earlier_group_could_deny():
+    world = World.running("pair")
+    world.stop("b")
+    world.change("crash-3", "abc")
+    [line] = world.send("a", confirm=True, gap=20)
+    assert (world.got("c"), fate(world, line)) == ([line], "accepted")
+    assert UNSETTLED + "b" in world["a"].health().warnings
+    world.rest()
+    assert fate(world, line) == "confirmed"
+
+
+def test_an_early_line_is_not_confirmed_by_a_later_run():
+    world = World.running("crash-3")
+    world.stop("c")
+    restart(world, "a")
+    [line] = world.send("a", confirm=True)
+    for lose in False, True:
+        world.lose_folder("a") if lose else world.crash("a")
+        world.rest()
+        with pytest.raises(NotConfirmed, match="stopped before"):
+            world["a"].machine.is_confirmed(id_of(world, line))
+    assert (fate(world, line), world.got("c")) == ("failed", [line])
+
+
+def test_a_pair_confirms_only_with_both_also_across_a_restart():
+    world = World.running("pair")
+    world.stop("b")
+    [line] = world.send("a", confirm=True, gap=20)
+    assert UNHELD + "b" in world["a"].health().warnings
+    restart(world, "a")
+    assert not world["a"].machine.is_confirmed(id_of(world, line))
+    world.rest()
+    assert fate(world, line) == "confirmed"
+
+
+@pytest.mark.parametrize("limits", [Limits(history_bytes=1), Limits(window=1)], ids=["disk", "memory"])
+def test_a_pair_with_one_dead_goes_on_within_its_bounds_and_gives_up_the_oldest(limits):
+    world = short("pair", limits=limits)
+    world.stop("b")
+    lines = world.send("a", 200)
+    world.run(10)
+    assert world.got("a") == lines
+    assert world["a"].health().unconfirmed <= 32
+    assert world["a"].machine.context.own_lane(False).state.kept_bytes <= max(SHARE, limits.history_bytes)
+    world.rest()
+    assert (fate(world, lines[0]), fate(world, lines[-1])) == ("failed", "confirmed")
+
+
+def test_a_line_that_all_hold_is_not_confirmed_until_it_is_stable():
+    world = World.running("uniform-5")
+    world.cut("bcde", "bcde")
+    world.hold("a", trap=is_a(wire.Status))
+    [line] = world.send("a", confirm=True, gap=7)
+    world.judge()
+    assert (world.got("a"), fate(world, line)) == ([line], "accepted")
+
+
+def test_a_start_keeps_to_the_past_that_it_was_shown_though_its_links_break():
+    world = World.running("liar-4")
+    lines = world.send("a", size=50_000, confirm=True, gap=1)
+    world.lose_folder("a")
+    world["a"].clock_error = -3600
+    world.hold("bcd", "a", trap=is_a(wire.Batch))
+    world.start("a")
+    lines += world.send("a", gap=5)
+    world.cut("a")
+    world.run(30)
+    world.rest()
+    assert by_version(world, "b") == lines
+    assert len(world.record.heads(("a", False))) == 1
+
+
+def test_an_empty_folder_does_not_vote_until_it_has_caught_up():
+    world = World.running("uniform-3")
+    world.stop("c")
+    world.send("b", confirm=True)
+    world.lose_folder("a")
+    world.cut("b")
+    world.start("ac")
+    began = world.now
+    lines = world.send("c", gap=8)
+    assert not [vote for vote in world.record.votes if vote.sender == "a" and vote.at >= began]
+    world.rest()
+    assert world.got("b", "c") == lines

@@ -87,8 +87,7 @@ class Confirming:
             batch = _Batch(record.count, record.weight, header.run, early, self._has_failed(ref))
             self._add(window, ref, batch, stable)
             self._save(window, ref, batch)
-            if early:
-                self._judge(window, ref, batch)
+            self._judge(window, ref, batch)
 
     def _is_listed(self, window: Window, ref: Ref, run: int) -> bool:
         return ref in window.unstable or ref in window.stable.get(run, ())
@@ -217,7 +216,7 @@ class Confirming:
             return False
         if receipt.delivered and chains.descends(lane, receipt.delivered, ref):
             return True
-        if ref < receipt.old_before or not chains.descends(lane, receipt.held, ref):
+        if ref < receipt.old_before or not (receipt.held and chains.descends(lane, receipt.held, ref)):
             return False
         held, record = chains.record(lane, receipt.held), chains.record(lane, ref)
         return bool(held and record and held.header.size - record.header.size < self._context.share)
@@ -271,6 +270,7 @@ class Confirming:
         if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
             return True
         self.expect(lane, ref, record, stable)
+        self.find(line_id(ref, 0))  # which raises if it has just been given up
         return False
 
 

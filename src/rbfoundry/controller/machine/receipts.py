@@ -24,8 +24,9 @@ class Receipts:
     def fill(self, link: Link, frame: Frame) -> None:
         for urgent in (False, True):
             if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
-                state = lane.state
-                receipt = Receipt(urgent, self._latest[lane][1], state.old_before, state.last, state.skipped)
+                state, latest = lane.state, self._latest[lane][1]
+                held = None if latest == state.last else latest
+                receipt = Receipt(urgent, held, state.old_before, state.last, state.skipped)
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))

@@ -346,7 +346,7 @@ class Receipt(_Message, frozen=True, tag=23):
     """What the sender has of one of the receiver's lanes, at places after `skipped`."""
 
     urgent: bool
-    held: Ref  # with its window, as far as that is not before `old_before`
+    held: Ref | None  # with its window from `old_before` on, unless it is `delivered`
     old_before: Place
     delivered: Ref | None  # with its ancestors
     skipped: Place
