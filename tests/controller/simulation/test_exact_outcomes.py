@@ -363,9 +363,9 @@ def test_an_old_copys_head_in_a_closed_epoch_is_not_reported_again_in_each_epoch
 
 
 @pytest.mark.parametrize("urgent", [False, True])
-def test_a_key_that_has_signed_the_highest_time_signs_nothing_that_its_peers_cannot_read(urgent):
+def test_a_key_that_has_claimed_the_highest_run_signs_nothing_that_its_peers_cannot_read(urgent):
     world = short("liar-4")
-    world["a"].machine.origin._time = wire.MAX_COUNT - 1  # as a thief of its key could
+    world["a"].machine.settling._claim(wire.MAX_COUNT)  # as a thief of its key could
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("rbfoundry.controller.machine.origin._MOST", wire.MAX_COUNT, raising=False)
         stolen = world.send("a", gap=1)

@@ -48,9 +48,8 @@ def a_forgets_beside_c(world, folder, count=1, clock_error=-3600):
     """Only b, which is cut off, has the lines that a has confirmed. a comes back without them."""
     image = world["a"].backup() if folder == "image" else None
     world.stop("c")
-    if folder == "image":  # a later run, of which c has not heard either
-        restart(world, "a")
-        world["a"].machine.attest()
+    restart(world, "a")  # so that c has not heard of that run either
+    world["a"].machine.attest()
     lines = world.send("a", count, confirm=True)
     assert fate(world, lines[-1]) == "confirmed"
     world.lose_folder("a", image)
@@ -290,7 +289,7 @@ def test_a_pair_with_one_dead_goes_on_within_its_bounds_and_gives_up_the_oldest(
 def test_a_line_that_all_hold_is_not_confirmed_until_it_is_stable():
     world = World.running("uniform-5")
     world.cut("bcde", "bcde")
-    world.hold("a", trap=is_a(wire.Status))
+    world.hold("a", "cde", trap=is_a(wire.Status))
     [line] = world.send("a", confirm=True, gap=7)
     world.judge()
     assert (world.got("a"), fate(world, line)) == ([line], "accepted")

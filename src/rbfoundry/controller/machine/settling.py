@@ -202,7 +202,7 @@ class Settling:
     def _unsaved(self) -> Iterator[tuple[Certificate, int]]:
         """The same for those under which no lasting set has the claim, and knows of the running epoch.
 
-        Otherwise an earlier group could tell a later run, which has lost its folder, that nothing has changed.
+        Or an earlier group could tell a later run, which has lost its folder, that nothing has changed.
         """
         running = self._context.running
         earlier = [] if self._attested else [each for each in self._open() if each[0].number < running.id[0]]
