@@ -23,7 +23,7 @@ def confirmation_awaits(record, member, correct):
     if newest.faults.allow(crashers=correct):
         return set(newest.roster) - set(correct)
     settled = any(each.confirmed_at is not None for each in program.sent_by_this_run())
-    return _uninformed(record, member, correct) if settled else _awaited(record, member, correct)
+    return _uninformed(record, member, correct) | (set() if settled else _awaited(record, member, correct))
 
 
 def _uninformed(record, member, correct):
