@@ -30,7 +30,7 @@ CASES = (
 
 
 def as_call(file, n, fault, seed, folder):
-    result = run_live((DATA / file).read_text(), Model.parse(n, fault), seed=seed, folder=folder, blind=True)
+    result = run_live((DATA / file).read_text(), Model.parse(n, fault), seed=seed, folder=folder, proven=True)
     if result.outcome != "confirmed":
         raise RuntimeError(result.summary())
 

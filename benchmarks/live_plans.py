@@ -32,7 +32,7 @@ def compare(seed):
         with TemporaryDirectory() as folder:
             in_order = problem.ranked(sorted(problem.ranks))
             result = run_plans(
-                plans, in_order, folder=Path(folder), seed=seed, blind=True, slowest=2, seconds=20
+                plans, in_order, folder=Path(folder), seed=seed, proven=True, slowest=2, seconds=20
             )
         counts[verdict.value, result.outcome] += 1
         if result.outcome == "unfinished" or (verdict, result.outcome) == ("verified", "violated"):

@@ -102,7 +102,7 @@ def test_a_plain_run_catches_what_the_blind_attacks_miss(tmp_path, monkeypatch, 
 
 @pytest.mark.parametrize(
     ("second_opinion", "outcome"),
-    [("failed", "unfinished"), ("verified", "confirmed"), ("inconclusive", "confirmed")],
+    [("failed", "unfinished"), ("verified", "confirmed"), ("inconclusive", "unfinished")],
 )
 def test_with_no_trace_the_rechecker_can_only_withhold_confirmed(
     tmp_path, monkeypatch, second_opinion, outcome
@@ -351,7 +351,7 @@ DisturbedMachine.enter_phase = enter_phase
     [
         ("bracha", 1, "os.kill(os.getpid(), 9)", "confirmed", "passed the audit"),
         ("wrong-echo-quorum", 1, "os.kill(os.getpid(), 9)", "violated", "in drill"),
-        ("bracha", 99, "os.kill(os.getpid(), 9)", "unfinished", "nodes [3] were lost before the drills"),
+        ("bracha", 99, "os.kill(os.getpid(), 9)", "unfinished", "node 3 was lost before it had played"),
         ("bracha", 1, "raise KeyError", "unfinished", "node 3 stopped on an error"),
     ],
 )

@@ -198,6 +198,7 @@ class Actor(Controller):
             case orders.Do("Attack") if machine.liar:
                 machine.withholds_votes = True
                 machine.liar.attack()
+                machine.voting.log_faults(*sorted(machine.liar.made), "silence")
             case orders.Do("Straddle") if machine.liar:
                 machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):
@@ -218,19 +219,23 @@ class Actor(Controller):
             await channel.greeted.wait()
             if channel.is_open:
                 raise RuntimeError(f"{target.name} has let an impostor in")
+            self.machine.voting.log_faults("posing")
 
     def _die(self) -> None:
-        """Be killed half way through writing a frame."""
-        self._write_log()
-        rng = Random(self._setup.seed)
-        try:
-            channel = rng.choice(list(self.links.channels.values()))
+        """Be killed half way through writing a frame, if it still has a connection."""
+        rng, channels = Random(self._setup.seed), list(self.links.channels.values())
+        channel = rng.choice(channels) if channels else None
+        if channel and channel.transport is not None and not channel.transport.is_closing():
             sealed = channel.seal(encode([]))
-            if channel.transport is not None:
+            with suppress(OSError):  # its peer has just cut it off
                 descriptor = channel.transport.get_extra_info("socket").fileno()
                 os.write(descriptor, sealed[: rng.randrange(1, len(sealed))])
-        finally:
-            os.kill(os.getpid(), signal.SIGKILL)
+                self.machine.voting.log_faults("kill in mid-send")
+        self.machine.voting.log_faults("kill")
+        self._write_log()
+        self._lines.append(orders.Died())
+        self._write_log()
+        os.kill(os.getpid(), signal.SIGKILL)
 
     async def _await(self, order: orders.Await) -> None:
         def has_all() -> bool:
@@ -270,8 +275,10 @@ class Actor(Controller):
 
     async def status(self) -> Status:
         await self._until(self._is_at_rest)
-        self._write_log()
         machine = self.machine
+        if machine.chains.met_a_fork and not self._setup.liar and not self._setup.steered:
+            machine.voting.log_faults("fork")
+        self._write_log()
         return Status(
             connected=self._connected(),
             sent=machine.sent,

@@ -22,7 +22,7 @@ from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.live.drills.players import Players
 from rbfoundry.live.drills.wire import MARK, frames_of, messages_in
 from rbfoundry.live.liar import UNSIGNED, Liar
-from rbfoundry.live.orders import Decided, Drills, Line, Park, Proposed, fingerprint
+from rbfoundry.live.orders import Decided, Drills, Injected, Line, Park, Proposed, fingerprint
 
 _FIRST_EPOCH = 1, 0
 _PARKED_SHARE = 0.15  # of the lanes, at each node
@@ -33,6 +33,10 @@ class CredulousChains(Chains):
 
     def attach(self, lane: Lane, ref: Ref) -> bool:
         return ref.hash.startswith(UNSIGNED) or super().attach(lane, ref)
+
+    @property
+    def met_a_fork(self) -> bool:
+        return bool(self._forked)
 
 
 class HeldVouching(Vouching):
@@ -52,6 +56,12 @@ class DisturbedVoting(Voting):
     lines: list[Line]
     seed = 0
     crashers = 0  # as a set of nodes
+    _logged: frozenset[str] = frozenset()
+
+    def log_faults(self, *faults: str) -> None:
+        """Each kind is logged once, when it has happened."""
+        self.lines += (Injected(fault) for fault in faults if fault not in self._logged)
+        self._logged = self._logged.union(faults)
 
     def propose(self, lane: Lane, ref: Ref) -> None:
         self.lines.append(Proposed(_label(lane, ref), ref.slot))
@@ -66,7 +76,9 @@ class DisturbedVoting(Voting):
 
     def cast(self, instance: Instance, hash: bytes, kind: int, ranks: int) -> None:
         if self.crashers & self.context.running.bit:
-            ranks = self._not_lost(instance, ranks)
+            meant, ranks = ranks, self._not_lost(instance, ranks)
+            if ranks != meant:
+                self.log_faults("lost messages")
         super().cast(instance, hash, kind, ranks)
 
     def _not_lost(self, instance: Instance, receivers: int) -> int:
@@ -92,6 +104,7 @@ class DisturbedMachine(Machine):
     chains_class, vouching_class = CredulousChains, HeldVouching
     voting_class: type[DisturbedVoting] = DisturbedVoting
     voting: DisturbedVoting
+    chains: CredulousChains
     players: Players
 
     def __init__(self, *arguments: Any, seed: int, first_start: bool) -> None:
@@ -156,6 +169,8 @@ class DisturbedMachine(Machine):
             (self._parked if slow else self._held).append((peer, message))
 
     def park(self, order: Park) -> None:
+        if self._parked:
+            self.voting.log_faults("delay")
         self._held += self._parked
         self._parking, self._parked, self._slow_senders = order.which, [], {}
 
@@ -169,7 +184,10 @@ class DisturbedMachine(Machine):
     def _let_votes_arrive(self) -> None:
         held, self._held = self._held, []
         if self.reorders:
+            in_order = held.copy()
             self._rng.shuffle(held)
+            if held != in_order:
+                self.voting.log_faults("reordering")
         for peer, vote in held:
             super().on_message(peer, vote)
 

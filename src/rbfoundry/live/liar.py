@@ -30,6 +30,7 @@ class Liar:
         self._tips: dict[Lane, Header] = {}  # the side of each fork on which it goes on
         self._open: list[Signed] = []  # what it wants decided
         self._seen: dict[int, tuple[int, bytes]] = {}  # in each honest lane: the latest slot, and a hash
+        self.made: set[str] = set()  # the kinds of lie that it has sent over a connection
 
     @property
     def _victims(self) -> list[bytes]:
@@ -63,6 +64,10 @@ class Liar:
             others = [key for key in self._victims if key not in helped and plan.random() < 0.8]
             self._say(helped, self._vote(zero, kind))
             self._say(others, self._vote(one, kind))
+            if self._reaches(helped) and self._reaches(others):
+                self.made.add("conflicting values")
+            if self._reaches(helped) and self._reaches(set(self._victims) - set(helped)):
+                self.made.add("partial help")
 
     def fork(self) -> None:
         """Sign two settings for one slot, with one time. One is decided, and half the group holds the other.
@@ -85,6 +90,8 @@ class Liar:
             votes = [Vote(id, slot, kind, hash) for hash in (forged, old) for kind in kinds]
             for _ in range(len(self._context.numbered) // 3 + 1):  # in case repeats are counted
                 self._say(self._victims, *votes)
+            if votes and self._reaches(self._victims):
+                self.made.update(["forgery", "replay"] if any(old) else ["forgery"])
 
     def flood(self, bursts: int) -> None:
         """Votes for batches that do not exist or can never be held, and requests for everything."""
@@ -173,6 +180,10 @@ class Liar:
         near_half = total // 2 + plan.randint(-1, 1)
         count = plan.choice((1, near_half, total - plan.randint(1, 3), plan.randint(1, total)))
         return plan.sample(self._victims, max(1, min(count, total)))
+
+    def _reaches(self, victims: Iterable[bytes]) -> bool:
+        peers = self._context.peers
+        return any(key in peers and peers[key].link is not None for key in victims)
 
     def _say(self, victims: Iterable[bytes], *messages: Message) -> None:
         for key in victims:

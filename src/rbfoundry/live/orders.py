@@ -242,7 +242,17 @@ class Drilled(Struct, tag="drilled", tag_field="event"):
     delivered: dict[int, tuple[bytes, bytes]]
 
 
-Line = Started | Proposed | Decided | Delivered | Drilled
+class Injected(Struct, tag="injected", tag_field="event"):
+    """This node has made a fault of this kind, or met one."""
+
+    fault: str
+
+
+class Died(Struct, tag="died", tag_field="event"):
+    """The last line of a node that dies as it was told to. It shows that the log is whole."""
+
+
+Line = Started | Proposed | Decided | Delivered | Drilled | Injected | Died
 
 _decode_lines = msgspec.json.Decoder(Line).decode_lines
 

@@ -57,7 +57,9 @@ class _Host(LocalHost):
 
 async def _run(folder: Path) -> str:
     hosts = [_Host(folder / "nodes")]
-    result = await run_live_async(_PROTOCOL, _MODEL, folder=folder, hosts=hosts, blind=True, seconds=_SECONDS)
+    result = await run_live_async(
+        _PROTOCOL, _MODEL, folder=folder, hosts=hosts, proven=True, seconds=_SECONDS
+    )
     return result.outcome
 
 

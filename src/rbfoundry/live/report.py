@@ -27,13 +27,13 @@ class LiveResult(msgspec.Struct, frozen=True, kw_only=True):
     violation: str | None
     reason: str
     findings: list[Finding]
-    checked: str | None = None  # what the checkers said first, if they were asked
+    checked: str | None = None  # what the checkers said, if they were asked
     seed: int
     n: int
     fault: str
     liars: list[int]
     crashers: list[int]
-    faults: list[str]  # the kinds that were injected
+    faults: list[str]  # the kinds that were seen to happen
     drills: int  # single broadcasts that were judged, each with its own faulty nodes
     placements: int = 0  # ways in which to choose the model's faulty nodes
     placements_covered: int = 0  # by those drills

@@ -19,16 +19,17 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.replay import replay
 from rbfoundry.core.trace import Trace, TraceError
+from rbfoundry.live.drills.placements import LEAST_DRILLS
 from rbfoundry.live.hints import Hint, find_hint
 from rbfoundry.live.host import Host, LocalHost
 from rbfoundry.live.report import LiveResult, write_folder
-from rbfoundry.live.script import DrillsSpoiled, Script
-from rbfoundry.live.stage import NodeFailed, NodeLost, Stage
+from rbfoundry.live.script import Script
+from rbfoundry.live.stage import NodeFailed, NodeLost, Spoiled, Stage
 from rbfoundry.live.subject import Subject, placement_of
 
 DEADLINE_SECONDS = 120.0
 _MOST_HOPS = 200  # one after another in a run; the time that they take is added to its limit
-_TRIES = 3  # at getting through the drills with every node
+_TRIES = 3  # at a run in which every faulty node plays its part
 
 
 async def run_live_async(
@@ -40,6 +41,7 @@ async def run_live_async(
     trace: Trace | None = None,
     violation: str | None = None,
     blind: bool = False,
+    proven: bool = False,
     hosts: Sequence[Host] = (),
     faulty: Sequence[int] | None = None,
     seconds: float = DEADLINE_SECONDS,
@@ -50,6 +52,9 @@ async def run_live_async(
     they follow the checker's if it finds one, unless `blind`. Otherwise `seed` picks the faults, and the
     `faulty` nodes (liars first) unless they are given. The checkers get `seconds`, and so do the nodes. Node
     i runs on `hosts[i % len(hosts)]`, or on this machine.
+
+    Attacks miss some wrong protocols, so `confirmed` also needs a checker's `verified`. A `blind` run asks
+    for that last. If the caller knows that the text is `proven`, no checker is asked.
 
     Raises on bad input, and OSError if the folder cannot be written, unless there is a violation to tell.
     """
@@ -66,7 +71,7 @@ async def run_live_async(
 
     placement = None if faulty is None else placement_of(faulty, model)
     return await _run(
-        subject, trace, None if blind else look, seed, folder, violation, hosts, seconds, placement
+        subject, trace, None if proven else look, blind, seed, folder, violation, hosts, seconds, placement
     )
 
 
@@ -79,6 +84,7 @@ async def run_plans_async(
     trace: Trace | None = None,
     violation: str | None = None,
     blind: bool = False,
+    proven: bool = False,
     hosts: Sequence[Host] = (),
     seconds: float = DEADLINE_SECONDS,
     slowest: float | None = None,
@@ -103,13 +109,16 @@ async def run_plans_async(
             said.add(hint.checked)
         return subject, Hint(min(said, key=("failed", "inconclusive", "verified").index))
 
-    return await _run(subject, trace, None if blind else look, seed, folder, violation, hosts, seconds, None)
+    return await _run(
+        subject, trace, None if proven else look, blind, seed, folder, violation, hosts, seconds, None
+    )
 
 
 async def _run(
     subject: Subject,
     trace: Trace | None,
     look: Callable[[], Awaitable[tuple[Subject, Hint]]] | None,
+    blind: bool,
     seed: int,
     folder: Path,
     violation: str | None,
@@ -133,7 +142,7 @@ async def _run(
     try:
         if not hosts:
             local.forker()  # before the checkers' threads
-        if trace is None and look:
+        if trace is None and look and not blind:
             subject, (checked, trace) = await look()
         shown = replay(subject.protocol(0), subject.faults, trace) if trace is not None else ()
     except BaseException:
@@ -153,14 +162,14 @@ async def _run(
             except TimeoutError:
                 unfinished = f"the nodes were not quiet after {seconds:g} seconds"
             except (NodeLost, NodeFailed) as error:
-                unfinished, spoiled = str(error), isinstance(error, DrillsSpoiled)
+                unfinished, spoiled = str(error), isinstance(error, Spoiled)
             finally:
                 files = await stage.close()
             lost_machine |= stage.lost_machine
             for (node, name), data in sorted(files.items()):
                 if name == "errors" and b"Traceback" in data:  # it may have had no order to answer since
                     unfinished, spoiled = f"node {node} stopped on an error: see node-{node}.txt", False
-            if not spoiled:
+            if script.findings or not spoiled:
                 break
             false_starts.append((0.0, f"a try was given up: {unfinished}"))
     finally:
@@ -172,10 +181,12 @@ async def _run(
         unfinished = "no correct node delivered anything, so there was nothing to audit"
     if shown and not findings and not unfinished:
         unfinished = f"the trace shows {shown[0]} in the replayer, but the nodes' logs do not"
-    if checked == "failed" and not findings and not unfinished:
-        unfinished = "the re-checker found a violation, but no trace to it came in time: try a longer --time"
-    if not script.drills and not findings and not unfinished:
-        unfinished = "the drills were not judged"
+    if script.drills < LEAST_DRILLS and not findings and not unfinished:
+        unfinished = "the drills were not all judged"
+    if look and not findings and not unfinished:
+        if blind:
+            _, (checked, _) = await look()
+        unfinished = _doubt(checked, blind)
     result = LiveResult(
         outcome="violated" if findings else "unfinished" if unfinished else "confirmed",
         violation=findings[0].violation if findings else None,
@@ -211,6 +222,17 @@ async def _run(
             raise
         return replace(result, reason=f"{result.reason} (the logs could not be saved: {error.strerror})")
     return result
+
+
+def _doubt(checked: str | None, blind: bool) -> str:
+    """Why a run whose attacks found nothing is still not confirmed, if it is not."""
+    if checked == "verified":
+        return ""
+    if checked != "failed":
+        return "the attacks found nothing, but they miss some wrong protocols: try a longer --time"
+    if blind:
+        return "the attacks missed a violation that a checker found: run it without --blind"
+    return "the re-checker found a violation, but no trace to it came in time: try a longer --time"
 
 
 def run_live(text: str, model: Model, **options: Any) -> LiveResult:

@@ -15,22 +15,20 @@ from rbfoundry.live.drills.placements import Placements, place
 from rbfoundry.live.drills.player import PHASES
 from rbfoundry.live.drills.wire import pack
 from rbfoundry.live.orders import STEERED, WINDOW, Disk, fingerprint, read_log
-from rbfoundry.live.stage import NodeLost, Stage, together
+from rbfoundry.live.stage import NodeLost, Spoiled, Stage, together
 
 _TALKERS = 3  # origins, where an act does not need them all
 _CRASHER_ALARMS = 2  # each loses different messages
 _DISKS: tuple[Disk, ...] = ("current", "old", "empty")
-_LIES = "conflicting values", "forgery", "replay", "posing", "partial help", "silence", "fork", "flood"
 
 _Orders = dict[int, list[orders.Order]]
 
 
-class DrillsSpoiled(NodeLost):
-    """A faulty node failed too early. The drills need every node, so the run must begin again."""
-
-
 class Script:
-    """`findings` is filled by the first audit that finds anything, and the run stops there."""
+    """`findings` is filled by the first audit that finds anything, and the run stops there.
+
+    `faults` has what the nodes' logs show, and what the script itself did once its orders were answered.
+    """
 
     def __init__(self, stage: Stage, seed: int) -> None:
         self.findings: list[Finding] = []
@@ -43,6 +41,7 @@ class Script:
         self._stage, self._subject = stage, stage.subject
         self._rng, self._began = random.Random(seed), time.monotonic()
         self._disks: dict[int, Disk] = {}
+        self._told_to_die: list[int] = []
         self._vouching = False  # until then, nothing but the protocol can deliver
 
     def _note(self, text: str, *faults: str) -> None:
@@ -67,9 +66,13 @@ class Script:
         await together(self._stage.tell(node, *own) for node, own in given.items())
 
     async def _audit(self, *, held_up: bool = False, drills: Placements | None = None) -> bool:
-        """Until the `drills` are over, the nodes that will be faulty are held to everything, if they live."""
+        """Until the `drills` are over, the nodes that will be faulty are held to everything."""
         stage = self._stage
         logs = [read_log(data) for data in await stage.logs()]
+        for node in self._told_to_die:
+            if orders.Died() not in logs[node]:
+                raise Spoiled(node, "its log does not show the death that was ordered")
+        self.faults.update(line.fault for log in logs for line in log if isinstance(line, orders.Injected))
         behaving = stage.alive if drills else set()
         record = Record(
             self._subject.names,
@@ -160,11 +163,9 @@ class Script:
                 await stage.settle()
         await self._tell({node: [orders.Do("EndDrills")] for node in stage.nodes})
         await stage.settle()
-        self._need_everyone()
         if reconnections != stage.reconnections:
             raise NodeLost("a connection was reset during the drills, which may have lost their messages")
         if await self._audit(drills=placed):
-            self._need_everyone()  # its log may have gone with it
             self._count(talkers)
         return not self.findings
 
@@ -186,10 +187,6 @@ class Script:
             detail = f"{len(talkers)} broadcasts took {total} messages, not {expected}"
             self.findings.append(Finding("cost", detail))
 
-    def _need_everyone(self) -> None:
-        if lost := sorted(set(self._stage.nodes) - self._stage.alive):
-            raise DrillsSpoiled(f"nodes {lost} were lost before the drills were judged")
-
     async def _storm(self, old: list[int]) -> bool:
         """The model's faults. The protocol alone must finish each instance, since a change would cure any."""
         stage, rng, correct = self._stage, self._rng, self._stage.correct
@@ -198,30 +195,30 @@ class Script:
         }
         for node in old:
             given[node].append(orders.Do("CopyDisk"))
-        self._note("votes are delayed and reordered from here on", "delay", "reordering")
+        self._note("votes are delayed and reordered from here on")
         for node in stage.liars:
             given[node] = [orders.Do("Attack")]
-            self._note(f"node {node} lies", *_LIES)
+            self._note(f"node {node} is told to lie")
         for liar in stage.liars[:1]:
             if len(near := [node for node in correct if stage.neighbours[liar] >> node & 1]) > 1:
                 given[liar].append(orders.Pose(*rng.sample(near, 2)))
         for node in stage.crashers:
             given[node] += (self._order_to_broadcast(node, 1) for _ in range(_CRASHER_ALARMS))
-            self._note(f"node {node} loses some of its votes", "lost messages")
+            self._note(f"node {node} may lose some of its votes")
         for node in self._talkers() if self._subject.network else ():
             given[node].append(self._order_to_broadcast(node, 1))
         flooder, other = rng.choice(self._talkers()), rng.choice(self._talkers())
         given[other].append(self._order_to_broadcast(other, 0, rng.randbytes(2000)))
         given[flooder].append(self._order_to_broadcast(flooder, 1, b"twice", b"twice", b""))
         given[flooder].append(self._order_to_broadcast(flooder, WINDOW - 3))
-        self._note(f"node {flooder} broadcasts more than its window holds", "flood")
         await self._tell(given)
+        self._note(f"node {flooder} broadcasts more than its window holds", "flood")
         await stage.settle()
         given = {node: [self._order_to_broadcast(node, 1), orders.Do("Die")] for node in stage.crashers}
         if stage.crashers:
-            self._note(f"nodes {stage.crashers} are killed in the middle of a frame", "kill in mid-send")
+            self._note(f"nodes {stage.crashers} are told to die in the middle of a frame")
         await self._on_a_bad_network(given)
-        await together(stage.signal(node, "kill") for node in stage.crashers)
+        self._told_to_die = stage.crashers
         await stage.settle()
         self._note("quiet; the votes that were held back arrive")
         await self._tell({node: [orders.Park("none")] for node in correct})
@@ -234,21 +231,23 @@ class Script:
         peers = self._some(ranks(stage.neighbours[cut]), 3)
         given.setdefault(talker, []).insert(0, self._order_to_broadcast(talker, 1))
         given.setdefault(cut, []).insert(0, orders.Cut(peers))
-        self._note(f"node {cut} is cut off from {peers}, and {paused} paused", "reset", "partition", "pause")
         await stage.signal(paused, "pause")
         last = given.pop(paused, [])
         await self._tell(given)
         await stage.signal(paused, "resume")
         await stage.tell(paused, *last)
         await stage.tell(cut, orders.Cut([]))
+        self._note(f"node {paused} was paused", "pause")
+        if peers:
+            self._note(f"node {cut} was cut off from {peers}", "reset", "partition")
 
     async def _change_epoch(self) -> bool:
         """One node is given a certificate. The handover spreads what the storm has left with only a few."""
         stage, self._vouching = self._stage, True
         stage.change_epoch()
         first = self._rng.choice(stage.correct)
-        self._note(f"node {first} is given a new certificate", "change of epoch")
         await self._on_a_bad_network({first: [orders.Reconfigure(stage.group)]})
+        self._note(f"node {first} was given a new certificate", "change of epoch")
         await stage.settle()
         given: _Orders = {node: [orders.Do("Straddle")] for node in stage.liars[-1:]}
         await self._tell(given | {first: [self._order_to_broadcast(first, 1)]})
@@ -257,12 +256,13 @@ class Script:
     async def _repair(self, disks: dict[int, Disk]) -> bool:
         """Under traffic, nodes start again. One at least has lost its disk."""
         stage, self._disks = self._stage, disks
-        for node, disk in self._disks.items():
-            self._note(f"node {node} starts again; its disk is {disk}", f"restart ({disk} disk)")
 
         async def restart(node: int, order: orders.Broadcast) -> None:
             await stage.start(node, self._disks[node])
             await stage.tell(node, order)
+            self._note(
+                f"node {node} starts again; its disk is {disks[node]}", f"restart ({disks[node]} disk)"
+            )
 
         await together(
             (restart if node in disks else stage.tell)(node, self._order_to_broadcast(node, 1))
@@ -284,23 +284,23 @@ class Script:
         )
         await stage.settle()
         self.broadcast[0] += [fingerprint(STEERED[0])] * (0 not in trace.liars)
-        await together(self._step(node, orders.Step("begin")) for node in stage.nodes[1:])
-        await self._step(0, orders.Step("begin"))
+        await together(stage.tell(node, orders.Step("begin")) for node in stage.nodes[1:])
+        await stage.tell(0, orders.Step("begin"))
         for number, step in enumerate(trace.steps, 1):
             value = step.value
             if isinstance(step, Receive):
                 kind = types.index(step.type)
                 if step.sender in trace.liars:
-                    await self._step(step.sender, orders.Step("send", value, kind, 1 << step.node))
+                    await stage.tell(step.sender, orders.Step("send", value, kind, 1 << step.node))
                 await stage.settle()
-                await self._step(step.node, orders.Step("receive", value, kind, 1 << step.sender))
+                await stage.tell(step.node, orders.Step("receive", value, kind, 1 << step.sender))
                 text = f"receives {step.type}({value}) from {step.sender}"
             elif isinstance(step, Send):
                 kind = types.index(step.type)
-                await self._step(step.node, orders.Step("send", value, kind, mask(step.to)))
+                await stage.tell(step.node, orders.Step("send", value, kind, mask(step.to)))
                 text = f"sends {step.type}({value}) to {list(step.to)}"
             else:
-                await self._step(step.node, orders.Step("deliver", value))
+                await stage.tell(step.node, orders.Step("deliver", value))
                 text = f"delivers {value}"
             self._note(f"step {number}: node {step.node} {text}")
         await stage.settle()
@@ -308,10 +308,6 @@ class Script:
         await stage.settle()
         self._note("the crashers are killed, and the correct nodes run on by themselves")
         release = orders.Step("release", nodes=mask(trace.crashers))
-        await together(self._step(node, release) for node in stage.alive - set(trace.liars))
+        await together(stage.tell(node, release) for node in stage.alive - set(trace.liars))
         await stage.settle()
         await self._audit()
-
-    async def _step(self, node: int, step: orders.Step) -> None:
-        if await self._stage.tell(node, step) is None:
-            raise NodeLost(f"node {node} ended before its steps were taken")

@@ -33,6 +33,13 @@ class NodeLost(Exception):
     """A node or its host did not do what it was told, so the run cannot be judged."""
 
 
+class Spoiled(NodeLost):
+    """A faulty node was lost when the run had not ordered that. Its part is unplayed, so the run restarts."""
+
+    def __init__(self, node: int, why: object) -> None:
+        super().__init__(f"node {node} was lost before it had played its part ({why})")
+
+
 class NodeFailed(Exception):
     """A node stopped on an error, such as a full disk. Even in a faulty node, that is not injected."""
 
@@ -48,7 +55,7 @@ async def together(jobs: Iterable[Awaitable[Result]]) -> list[Result]:
 
 
 class Stage:
-    """A faulty node may vanish at any time. Any other that does ends the run."""
+    """A node may end only when it is told to. Any other loss ends this try at the run."""
 
     def __init__(self, subject: Subject, seed: int, hosts: Sequence[Host], seconds: float) -> None:
         self.subject = subject
@@ -109,15 +116,17 @@ class Stage:
         self.alive.add(node)
         (self._lying.add if liar else self._lying.discard)(node)
         self.statuses.pop(node, None)
-        await (self._about(request) if disk is None else self._insist(request))
+        await self._about(request, insist=disk is not None)
 
-    async def tell(self, node: int, *given: orders.Order) -> Status | None:
-        """The node's status, or None if it is faulty and has died."""
-        data = await self._about(orders.Tell(self._run, node, list(given)))
-        if data is None:
-            return None
-        self.statuses[node] = _decode_status(data)
-        return self.statuses[node]
+    async def tell(self, node: int, *given: orders.Order) -> None:
+        """An order to die gets no answer. Only the node's log shows whether it was obeyed."""
+        request = orders.Tell(self._run, node, list(given))
+        if orders.Do("Die") in given:
+            with suppress(NodeLost):
+                await self._call(request)
+            self.alive.discard(node)
+        else:
+            self.statuses[node] = _decode_status(await self._about(request))
 
     async def signal(self, node: int, action: Literal["pause", "resume", "kill"]) -> None:
         await self._about(orders.Signal(self._run, node, action))
@@ -182,15 +191,9 @@ class Stage:
         """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards."""
 
         async def read(node: int) -> bytes:
-            if node not in self.liars + self.crashers:
-                log = await self._call(orders.ReadLog(self._run, node, "log"))
-            else:
-                try:
-                    log = await self._insist(orders.ReadLog(self._run, node, "log"))
-                except NodeLost:
-                    self.alive.discard(node)
-                    return b""
-            await self.tell(node)
+            log = await self._about(orders.ReadLog(self._run, node, "log"), insist=True)
+            if node in self.alive:
+                await self.tell(node)
             return log
 
         return await together(map(read, self.nodes))
@@ -223,16 +226,13 @@ class Stage:
             raise NodeLost(f"node {request.node}: {reply.error}")
         return reply.data
 
-    async def _about(self, request: orders.Request) -> bytes | None:
-        if request.node not in self.alive:
-            return None
+    async def _about(self, request: orders.Request, *, insist: bool = False) -> bytes:
         try:
-            return await self._call(request)
-        except NodeLost:
+            return await (self._insist if insist else self._call)(request)
+        except NodeLost as error:
             if request.node not in self.liars + self.crashers:
                 raise
-            self.alive.discard(request.node)
-            return None
+            raise Spoiled(request.node, error) from None
 
     async def _insist(self, request: orders.Request) -> bytes:
         """Wait for a faulty node's machine to come back, if need be."""

@@ -208,7 +208,7 @@ async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offlo
         name, text = "network.toml", job.problem.network_text
 
     def run() -> dict[str, Any]:
-        return start(seed=seed, folder=folder, blind=True, seconds=seconds).to_json()
+        return start(seed=seed, folder=folder, proven=True, seconds=seconds).to_json()
 
     try:
         folder.mkdir(parents=True, exist_ok=True)

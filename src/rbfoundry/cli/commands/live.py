@@ -57,7 +57,7 @@ _Start = Callable[..., Awaitable[LiveResult]]
     "--trace", "trace_file", metavar="T.json", type=FILE, help="Follow a failed `check --json`'s trace."
 )
 @click.option(
-    "--blind", is_flag=True, help="Do not ask the checker for a trace. Misses some wrong protocols."
+    "--blind", is_flag=True, help="Attack without the checker's trace, and ask for its verdict last."
 )
 @click.option("--seed", metavar="K", type=int, default=0, show_default=True, help="Picks the faults.")
 @folder_option("--out", help="A new or empty folder for the logs and the report.  [default: a temporary one]")

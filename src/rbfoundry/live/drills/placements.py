@@ -7,7 +7,7 @@ from itertools import chain, combinations, islice
 from math import comb
 from operator import or_
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from rbfoundry.core.adversary import Adversary, Faults, Placement
 from rbfoundry.core.families import largest
@@ -15,10 +15,12 @@ from rbfoundry.core.protocol import ORIGIN, Action, Protocol, mask, ranks
 
 MAX_SINGLY = 50_000  # past this many placements, those that differ only in interchangeable nodes are one
 MAX_COVERED = 1_000_000  # the checker's limit too. Past this many even so, a run draws some
-_COVERING_DRILLS = 4096  # at least; they are shared equally by all placements
-_DRAWN, _DRILLS_PER_DRAW = 128, 32
+LEAST_DRILLS = 8192
+_COVERING_DRILLS = LEAST_DRILLS // 2  # at least; they are shared equally by all placements
+_DRAWN = 128
 
 Faulty = Sequence[int]  # liars first
+_One = TypeVar("_One")
 
 
 class Placements(NamedTuple):
@@ -52,7 +54,7 @@ def place(protocol: Protocol, model: Faults, rng: Random) -> Placements:
         covering = [rng.sample(range(n), counts[drill % len(counts)]) for drill in range(_COVERING_DRILLS)]
         covered = len({(mask(faulty[:liars]), mask(faulty)) for faulty in (*covering, *drawn)})
     drills, lying, crashing = 0, [0] * n, [0] * n
-    for block, times in (covering, -(-_COVERING_DRILLS // len(covering))), (drawn, _DRILLS_PER_DRAW):
+    for block, times in _halves(covering, drawn):
         for sets, chosen in (lying, slice(liars)), (crashing, slice(liars, None)):
             _append(sets, drills, [faulty[chosen] for faulty in block], times)
         drills += len(block) * times
@@ -78,11 +80,16 @@ def _listed(adversary: Adversary) -> Placements:
     """No node stands for another on a network, so every plan can be drilled under the same placements."""
     every, worst = adversary.placements, worst_placements(adversary.placements, adversary.n)
     drills, lying, crashing, uniform = 0, [0] * adversary.n, [0] * adversary.n, [0]
-    for block, times in (every, 1), (worst, -(-_COVERING_DRILLS // len(worst))):
+    for block, times in _halves(every, worst):
         for field, sets in enumerate((lying, crashing, uniform)):
             _append(sets, drills, [ranks(placement[field]) for placement in block], times)
         drills += len(block) * times
     return Placements(drills, lying, crashing, len(every), len(every), uniform[0])
+
+
+def _halves(every: Sequence[_One], worst: Sequence[_One]) -> list[tuple[Sequence[_One], int]]:
+    """Each block of placements, and how often it is repeated to fill its half of the drills."""
+    return [(block, -(-_COVERING_DRILLS // len(block))) for block in (every, worst)]
 
 
 def _append(sets: list[int], drills: int, block: Sequence[Sequence[int]], times: int) -> None:

@@ -1,0 +1,65 @@
+"""`confirmed` needs every drill and a checker's word, and names only faults that happened."""
+
+import pytest
+
+from rbfoundry.core.model import Model
+from rbfoundry.live import run_live, run_plans
+from testbed.known import source
+from testbed.networks.known import problem_of
+from tests.live.planted import plant
+from tests.live.test_plans import saved
+from tests.live.test_runs import SUBTLE
+
+DIES = """
+import os, pathlib
+from rbfoundry.live.actor import Actor
+honest, deaths = Actor.obey, pathlib.Path({deaths!r})
+async def obey(self, order):
+    if {when} and len(deaths.read_text()) < {times}:
+        deaths.write_text(deaths.read_text() + "x")
+        os.kill(os.getpid(), 9)
+    await honest(self, order)
+Actor.obey = obey
+"""
+MOMENTS = {
+    "a liar before its attack": "'Attack' in repr(order)",
+    "a liar in the change": "'Straddle' in repr(order)",
+    "a crasher before the storm": "self._keys.member == 'n4' and 'Disturb' in repr(order)",
+    "a crasher before its last frame": "getattr(order, 'what', '') == 'Die'",
+    "a node that starts again": "self._setup.disk",
+}
+
+
+@pytest.mark.parametrize(("times", "outcome"), [(1, "confirmed"), (3, "unfinished")])
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_a_run_that_loses_a_faulty_node_begins_again(tmp_path, monkeypatch, moment, times, outcome):
+    (deaths := tmp_path / "deaths").touch()
+    plant(monkeypatch, DIES.format(deaths=str(deaths), when=MOMENTS[moment], times=times))
+    model = Model.parse(7, "byzantine:1,crash:1")
+    result = run_live(source("bracha"), model, folder=tmp_path, faulty=[3, 4], blind=True)
+    assert result.outcome == outcome, result.summary()
+    assert (tmp_path / "report.txt").read_text().count("a try was given up") == times
+
+
+@pytest.mark.parametrize("origins", [1, 9])
+def test_a_liar_is_said_to_fork_only_if_it_has_a_plan(tmp_path, origins):
+    plans, problem = saved("triangle-9")[0][:origins], problem_of("triangle-9")
+    result = run_plans(plans, problem, folder=tmp_path, blind=True, slowest=5)
+    assert result.outcome == "confirmed" and result.liars
+    for lie in "fork", "conflicting values":
+        assert (lie in result.faults) == (origins == 9)
+
+
+def test_plans_get_as_many_drills_as_protocols(tmp_path):
+    result = run_plans(saved("pair-8")[0], problem_of("pair-8"), folder=tmp_path, blind=True, slowest=5)
+    assert result.outcome == "confirmed" and result.drills >= 8000
+
+
+def test_a_single_node_is_not_said_to_be_cut_off(tmp_path):
+    result = run_live(source("eager"), Model.parse(1, "crash:0"), folder=tmp_path)
+    assert result.faults == ["change of epoch", "flood", "pause"]
+
+
+def test_a_wrong_protocol_that_the_blind_attacks_miss_is_not_confirmed(tmp_path):
+    result = run_live(SUBTLE, Model.parse(9, "byzantine:1"), folder=tmp_path, blind=True)
+    assert (result.outcome, result.checked) == ("unfinished", "failed")
