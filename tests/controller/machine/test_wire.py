@@ -51,6 +51,7 @@ def busy_group():
         *(kind(6, ref) for kind in (wire.Probe, wire.Covered, wire.More, wire.Cancel, wire.Served)),
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
+        wire.Receipt(False, ref, (1, 0, 0), ref, (1, 0, 0)),
         wire.Ask(2, 1),
         wire.HasImported(3),
         *(wire.AskImported(wire.Cursor("d", False, 1), offset) for offset in (None, 0)),
@@ -99,7 +100,7 @@ def test_a_member_outlives_any_header_that_a_liar_signs(seed):
     made = [rig.sign("d", epoch=(1, 5))]
     for _ in range(300):
         batch = rig.sign("d", random.choice([None, *made]), random.choice([(1, 5), (1, 6), (2, 0)]))
-        field = random.choice(["certificate", "round", "slot", "lines", "size", "asks"])
+        field = random.choice(["certificate", "round", "slot", "lines", "size", "asks", "run"])
         value = True if field == "asks" else random.choice([0, 1, 2, 600, (1 << 32) - 1])
         header = msgspec.structs.replace(batch.header, **{field: value})
         ref, header = batches.sign_header(rig.operator.keys("d"), group, header)

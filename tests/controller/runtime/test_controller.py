@@ -14,6 +14,7 @@ from rbfoundry.controller.disk import Disk
 from rbfoundry.controller.events import Delivery, Expired, Missed, Replayed
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.machine.positions import Positions
+from rbfoundry.controller.messages import Confirmed
 from rbfoundry.core.errors import InputError
 from testbed.certificates import Operator, unproven
 from testbed.known import source
@@ -127,7 +128,7 @@ async def test_a_start_that_cannot_listen_leaves_the_first_start_unused(tmp_path
 async def test_an_origin_is_told_when_the_group_has_its_broadcast(tmp_path):
     async with Rig(tmp_path) as rig:
         node, told = rig.nodes["a"], []
-        node.on_confirmed, heal = told.append, rig.cut("a")
+        node.on_verdict, heal = told.append, rig.cut("a")
         sent = await node.broadcast(b"alarm")
         waiting = asyncio.create_task(node.confirmed(sent))
         await rig.nodes["b"].confirmed(await rig.nodes["b"].broadcast(b"meanwhile"))
@@ -136,7 +137,7 @@ async def test_an_origin_is_told_when_the_group_has_its_broadcast(tmp_path):
         await waiting
         assert sum(sent in [event.id for event in rig.log(name)] for name in rig.names) >= 3
         await node.confirmed(sent)
-        assert told == [sent]
+        assert told == [Confirmed(sent)]
         await rig.stop("a")
         await rig.start("a")
         await rig.nodes["a"].confirmed(sent)

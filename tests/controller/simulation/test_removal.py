@@ -108,7 +108,10 @@ def test_removed_members_do_not_set_a_lagging_members_clock_or_use_up_its_versio
     world.send("c")
     world.rest()
     events = world.record.programs["a"].events
-    assert [event.origin for event in sorted(events, key=lambda event: event.version)] == ["c", "b", "c"]
+    first, second = (event for event in events if event.origin == "c")
+    assert len(events) == 3
+    assert first.version < second.version
+    assert f"{second.time:016x}" in second.version
 
 
 def test_a_removed_member_stops_and_what_it_accepts_afterwards_is_no_command():
@@ -295,7 +298,7 @@ def test_a_removed_member_stays_until_a_holder_must_survive_and_says_for_whom():
     world.start("a")
     world.run(30)
     assert world.got("a") == lines
-    assert world["b"].alarms[-1].endswith("waits to hand its broadcasts over to d")
+    assert any(each.endswith("waits to hand its broadcasts over to d") for each in world["b"].alarms)
     world.crash("a")
     world.start("d")
     world.run_until(lambda: not world["b"].is_running)

@@ -47,7 +47,7 @@ def test_a_lone_line_keeps_the_count_of_frames(design, source, confirm):
     (frames, size), counts = traffic(world), world.tap.counts.copy()
     world.send("a", gap=seconds, confirm=confirm)
     sent = world.tap.counts - counts
-    assert (sent["Vote"], set(sent) - {"Vote", "Status"}) == (messages, set())
+    assert (sent["Vote"], set(sent) - {"Vote", "Status", "Receipt"}) == (messages, set())
     assert traffic(world)[0] - frames <= messages + confirm * (n - 1) + n * (n - 1) * ceil(seconds / 3)
     assert traffic(world)[1] - size <= 140 * messages + 100 * n * (n - 1)
     assert all(len(world.got(label)) == 2 for label in world.roster)
