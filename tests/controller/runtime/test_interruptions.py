@@ -1,7 +1,11 @@
 """A signal's handler may raise inside the machine."""
 
+import asyncio
+from queue import SimpleQueue
+
 import pytest
 
+from rbfoundry.controller.saver import Saver
 from tests.controller.runtime.rig import Rig, until
 
 
@@ -31,3 +35,18 @@ async def test_half_a_delivery_is_never_saved(tmp_path, step):
         await rig.send("b", [b"last"])
         await until(lambda: b"last" in rig.payloads("a"))
         assert rig.payloads("a") == [b"alarm", b"last"]
+
+
+async def test_a_sync_is_reported_though_the_wait_for_it_was_interrupted():
+    class Results(SimpleQueue):
+        def get(self, timeout=None):
+            if timeout:
+                raise Exit
+            return super().get()
+
+    saver = Saver(lambda: None, (ended := asyncio.Queue()).put_nowait)
+    saver._mean_seconds, saver._results = 0, Results()
+    with pytest.raises(Exit):
+        saver.start()
+    assert await asyncio.wait_for(ended.get(), 20) is None
+    saver.stop()

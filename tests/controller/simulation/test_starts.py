@@ -4,7 +4,7 @@ import pytest
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import NotConfirmed
-from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine import batches, wire
 from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
 from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.world import World
@@ -322,3 +322,42 @@ def test_an_empty_folder_does_not_vote_until_it_has_caught_up():
     assert not [vote for vote in world.record.votes if vote.sender == "a" and vote.at >= began]
     world.rest()
     assert world.got("b", "c") == lines
+
+
+def test_a_false_first_start_repeats_no_delivery_while_those_that_know_it_are_away():
+    world = World()
+    world.certify("crash-3", "abc")
+    world.start("ab")
+    world.run(5)
+    lines = world.send("b")
+    world.lose_folder("a")
+    world.start("c")
+    world.run(5)
+    world.cut("b")
+    world["a"].start(gives_position=False, first_start=True)
+    world.run(10)
+    assert (world.got("a", kind="delivery"), world.got("a", kind="replayed")) == (lines, lines)
+
+
+@pytest.mark.parametrize("design", ["crash-4", "liar-4"])
+def test_a_new_keys_lines_come_after_the_old_keys(design):
+    world = World.running(design)
+    world.stop("c")
+    lines = world.send("d", 20, 50_000, confirm=True)
+    world.change(design, ["a", "b", "c", "d2"])
+    world.run(10)
+    lines += world.send("d2", gap=5)
+    world.rest()
+    assert world.got("c") == lines
+
+
+def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
+    world = World.running("lying-pair")
+    liar, machine = liar_in(world, "b", quiet=False), world["a"].machine
+    last, bundle = (1 << 32) - 1, machine.context.running.bundle
+    signature = liar.key.sign(batches.READY, batches.ready_text(machine.chain.latest, last, bundle))
+    liar.say("a", wire.Hello(1, last, bundle, [(1, signature)], [], wire.Folder(b"", b""), None))
+    world.run(40)
+    machine.epochs.ask([machine.context.own_lane(False)])  # as nine forks of the liar would make it
+    lines = world.send("a", gap=40)
+    assert (machine.epoch, world.got("a")) == ((1, last), lines)

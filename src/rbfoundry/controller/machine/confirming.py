@@ -169,9 +169,7 @@ class Confirming:
                     pass
 
     def _is_handed_over(self) -> bool:
-        epoch, spoken = self._context.running, (link for link in self._context.links if link.handed_over)
-        is_busy = any(window.lane.tasks for window in self.windows)
-        return not is_busy and epoch.quorums.is_quorum(epoch.bit | sum(link.peer.bit for link in spoken))
+        return self._context.is_handed_over() and not any(window.lane.tasks for window in self.windows)
 
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""

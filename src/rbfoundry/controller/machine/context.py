@@ -122,6 +122,11 @@ class Context:
         present = sum(link.peer.bit for link in self.links if link.common and not link.peer.liar)
         return self.epoch.quorums.is_quorum(present | self.epoch.bit)
 
+    def is_handed_over(self) -> bool:
+        """Whether a quorum has sent its handover in this epoch."""
+        spoken = sum(link.peer.bit for link in self.links if link.handed_over)
+        return self.running.quorums.is_quorum(spoken | self.running.bit)
+
     def stir_all(self) -> None:
         for lane in self.lanes.values():
             lane.stir()

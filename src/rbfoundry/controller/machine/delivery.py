@@ -5,7 +5,7 @@ disk. A long chain is delivered over several ticks. If the member stops in betwe
 from the last batch that was delivered. This module also finds which places a stable batch makes old.
 """
 
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import NamedTuple
 
 from rbfoundry.controller.machine.batches import era
@@ -37,6 +37,7 @@ class Deliveries:
         self, context: Context, chains: Chains, fetching: Fetching, log: Log, losses: Losses
     ) -> None:
         self._losses = losses
+        self.await_turn: Callable[[Lane], Iterable[bool]] = lambda _: ()  # the first step of each delivery
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
 
     def deliver(
@@ -79,6 +80,7 @@ class Deliveries:
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
     ) -> Generator[bool, None, None]:
+        yield from self.await_turn(lane)
         lane.walks = True
         path = yield from self._find(lane, head, header)
         if header and path.gap and not path.waypoints and lane.is_old(head):

@@ -16,7 +16,7 @@ from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.store import Store
-from rbfoundry.controller.machine.wire import Ask, EpochId, Hello, Malformed, Ready
+from rbfoundry.controller.machine.wire import LAST_ROUND, Ask, EpochId, Hello, Malformed, Ready
 from rbfoundry.core.errors import InputError
 
 _EARNINGS = 1000  # how often the accounts are saved while one round is earned
@@ -173,6 +173,8 @@ class Epochs:
     def _sign(self, epoch: EpochId, bundle: bytes) -> None:
         context, certificate = self._context, self.certificate(epoch[0])
         mine = self._ready.get(epoch, {}).get(context.keys.public)
+        if epoch[1] > LAST_ROUND:  # liars that are a quorum can get there, and only a certificate leads on
+            return
         if (mine is None or mine.bundle != bundle) and self.bundles.plans(certificate, bundle):
             ready = Ready(*epoch, bundle, context.keys.sign(READY, ready_text(certificate, epoch[1], bundle)))
             self._add(context.keys.public, ready)
@@ -219,6 +221,9 @@ class Epochs:
         if not stuck:
             self.out_of_rounds = False
         if not stuck or rounds.asked == self.next_round:
+            return
+        if self.proof.epoch[1] >= LAST_ROUND:
+            self.out_of_rounds = True
             return
         if context.now < self._grant_at:  # the batch may only be waiting for the last round's handover
             context.wake(self._grant_at)

@@ -306,6 +306,19 @@ class Handovers:
         self.named.setdefault(lane, {})
         lane.stir()
 
+    def is_coming(self, lane: Lane, ref: Ref) -> bool:
+        """Whether a batch that has been handed over is still on its way to being delivered or skipped."""
+        if self._chains.has_passed(lane, ref):
+            return False
+        quorums = self._context.running.quorums
+        if named := self.named.get(lane, {}).get(ref):
+            is_served = quorums.is_honest(named.vouchers) or not named.want.tried
+            return is_served and named.want.has_source() and self.may_follow(ref, named)
+        vouch = self._find(lane, ref)
+        return bool(
+            vouch and not vouch.settled and (not self._is_closed(ref) or quorums.is_quorum(vouch.vouchers))
+        )
+
     def may_follow(self, ref: Ref, named: Named) -> bool:
         """Rules 8 and 10."""
         return not self._is_closed(ref) or self._context.running.quorums.is_honest(named.vouchers)

@@ -31,6 +31,7 @@ class Readers:
         self.positions = Positions(context.store)
         self.positions.start(log.last, first_start, context.world.random_bytes(8))
         self.first_start = first_start  # until a peer shows that it is not
+        self._is_new = first_start  # the same, unless too few have answered to show that
         self.bounds: dict[int, Place] = {}  # of this start
         self.offered = log.last  # the last event that the program with the bookmark may have had
         self.given = log.last  # the same for any program
@@ -48,7 +49,7 @@ class Readers:
 
     def open(self, after: int | None, from_oldest: bool) -> "Reader":
         log, positions, blind = self.log, self.positions, after is None
-        doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self.first_start)
+        doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self._is_new)
         if after is None and doubt != Doubt():
             done = 0 if from_oldest else self._handled
             after = done + positions.begin(done, log.last, doubt).offset
@@ -134,6 +135,11 @@ class Readers:
         if root := positions.find(0):
             root.last = min(root.last, self.given)
             positions.save(root)
+        self.doubt_first_start()
+
+    def doubt_first_start(self) -> None:
+        self._is_new, positions = False, self.positions
+        if root := positions.find(0):
             for run in [root, *(reader.tail for reader in self._readers)]:
                 tail = positions.cover(run, self.log.last)
                 tail.doubt.lanes = True
@@ -254,8 +260,7 @@ class Reader:
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(self._readers.context.joinings[lane.key], header, line.time, id)
-        is_repeat = line.former and self._log.has_imported(origin, line.former)
-        if is_repeat or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
+        if line.former or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
 

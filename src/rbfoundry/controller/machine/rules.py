@@ -6,7 +6,7 @@
 | 2, decide | `voting`, `instance`, `pacing` |
 | 3, follow | `vouching` in the current epoch, `handover` for earlier ones |
 | 4, confirm | the same, and `confirming`, `receipts` |
-| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `skipping`, `serving` |
+| 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `skipping`, `serving`, `succession` |
 | 6 and 9, prune and give up | `pruning` |
 | 7 and 11, change and ask | `epochs`, `bundles`, `leaving` |
 | 8 and 10, hand over and close | `handover`, `losses` |
@@ -15,6 +15,7 @@
 """
 
 import math
+from functools import partial
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.certificate import Chain, Entry
@@ -48,6 +49,7 @@ from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
 from rbfoundry.controller.machine.starting import Starting, load_identity
 from rbfoundry.controller.machine.store import Store
+from rbfoundry.controller.machine.succession import await_earlier_keys
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import Hello, Malformed, Message, Ref, Status, pack
@@ -93,6 +95,7 @@ class Rules:
         self.handovers = Handovers(
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )
+        self.deliveries.await_turn = partial(await_earlier_keys, context, self.handovers)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
         self.origin = Origin(context, chains, self.voting, self.settling, self.confirming)
         self.starting = Starting(

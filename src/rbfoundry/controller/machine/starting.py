@@ -166,6 +166,8 @@ class Starting:
             elif epoch.quorums.is_quorum(spoken):
                 context.heard = context.effects.readable = True
                 self._heard_at = context.now
+                if self._readers.first_start and not epoch.quorums.is_enough(spoken):
+                    self._readers.doubt_first_start()
                 self._readers.on_heard()
                 context.stir_all()
 

@@ -21,6 +21,7 @@ MAX_HEADERS = 256  # in one message
 ANSWER_BYTES, MAX_ANSWER_BYTES = 256 << 10, 2 << 20  # for one `Fetch`: at first, and at most
 MAX_TIPS = 8  # the branches of one lane that a status can list
 MAX_COUNT = (1 << 62) - 1
+LAST_ROUND = (1 << 32) - 1
 
 Count = Annotated[int, Meta(ge=0, le=MAX_COUNT)]
 Small = Annotated[int, Meta(ge=0, lt=1 << 32)]

@@ -1,0 +1,43 @@
+"""Rule 5 across a change of key: a lane's first delivery comes after what the name's earlier keys have left.
+
+An earlier key may have been stolen. So a member waits only for what was handed over before it began to wait.
+"""
+
+from collections.abc import Iterator
+
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.wire import NOWHERE, Ref
+
+_LOOKS = 8  # in the time of one retry
+
+
+def await_earlier_keys(context: Context, handovers: Handovers, lane: Lane) -> Iterator[bool]:
+    """A step of a delivery."""
+    if lane.state.delivered != NOWHERE:
+        return
+    for number, key in enumerate(context.numbered[: lane.id >> 1]):
+        if context.chain.name_of(key) == lane.name:
+            earlier = context.lane(2 * number + lane.urgent)
+            while not context.is_handed_over():
+                yield _wait(context, lane)
+            for ref in _ends(context, handovers, earlier):
+                while handovers.is_coming(earlier, ref):
+                    yield _wait(context, lane)
+
+
+def _wait(context: Context, lane: Lane) -> bool:
+    lane.wake(context.now + context.timing.retry / _LOOKS)
+    return True
+
+
+def _ends(context: Context, handovers: Handovers, lane: Lane) -> list[Ref]:
+    """This member's highest head, and the highest batch that an honest set has reached."""
+    ends, vouchers = [lane.state.highest] if lane.state.highest else [], 0
+    named = handovers.named.get(lane, {})
+    for ref in sorted(named, reverse=True):
+        vouchers |= named[ref].vouchers
+        if context.running.quorums.is_honest(vouchers):
+            return [*ends, ref]
+    return ends

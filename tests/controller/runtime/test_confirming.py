@@ -1,0 +1,62 @@
+"""What a program sees of a start that waits for its peers."""
+
+import asyncio
+import shutil
+import tempfile
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from rbfoundry.cli.commands import attest
+from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.events import NotConfirmed
+from rbfoundry.controller.feed import Marks
+from rbfoundry.controller.listener import Listener, bound
+from rbfoundry.controller.machine.health import SUSPECT, UNSETTLED
+from tests.controller.runtime.rig import Rig, numbered, until
+
+
+@asynccontextmanager
+async def socket_of(node):
+    with tempfile.TemporaryDirectory() as folder, bound(path := Path(folder) / "a") as listening:
+        async with Listener(node, Marks()).serving(listening):
+            yield path
+
+
+@pytest.mark.parametrize("folder", ["kept", "replaced", "overwritten"])
+async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("c")
+        await rig.stop("a")
+        rig.copy_disk("a")
+        if folder == "replaced":
+            rig.lose_disk("a")
+        elif folder == "overwritten":
+            shutil.copytree(tmp_path / "a-old", tmp_path / "a", dirs_exist_ok=True)
+        await rig.start("a", resume=False)
+        node = rig.nodes["a"]
+        accepted = await node.submit(b"setting")
+        await until(lambda: (UNSETTLED if folder == "kept" else SUSPECT) + "c" in node.health().warnings)
+        await node.broadcast(b"alarm", urgent=True)
+        await until(lambda: len(rig.events["b"]) == 1 + (folder == "kept"))
+        assert node.health().unconfirmed == 1 + (folder == "kept")
+        async with socket_of(node) as path:
+            result = await asyncio.to_thread(CliRunner().invoke, attest.command, [str(path)])
+        assert result.output.startswith("Member a is attested")
+        await node.confirmed(await accepted)
+
+
+async def test_callers_are_told_of_a_broadcast_that_will_not_be_confirmed(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:1", window=1) as rig, socket_of(rig.nodes["a"]) as path:
+        await rig.stop("b")
+        node = rig.nodes["a"]
+        first = await node.broadcast(b"first")
+        calls = node.confirmed(first), asyncio.to_thread(NodeClient(path).send, b"second", confirm=True)
+        waiting = asyncio.gather(*calls, return_exceptions=True)
+        await until(lambda: node.health().unconfirmed == 2)
+        await rig.send("a", numbered(40))
+        assert [type(each) for each in await waiting] == [NotConfirmed] * 2
+        with pytest.raises(NotConfirmed, match="too few members"):
+            await node.confirmed(first)
