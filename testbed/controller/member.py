@@ -201,8 +201,11 @@ class Member:
         if machine is not self.machine or at != self._wake_at:
             return
         self._wake_at = inf
-        was_syncing = self._syncing
-        if machine.tick():
+        was_syncing, had_heard = self._syncing, machine.context.heard
+        commits = machine.tick()
+        if machine.context.heard and not had_heard:
+            self._record_doubt(machine)
+        if commits:
             if was_syncing:
                 raise facts.Violation("syncs", f"{self.label} has committed while a sync was under way")
             self._committed(machine)
@@ -211,6 +214,13 @@ class Member:
             self._take_words()
             self._record_words()
         self._perform(machine)
+
+    def _record_doubt(self, machine):
+        """A first start counts as one only if those that are absent could not alone know better."""
+        terms, labels = self._world.record.certificates[machine.epoch[0]], self._world.labels
+        spoken = {labels[link.peer.key] for link in machine.context.links if link.introduced}
+        if terms.faults.may_hide(terms.roster, set(terms.roster) - spoken - {self.label}):
+            self.program.facts.incarnations[-1].first_start = False
 
     def _committed(self, machine):
         self._syncing = True

@@ -4,6 +4,7 @@ import pytest
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.machine.log import Import
+from rbfoundry.controller.machine.origin import leave_unsent
 from rbfoundry.controller.machine.store import MemoryStore
 from tests.controller.machine.rig import Rig
 
@@ -107,3 +108,18 @@ def test_what_the_peers_have_pruned_of_the_old_history_is_reported_once():
         rig.run(30)
         assert (len(replayed(rig, "d")), missed(rig, "d")) == (10, [90])
         rig.restart("d")
+
+
+@pytest.mark.parametrize(("kept_number", "kind"), [(4, Delivery), (6, Replayed)])
+def test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned(kept_number, kind):
+    log = Import(store := MemoryStore())
+    log.add(Missed(3, None, 3), False)
+    log.add(Delivery(4, "b", f"{kept_number:048x}", b"kept", False, "0", 0.0), False)
+    log.finish(0)
+    leave_unsent(origin := converted([]), b"again", False, (5).to_bytes(24))
+    rig = Rig()
+    rig.start("a", store, after=4)
+    rig.start("b", origin)
+    rig.connect("ab")
+    rig.run(5)
+    assert [type(event) for event in rig.events["a"] if getattr(event, "payload", b"") == b"again"] == [kind]

@@ -347,6 +347,9 @@ def test_a_new_keys_lines_come_after_the_old_keys(design):
     world.change(design, ["a", "b", "c", "d2"])
     world.run(10)
     lines += world.send("d2", gap=5)
+    world.hold(["a", "b", "d2"], "c", trap=is_a(wire.Batch))
+    world.start("c")
+    world.run(1)
     world.rest()
     assert world.got("c") == lines
 
