@@ -59,13 +59,13 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
     def link(one: str, other: str) -> tuple[str, str]:
         return min(site[one], site[other]), max(site[one], site[other])
 
-    heartbeat, vouch, vote, vote_with_alarm = _frame_sizes()
+    heartbeat, vouch, vote, vote_with_alarm, receipt = _frame_sizes()
     beats = 2 * _DAY_SECONDS / Timing().heartbeat
     for start, end in combinations(range(network.n), 2):
         route = cheapest_route(network, start, end)
         for hop in () if route is None else pairwise(network.nodes[at] for at in (start, *route, end)):
             idle[link(*hop)] = idle[link(*hop)].plus(beats, beats * heartbeat)
-            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat))
+            alarm[link(*hop)] = alarm[link(*hop)].plus(0, 2 * (vouch - heartbeat + receipt / network.n))
     sent = {text: traffic(parse(text, problem.adversary)) for text in {plan.source for plan in plans}}
     frames, sizes = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
     for plan in plans:
@@ -80,11 +80,15 @@ def link_bytes(problem: Problem, plans: Sequence[OriginPlan]) -> list[LinkBytes]
 def _frame_sizes() -> list[int]:
     """Counters take the room that they need after a thousand broadcasts."""
     slot, digest, body = 1000, bytes(32), wire.pack([Line(bytes(ALARM_BYTES), 1 << 60)])
-    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body)
+    batch = wire.Inline(digest, slot, slot << 9, False, bytes(SIGNATURE_BYTES), body, 1 << 60, True)
     messages: list[wire.Message] = [
         wire.Status([], True, True, 0),
         wire.Status([(0, [(slot, digest)])], True, True, 0),
         wire.Vote(0, slot, 0, digest),
         wire.Vote(0, slot, 0, batch),
     ]
-    return [len(wire.encode([message])) + _SEAL_BYTES for message in messages]
+    ref = wire.Ref(1, 0, slot, digest)
+    receipt = wire.pack(
+        wire.Receipt(False, None, wire.NOWHERE, ref, wire.NOWHERE)
+    )  # it shares a status's frame
+    return [*(len(wire.encode([message])) + _SEAL_BYTES for message in messages), len(receipt)]

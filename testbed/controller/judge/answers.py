@@ -23,7 +23,24 @@ def confirmation_awaits(record, member, correct):
     if newest.faults.allow(crashers=correct):
         return set(newest.roster) - set(correct)
     settled = any(each.confirmed_at is not None for each in program.sent_by_this_run())
-    return set() if settled else _awaited(record, member, correct)
+    return _uninformed(record, member, correct) if settled else _awaited(record, member, correct)
+
+
+def _uninformed(record, member, correct):
+    """The absent members, if too few of an earlier group are left to tell a later start of the change."""
+    newest = record.certificates[max(record.certificates)]
+    absent = set(newest.roster) - set(correct)
+    for terms in record.certificates_from(max(newest.closed_before, record.joined(member))):
+        rest = set(terms.roster) - absent
+        may_forget = terms.faults.allow(crashers=rest) and newest.faults.allow(crashers=rest & set(correct))
+        if may_forget or not terms.faults.is_quorum(terms.roster, rest):
+            return absent
+    return set()
+
+
+def is_held_back(record, member, correct):
+    """Whether it has lost a folder, and absent members may alone know what it had signed and voted for."""
+    return _is_unrecovered(record, member, record.now) and bool(_awaited(record, member, correct))
 
 
 def _unconfirmed(record, correct):
@@ -57,8 +74,7 @@ def all_are_answered(record, correct):
     """
     for member, each in _unconfirmed(record, correct):
         if each.line is None:
-            waits = _is_unrecovered(record, member, record.now) and _awaited(record, member, correct)
-            if each.urgent or not waits:
+            if each.urgent or not is_held_back(record, member, correct):
                 raise Violation("answered", f"{member} has not accepted {each.payload[:30]}")
         elif each.failed_at is not None:
             if not _may_fail(record, member, each):

@@ -95,11 +95,12 @@ def test_a_liar_that_keeps_handing_over_leaves_everyone_up():
 
 def test_pieces_that_nobody_signed_do_not_put_off_a_round():
     world = World.running("two-liars-7")
-    liar = liar_in(world, "g")
-    lines = a_signs_a_slot_twice(world, "bcd")
+    liar = liar_in(world, "g", quiet=False)
+    liar.manners.votes = liar.manners.serves = ()
+    lines = a_signs_a_slot_twice(world, "bc")
     world.mend()
-    header = wire.Header(0, 1, 0, 1, None, bytes(32), 1, 1, False, bytes(64))
-    liar.say("a", wire.Vote(0, 1, 1, batches.ref_of(world.operator.chain.first.group, header).hash))
+    header = wire.Header(1, 1, 0, 1, None, bytes(32), 1, 1, False, bytes(64))
+    liar.say("a", wire.Vote(1, 1, 1, batches.ref_of(world.operator.chain.first.group, header).hash))
     world.run(0.3)
     offsets = iter(range(0, 1 << 20, 8192))
     world.every(0.2, lambda: liar.say("a", wire.Batch(header, 1 << 20, next(offsets), bytes(8192))))
@@ -141,18 +142,22 @@ def test_a_source_that_is_just_fast_enough_gives_way_to_a_faster_one():
 
 
 def test_an_origin_stays_on_its_branch_when_a_lost_folders_longer_one_arrives():
-    world = World.running("liar-4")
-    world.send("a", 5)
+    world = World.running("crash-3")
+    world.cut("b")
+    world.send("a", 5, urgent=True)
     world.lose_folder("a")
-    world.hold("bcd", "a", trap=is_a(wire.Batch))
+    world.mend()
+    world.cut("c")
     world.start("a")
-    lines = world.send("a")
+    lines = world.send("a", urgent=True)
     world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
     world.mend()
     world.run(2)
-    lines += world.send("a")
+    lines += world.send("a", urgent=True)
     world.run(30)
-    assert world.got("b")[-2:] == lines
+    first, second = (each.line for each in world.record.programs["a"].sent[-2:])
+    assert world.record.before(second) == first
+    assert world.got("c")[-2:] == lines
 
 
 def test_a_full_window_in_a_closed_epoch_leaves_room_for_the_batch_that_carries_it():
@@ -249,16 +254,16 @@ def test_versions_rise_across_the_lanes_though_one_is_full_when_the_certificate_
 
 
 def a_cannot_fetch_its_lost_share():
-    """It has seen the lost branch's last header, and is given a line."""
+    """It has seen the lost branch's last header, and is given an urgent line, which waits for no body."""
     world = World.running("liar-4", share=SHARE)
-    world.send("a", 10, size=20_000)
+    world.send("a", 10, size=20_000, urgent=True)
     world.run(4)
     world.lose_folder("a")
     world.hold("bcd", "a", trap=is_a(wire.Batch))
     world.start("a")
-    lines = world.send("a")
+    lines = world.send("a", urgent=True)
     machine = world["a"].machine
-    world.run_until(lambda: machine.context.own_lane(False).caught_up, step=0.1)
+    world.run_until(lambda: machine.context.own_lane(True).caught_up, step=0.1)
     world.mend()
     return world, lines
 
@@ -266,7 +271,7 @@ def a_cannot_fetch_its_lost_share():
 def test_an_origin_whose_next_place_is_old_keeps_its_lines_in_order():
     world, lines = a_cannot_fetch_its_lost_share()
     world.run(2)
-    lines += world.send("a")
+    lines += world.send("a", urgent=True)
     world.run(60)
     assert world.got("b")[-2:] == lines
 

@@ -136,8 +136,9 @@ async def test_the_running_epoch_keeps_its_links_while_a_change_waits_for_new_me
         await rig.start("b")
         await until(lambda: rig.relays("a", "b") == "")
         await rig.send("b", numbered(3))
+        await until(lambda: all(rig.payloads(name) == numbered(3) for name in "abcd"))
+        rig.nodes["b"].attest()  # or it could have begun the new epoch with e and f, and have forgotten that
         await rig.settle()
-        assert all(rig.payloads(name) == numbered(3) for name in "abcd")
 
 
 def test_a_pair_goes_round_a_site_whose_relays_all_fail():

@@ -62,10 +62,11 @@ def test_a_group_of_one_repeats_no_delivery_from_a_copy():
 def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock_error):
     """Only b has the first line, and is away while a signs the second."""
     world = short(design)
+    image = world["a"].backup()
     world.cut("ab", "cde")
     world.send("a", length, gap=0.01)
     world.stop("b")
-    world.lose_folder("a")
+    world.lose_folder("a", image)
     world["a"].clock_error = clock_error
     world.mend()
     world.start("a")
@@ -78,10 +79,12 @@ def test_an_origin_that_signs_a_slot_twice_is_heard_by_all(design, length, clock
 
 
 def test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck():
-    world = World.running("liar-4")
+    world = World.running("mixed-6")
+    liar = liar_in(world, "f", quiet=False)
+    liar.manners.votes = liar.manners.serves = ()
     lines = a_signs_a_slot_twice(world, "bc")
     world.rest()
-    assert all(set(world.got(label)) == set(lines) for label in "abcd")
+    assert all(set(world.got(label)) == set(lines) for label in "abcde")
     assert rounds(world) == 1
 
 
@@ -136,7 +139,7 @@ def test_a_member_that_lost_its_folder_after_its_handover_hands_over_again():
     world.cut("a")
     world.start("a")
     world.run(3)
-    lines = world.send("a")
+    lines = world.send("a", urgent=True)
     world.rest()
     assert world.got("b") == lines
 
@@ -145,13 +148,13 @@ def test_a_voter_that_forgets_beside_a_liar_splits_nothing():
     """One liar and one crasher are allowed. e helps a to decide, and then votes for the other side."""
     world = World.running("mixed-6")
     liar = liar_in(world, "f")
-    first, second = liar.sign(), liar.sign()
+    first, second, image = liar.sign(), liar.sign(), world["e"].backup()
     world.cut("abe", "cd")
     liar.broadcast("abe", first, types=[INIT, ECHO])
     liar.vote("a", first)
     world.run(0.1)
     assert [world.got(label) for label in "abe"] == [payloads(world, first), [], []]
-    world.lose_folder("e")
+    world.lose_folder("e", image)
     world.cut("ab", "ef")
     world.mend("e", "cd")
     world.start("e")
@@ -184,12 +187,13 @@ def test_under_a_uniform_model_what_a_lost_folder_delivered_reaches_all():
 def test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round():
     """a delivers on the votes of b and c, and loses its folder. b dies, and the rest take a's next line."""
     world = World.running("uniform-5")
+    image = world["a"].backup()
     world.cut("abc", "de")
     world.hold("a", "c")
     lines = world.send("a")
     assert (world.got("a"), world.got("c")) == (lines, [])
     world.crash("b")
-    world.lose_folder("a")
+    world.lose_folder("a", image)
     world.cut("c")
     world.mend("a", "de")
     world.start("a")
@@ -259,11 +263,12 @@ def test_its_versions_rise_above_those_of_its_other_lane(urgent, slow):
 
 
 def lose_lines_and_an_hour(world, count):
-    """a starts on an empty folder with its clock set back. Only b, which is down, has its lines."""
+    """a starts on an old image with its clock set back. Only b, which is down, has its lines."""
+    image = world["a"].backup()
     world.cut("c")
     lost = world.send("a", count, gap=0.1)
     world.stop("b")
-    world.lose_folder("a")
+    world.lose_folder("a", image)
     world["a"].clock_error = -3600
     world.mend()
     world.start("a")
@@ -305,18 +310,19 @@ def test_a_line_that_was_overtaken_stays_lower_though_a_lost_branch_has_come(cha
     assert sorted(sent, key=versions.__getitem__) == sent
 
 
-def test_a_clock_that_ran_ahead_outranks_nothing_after_the_next_certificate():
+def test_a_clock_that_ran_ahead_outranks_none_of_its_origins_later_lines():
     world = World.running("liar-4")
-    world["a"].clock_error = 3e8
-    world.send("a")
-    world["a"].clock_error = 0
-    world.send("b")
-    world.change()
-    world.send("a")
-    world.send("b")
+    lines = []
+    for error in 3e8, 0, -3e8:
+        world["a"].clock_error = error
+        lines += world.send("a")
+        world.crash("a")
+        world.start("a")
+        lines += world.send("a", urgent=True)
+        world.change()
     world.rest()
-    events = world.record.programs["c"].events
-    assert sorted(events, key=lambda event: event.version) == [events[at] for at in (1, 0, 2, 3)]
+    events = sorted(world.record.programs["c"].events, key=lambda event: event.version)
+    assert [event.payload for event in events] == lines
 
 
 @pytest.mark.parametrize("withholds", [False, True])
