@@ -13,6 +13,7 @@ from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.machine import wire
 from testbed.controller.changes import Changes
 from testbed.controller.designs import DESIGNS
+from testbed.controller.judge.answers import is_held_back
 from testbed.controller.judge.record import Violation
 from testbed.controller.judge.totality import counts_are_true
 from testbed.controller.lies import LIES, change_manners
@@ -109,6 +110,11 @@ class Fate(Changes):
         for _ in range(5 * bool(world.liars)):
             self._lie()
         lines = [line for label in running[:3] for line in world.send(label, gap=0)]
+        lines = [
+            line
+            for line, label in zip(lines, running, strict=False)
+            if not is_held_back(world.record, label, running)
+        ]
         while world.liars and not all(set(lines) <= set(world.got(each)) for each in running):
             if world.now > world.record.rests[-1] + REST_SECONDS:
                 raise Violation(

@@ -48,6 +48,8 @@ def order_across_folders(record):
     which looks like a sound folder. The earlier one is if it was never confirmed, and a quorum may all fail.
     """
     for program, earlier, later, losses in _outranked(record):
+        if not losses:
+            continue
         passed = record.certificates_from(
             min(record.batches[x.line.batch].place[0] for x in (earlier, later))
         )
@@ -55,9 +57,29 @@ def order_across_folders(record):
         traceless = earlier.confirmed_at is None and not all(
             terms.faults.quorums_survive(terms.roster) for terms in passed
         )
-        unknowable = hurried or traceless or not _within_the_models(record, passed, earlier.at)
-        if losses and not (program.clock_went_back and unknowable):
+        removed = _removed_unawares(record, losses[-1].at, later.accepted_at)
+        unknowable = hurried or traceless or not _within_the_models(record, passed, earlier.at, removed)
+        if not (program.clock_went_back and unknowable):
             raise _older_wins(record, earlier, later, "across a lost folder")
+
+
+def _removed_unawares(record, lost_at, until):
+    """Those removed since the group was last whole. Nobody asks them, so what they alone knew is lost."""
+    whole = max((at for at in record.reunions if at <= lost_at), default=-1)
+    removals = {member: record.removal(member) for member in record.programs}
+    return [member for member, terms in removals.items() if terms and whole <= terms.at <= until]
+
+
+def _is_out_of_touch(record, origin, correct):
+    """Whether it runs on in an earlier group, and a member that could tell it of its removal is away."""
+    removal, program = record.removal(origin), record.programs[origin]
+    if not (record.is_overdue and removal and program.incarnations[-1].ended_at is None):
+        return False
+    known, newest = (
+        record.certificates[program.ran[-1][1] or 1],
+        record.certificates[max(record.certificates)],
+    )
+    return set(known.roster).isdisjoint(correct) and set(newest.roster) != set(correct)
 
 
 def _within_the_models(record, passed, since, down=()):
@@ -86,14 +108,26 @@ def _lacking(record, correct):
             for member in correct
             if sent.line not in got[member] and not record.awaits_a_holder(member, batch.lane, correct)
         ]
-        if members and _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
+        if not members or _is_out_of_touch(record, origin, correct):
+            continue
+        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
 
 def confirmed_arrives(record, correct):
-    """A confirmed line reaches every correct member, unless half a share was signed after it in its lane."""
-    for _, batch, lack in _lacking(record, correct):
+    """A confirmed line reaches every correct member, unless half a share was signed after it in its lane.
+
+    A removed key keeps no share once its epochs are closed, so a full history may drop its lines then.
+    """
+    for member, batch, lack in _lacking(record, correct):
+        closings = [
+            terms.at for terms in record.certificates.values() if batch.place[0] < terms.closed_before
+        ]
+        if closings and record.is_cramped and record.removal(batch.origin):
+            program = record.programs[member]
+            if max(each.at for each in (program.incarnations[0], *program.losses())) >= min(closings):
+                continue
         if 2 * sum(each.size for each in record.lane(batch.lane) if each.at > batch.at) < record.share:
             raise Violation(f"confirmed and lost{' in a closed epoch' * record.is_closed(batch)}", lack)
 

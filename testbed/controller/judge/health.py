@@ -41,12 +41,19 @@ def up_means_level(record):
                         raise Violation("health", f"{health.member} shows {peer} as up, which lacks {batch}")
 
 
+def _awaits_a_holder(record, member, correct):
+    lanes = {batch.lane for batch in record.batches.values()}
+    return any(record.awaits_a_holder(member, lane, correct) for lane in lanes)
+
+
 def all_is_well(record, correct):
     """At rest, correct members are `up` and have nothing unconfirmed, and stopped ones are not `up`."""
     for member in correct:
         health = record.last_health(member)
         for peer, state in health.states.items():
             if state == "recovering" and peer in correct and is_held_back(record, peer, correct):
+                continue
+            if state == "behind" and peer in correct and _awaits_a_holder(record, peer, correct):
                 continue
             if peer not in record.liars and (state == UP) != (peer in correct):
                 raise Violation("health", f"at rest, {member} shows {peer} as {state}")
