@@ -345,7 +345,9 @@ class World:
                 raise violation
         self.judge()
         self.record.rests.append(self.now)
-        if len(correct) == len(self.honest):
+        if len(correct) == len(self.honest) and all(
+            self.record.last_health(each).states[each] != "recovering" for each in correct
+        ):
             self.unrecovered -= set(correct)
             self.record.reunions.append(self.now)
         self.level.update(correct)

@@ -51,10 +51,21 @@ def _unconfirmed(record, correct):
 
 
 def _may_fail(record, member, sent):
-    """Whether a line was signed before its origin could know its past, or has outlived the history."""
+    """Whether a line was signed before its origin could know its past, or too few got it in time.
+
+    That time ends when the history does, or when its epoch is closed.
+    """
     batch = record.batches[sent.line.batch]
     followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
-    return _is_unrecovered(record, member, batch.at) or followed >= record.share
+    if _is_unrecovered(record, member, batch.at) or followed >= record.share:
+        return True
+    for terms in record.certificates.values():
+        if batch.place[0] < terms.closed_before:
+            holders = {
+                each for each, event, _ in record.lines() if event.line == sent.line and event.at <= terms.at
+            }
+            return terms.faults.allow(crashers=holders) or not terms.faults.is_quorum(terms.roster, holders)
+    return False
 
 
 def _is_lost_at_an_old_place(record, member, sent):

@@ -70,9 +70,9 @@ def _removed_unawares(record, lost_at, until):
     return [member for member, terms in removals.items() if terms and whole <= terms.at <= until]
 
 
-def _is_out_of_touch(record, origin, correct):
+def _is_out_of_touch(record, member, correct):
     """Whether it runs on in an earlier group, and a member that could tell it of its removal is away."""
-    removal, program = record.removal(origin), record.programs[origin]
+    removal, program = record.removal(member), record.programs[member]
     if not (record.is_overdue and removal and program.incarnations[-1].ended_at is None):
         return False
     known, newest = (
@@ -108,9 +108,15 @@ def _lacking(record, correct):
             for member in correct
             if sent.line not in got[member] and not record.awaits_a_holder(member, batch.lane, correct)
         ]
-        if not members or _is_out_of_touch(record, origin, correct):
+        if not members:
             continue
-        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down):
+        holders = {member for member, event, _ in record.lines() if event.line == sent.line}
+        if any(_is_out_of_touch(record, holder, correct) for holder in holders):
+            continue
+        losses = [each.at for one in holders for each in record.programs[one].losses() if each.at >= batch.at]
+        removed = [member for at in losses for member in _removed_unawares(record, at, at)]
+        shut_out = removed if record.is_closed(batch) else []
+        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down + shut_out):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
