@@ -109,12 +109,8 @@ class Fate(Changes):
         running = self._running()
         for _ in range(5 * bool(world.liars)):
             self._lie()
-        lines = [line for label in running[:3] for line in world.send(label, gap=0)]
-        lines = [
-            line
-            for line, label in zip(lines, running, strict=False)
-            if not is_held_back(world.record, label, running)
-        ]
+        urgent = {label: is_held_back(world.record, label, running) for label in running[:3]}
+        lines = [line for label in urgent for line in world.send(label, gap=0, urgent=urgent[label])]
         while world.liars and not all(set(lines) <= set(world.got(each)) for each in running):
             if world.now > world.record.rests[-1] + REST_SECONDS:
                 raise Violation(

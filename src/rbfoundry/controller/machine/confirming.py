@@ -52,6 +52,7 @@ class Confirming:
         self._context, self._chains, self._settling = context, chains, settling
         self.windows = Window(context.own_lane(False)), Window(context.own_lane(True))
         self._judged: object = None
+        self._closed = 0  # a batch from before this certificate has had its chance to become stable
         self._alarmed: set[str] = set()  # the reasons, since it last confirmed anything
         for window in self.windows:
             for table in rows.UNCONFIRMED, rows.STABLE:
@@ -148,8 +149,15 @@ class Confirming:
     # Verdicts.
 
     def advance(self) -> None:
-        settling, closed = self._settling, self._context.chain.latest.closed_before
-        if self._judged != (judged := (settling.informed, settling.outranked, *settling.floors, closed)):
+        settling = self._settling
+        if (
+            self._closed < (closed := self._context.running.certificate.closed_before)
+            and self._is_handed_over()
+        ):
+            self._closed = closed
+        if self._judged != (
+            judged := (settling.informed, settling.outranked, *settling.floors, self._closed)
+        ):
             self._judged = judged
             for window in self.windows:
                 for batches in [*window.stable.values(), window.unstable]:
@@ -160,6 +168,11 @@ class Confirming:
                 while batches and self._conclude(window, *next(iter(batches.items()))):
                     pass
 
+    def _is_handed_over(self) -> bool:
+        epoch, spoken = self._context.running, (link for link in self._context.links if link.handed_over)
+        is_busy = any(window.lane.tasks for window in self.windows)
+        return not is_busy and epoch.quorums.is_quorum(epoch.bit | sum(link.peer.bit for link in spoken))
+
     def _judge(self, window: Window, ref: Ref, batch: _Batch) -> None:
         """Give the batch up if its version or its place may be wrong."""
         settling = self._settling
@@ -167,7 +180,7 @@ class Confirming:
         is_passed = batch.early and ref.place <= settling.floors[window.lane.urgent]
         if batch.failed:
             return
-        if ref.certificate < self._context.chain.latest.closed_before:
+        if ref.certificate < self._closed and ref in window.unstable:
             self._fail(window, ref, batch, CLOSED)
         elif batch.early and not is_mine:
             self._fail(window, ref, batch, ENDED)
@@ -186,16 +199,22 @@ class Confirming:
             self._alarmed.clear()
             context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]
             return True
-        quorums = context.running.quorums
+        quorums, last = context.running.quorums, lane.state.last
         skipped = sum(bit for bit, receipt in self._receipts(lane) if ref.place <= receipt.skipped)
         if (
             self._chains.record(lane, ref) is None
             or not quorums.is_lasting(quorums.everyone & ~skipped)
             or sum(map(len, window.stable.values())) > _WINDOWS * context.limits.window
         ):
-            self._fail(window, ref, batch, GONE)
-            return True
-        return False
+            self._fail(window, ref, batch, CLOSED if self._is_closed(ref) else GONE)
+        elif not (self._settling.is_mine(batch.run) or (last and self._chains.descends(lane, last, ref))):
+            self._fail(window, ref, batch, OUTRANKED)  # no receipt covers an earlier run's fork
+        else:
+            return False
+        return True
+
+    def _is_closed(self, ref: Ref) -> bool:
+        return ref.certificate < self._context.chain.latest.closed_before
 
     def _lasts(self, lane: Lane, ref: Ref) -> bool:
         return self._settling.is_settled and self._context.running.quorums.is_lasting(
@@ -216,7 +235,9 @@ class Confirming:
             return False
         if receipt.delivered and chains.descends(lane, receipt.delivered, ref):
             return True
-        if ref < receipt.old_before or not (receipt.held and chains.descends(lane, receipt.held, ref)):
+        if ref < receipt.old_before or self._is_closed(ref):
+            return False
+        if not (receipt.held and chains.descends(lane, receipt.held, ref)):
             return False
         held, record = chains.record(lane, receipt.held), chains.record(lane, ref)
         return bool(held and record and held.header.size - record.header.size < self._context.share)
@@ -264,9 +285,7 @@ class Confirming:
         window, header = self.windows[lane.urgent], record.header
         if self._is_listed(window, ref, header.run):
             return False
-        is_sound = (
-            header.informed or not header.run
-        ) and ref.certificate >= self._context.chain.latest.closed_before
+        is_sound = header.informed or not header.run
         if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
             return True
         self.expect(lane, ref, record, stable)

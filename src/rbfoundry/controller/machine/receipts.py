@@ -7,7 +7,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import Header, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Receipt, Ref, pack
 
 
 class Receipts:
@@ -26,7 +26,8 @@ class Receipts:
             if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
                 state, latest = lane.state, self._latest[lane][1]
                 held = None if latest == state.last else latest
-                receipt = Receipt(urgent, held, state.old_before, state.last, state.skipped)
+                skipped = max(state.skipped, (state.forgot_before - 1, MAX_COUNT, 0))  # rule 10
+                receipt = Receipt(urgent, held, state.old_before, state.last, skipped)
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))
