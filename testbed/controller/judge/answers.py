@@ -64,7 +64,7 @@ def _may_fail(record, member, sent):
             holders = {
                 each for each, event, _ in record.lines() if event.line == sent.line and event.at <= terms.at
             }
-            return terms.faults.allow(crashers=holders) or not terms.faults.is_quorum(terms.roster, holders)
+            return not terms.faults.is_lasting(terms.roster, holders)
     return False
 
 

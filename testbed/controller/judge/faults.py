@@ -20,6 +20,10 @@ class Faults(NamedTuple):
     def is_quorum(self, roster, members):
         return self.allow(crashers=set(roster) - set(members))
 
+    def is_lasting(self, roster, members):
+        """Whether they are a quorum of which one must survive."""
+        return self.is_quorum(roster, members) and not self.allow(crashers=set(members) & set(roster))
+
     def quorums_survive(self, roster):
         """Whether every quorum has a correct member."""
         if self.thresholds:

@@ -166,6 +166,7 @@ class Record:
     batches: dict[bytes, Batch] = field(default_factory=dict)
     votes: list[Vote] = field(default_factory=list)
     vouches: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each member first did
+    receipts: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each first said it holds it
     healths: list[Health] = field(default_factory=list)
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away

@@ -101,8 +101,12 @@ def only_what_is_decided(record):
 
 
 def _covered(record):
-    """For each batch, when each member first vouched for it or for a descendant."""
+    """For each batch, when each member first vouched or gave a receipt for it, or for a descendant."""
     covered = {hash: dict(members) for hash, members in record.vouches.items()}
+    for hash, members in record.receipts.items():
+        for member, at in members.items():
+            times = covered.setdefault(hash, {})
+            times[member] = min(at, times.get(member, at))
     for batch in reversed(record.batches.values()):
         parent = covered.setdefault(batch.parent, {})
         for member, at in covered.setdefault(batch.hash, {}).items():
@@ -118,7 +122,7 @@ def _running(program, at):
 
 
 def confirmed_by_a_quorum(record):
-    """`confirmed` follows `accepted`, and takes the vouches of a quorum of the origin's present epoch."""
+    """`confirmed` follows `accepted`, and takes a quorum of the origin's present epoch that cannot all fail."""
     covered = _covered(record)
     for member, program in record.honest():
         for each in {
@@ -131,7 +135,7 @@ def confirmed_by_a_quorum(record):
             vouchers |= record.liars | {member}
             numbers = _running(program, each.confirmed_at)
             possible = (record.certificates[number] for number in numbers if number >= batch.place[0])
-            if not any(terms.faults.is_quorum(terms.roster, vouchers) for terms in possible):
+            if not any(terms.faults.is_lasting(terms.roster, vouchers) for terms in possible):
                 raise Violation("confirmed", f"{member} confirmed {batch} with only {sorted(vouchers)}")
 
 
