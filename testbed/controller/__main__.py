@@ -11,7 +11,6 @@ from multiprocessing import get_context
 import click
 
 from testbed.controller import fate, hardship
-from testbed.controller.judge import UNMET
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import MUTANTS, planted
 
@@ -59,11 +58,8 @@ def run(simulate, seeds, processes):
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), metavar="NAME", help="Plant this first.")
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
 @click.option("--hard", is_flag=True, help="Add the troubles of hardship.py, which tell other stories.")
-@click.option(
-    "--ask", multiple=True, type=click.Choice([*UNMET, "all"]), help="Add a check that is known to fail."
-)
-def main(first, seeds, processes, show, mutant, frames, hard, ask):
-    simulate = partial((hardship if hard else fate).simulate, asks=UNMET if "all" in ask else ask)
+def main(first, seeds, processes, show, mutant, frames, hard):
+    simulate = (hardship if hard else fate).simulate
     if mutant:
         click.get_current_context().with_resource(planted(mutant))
     if show is None:

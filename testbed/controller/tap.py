@@ -57,8 +57,9 @@ class Tap:
                 for _, tips in message.tips:
                     for _, hash in tips:
                         self._vouch(sender, hash)
-            elif kind is wire.Receipt and message.held:
-                self._record.receipts.setdefault(message.held.hash, {}).setdefault(sender, self._timeline.now)
+            elif kind is wire.Receipt:
+                for ref in filter(None, (message.held, message.delivered)):
+                    self._record.receipts.setdefault(ref.hash, {}).setdefault(sender, self._timeline.now)
             elif kind is wire.Covered:
                 self._vouch(sender, message.ref.hash)
             elif kind is wire.Handover:

@@ -35,14 +35,12 @@ class _Operator(Operator):
 
 
 class World:
-    def __init__(
-        self, seed=0, share=DEFAULT_SHARE, limits=None, transcript=None, shows_frames=False, asks=()
-    ):
+    def __init__(self, seed=0, share=DEFAULT_SHARE, limits=None, transcript=None, shows_frames=False):
         self.random, self.machine_random = Random(seed), Random(f"machines {seed}")
         self.limits = limits or Limits()
         self.timeline = Timeline(transcript)
         self.note = self.timeline.note
-        self.record = Record(share, self.limits.timing.overdue, asks=asks)
+        self.record = Record(share, self.limits.timing.overdue)
         self.tap = Tap(self.timeline, self.record)
         self.latencies = (0.001,)
         self.network = Network(

@@ -172,7 +172,6 @@ class Record:
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
     is_cramped: bool = False  # some history may be full, or some link has been slow
     is_overdue: bool = False  # the group has had time to rest, so a lane that waits will go on waiting
-    asks: tuple[str, ...] = ()  # of the judge's `UNMET`
 
     def certificates_from(self, number):
         return [terms for terms in self.certificates.values() if terms.number >= number]

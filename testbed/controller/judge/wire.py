@@ -122,7 +122,7 @@ def _running(program, at):
 
 
 def confirmed_by_a_quorum(record):
-    """`confirmed` follows `accepted`, and takes a quorum of the origin's present epoch that cannot all fail."""
+    """`confirmed` follows `accepted`, and takes a lasting set of the origin's present epoch."""
     covered = _covered(record)
     for member, program in record.honest():
         for each in {

@@ -3,7 +3,7 @@
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from testbed.controller.designs import MAJORITY
-from testbed.controller.judge import UNMET, judge, judge_at_rest
+from testbed.controller.judge import judge, judge_at_rest
 from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import (
     DELIVERY,
@@ -28,7 +28,7 @@ class Story:
     """Three members run a majority vote under a uniform model. A share is two batches."""
 
     def __init__(self):
-        self.record = Record(share=1024, is_cramped=True, is_overdue=True, asks=UNMET)
+        self.record = Record(share=1024, is_cramped=True, is_overdue=True)
         self.correct = "abc"
         self.states = dict.fromkeys("abc", "up")
         self.certify("abc")

@@ -6,6 +6,7 @@ from typing import get_args
 import pytest
 
 from rbfoundry.controller.machine import wire
+from testbed.controller import hardship
 from testbed.controller.fate import simulate
 
 SEEDS_IN_A_TEST = 250
@@ -44,6 +45,12 @@ def test_every_promise_holds_and_the_runs_reach_useful_states(first):
     reached = sum(map(simulate, range(first, first + SEEDS_IN_A_TEST)), Counter())
     kinds = set(get_args(wire.Message)) - AFTER_AN_UPGRADE
     assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in kinds}) - set(reached)
+
+
+@pytest.mark.parametrize("first", range(0, 500, SEEDS_IN_A_TEST))
+def test_every_promise_holds_through_further_hardship(first):
+    reached = sum(map(hardship.simulate, range(first, first + SEEDS_IN_A_TEST)), Counter())
+    assert {"an empty folder", "an old folder", "a new member", "a closed epoch"} <= set(reached)
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
