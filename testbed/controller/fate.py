@@ -14,6 +14,7 @@ from rbfoundry.controller.machine import wire
 from testbed.controller.changes import Changes
 from testbed.controller.designs import DESIGNS
 from testbed.controller.judge.answers import is_held_back
+from testbed.controller.judge.confirmed import confirmed_is_counted
 from testbed.controller.judge.record import Violation
 from testbed.controller.judge.totality import counts_are_true
 from testbed.controller.lies import LIES, change_manners
@@ -97,6 +98,7 @@ class Fate(Changes):
         world, due = self.world, self.world.now + REST_SECONDS
         while True:
             try:
+                confirmed_is_counted(world.record, self._running())
                 return counts_are_true(world.record, self._running(), forks_too=True)
             except Violation:
                 if world.now >= due:

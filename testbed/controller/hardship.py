@@ -18,6 +18,7 @@ class Hardship(Fate):
         """In the end everyone returns, so that nothing has a reason to wait."""
         states = super().run()
         self.world.rest()
+        self._await_counts()
         return states
 
     def rest(self):

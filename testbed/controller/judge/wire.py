@@ -100,13 +100,9 @@ def only_what_is_decided(record):
             raise Violation("decided", f"both sides of the fork at {batch} were delivered within its epoch")
 
 
-def _covered(record):
-    """For each batch, when each member first vouched or gave a receipt for it, or for a descendant."""
-    covered = {hash: dict(members) for hash, members in record.vouches.items()}
-    for hash, members in record.receipts.items():
-        for member, at in members.items():
-            times = covered.setdefault(hash, {})
-            times[member] = min(at, times.get(member, at))
+def _covered(record, words):
+    """For each batch, when each member first gave such a word for it or for a descendant."""
+    covered = {hash: dict(members) for hash, members in words.items()}
     for batch in reversed(record.batches.values()):
         parent = covered.setdefault(batch.parent, {})
         for member, at in covered.setdefault(batch.hash, {}).items():
@@ -122,8 +118,11 @@ def _running(program, at):
 
 
 def confirmed_by_a_quorum(record):
-    """`confirmed` follows `accepted`, and takes a lasting set of the origin's present epoch."""
-    covered = _covered(record)
+    """`confirmed` follows `accepted`, and the vouches of a quorum of an epoch that its origin has run since.
+
+    It also takes the vouches or receipts of a lasting set of the origin's present epoch.
+    """
+    words = _covered(record, record.vouches), _covered(record, record.receipts)
     for member, program in record.honest():
         for each in {
             each.line and each.line.batch: each for each in program.sent if each.confirmed_at
@@ -131,11 +130,23 @@ def confirmed_by_a_quorum(record):
             if each.line is None:
                 raise Violation("confirmed", f"{member} confirmed a line that it has not accepted")
             batch = record.batches[each.line.batch]
-            vouchers = {peer for peer, at in covered[batch.hash].items() if at <= each.confirmed_at}
-            vouchers |= record.liars | {member}
-            numbers = _running(program, each.confirmed_at)
-            possible = (record.certificates[number] for number in numbers if number >= batch.place[0])
-            if not any(terms.faults.is_lasting(terms.roster, vouchers) for terms in possible):
+            vouchers, holders = (
+                {
+                    member,
+                    *record.liars,
+                    *(peer for peer, at in times[batch.hash].items() if at <= each.confirmed_at),
+                }
+                for times in words
+            )
+            changes = [at for at, _ in program.ran if batch.at <= at <= each.confirmed_at]
+            present = _running(program, each.confirmed_at)
+            run = {*present, *(number for at in changes for number in _running(program, at))}
+            passed = record.certificates_from(batch.place[0])
+            is_stable = any(t.number in run and t.faults.is_quorum(t.roster, vouchers) for t in passed)
+            lasts = any(
+                t.number in present and t.faults.is_lasting(t.roster, vouchers | holders) for t in passed
+            )
+            if not (is_stable and lasts):
                 raise Violation("confirmed", f"{member} confirmed {batch} with only {sorted(vouchers)}")
 
 

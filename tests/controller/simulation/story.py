@@ -4,6 +4,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from testbed.controller.designs import MAJORITY
 from testbed.controller.judge import judge, judge_at_rest
+from testbed.controller.judge.confirmed import confirmed_is_counted
 from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import (
     DELIVERY,
@@ -106,6 +107,7 @@ class Story:
         try:
             judge(self.record)
             judge_at_rest(self.record, self.correct)
+            confirmed_is_counted(self.record, self.correct)
         except Violation as violation:
             return violation.promise
         return None
