@@ -97,6 +97,7 @@ class Fate(Changes):
         """The `missed` that counts a fork comes a while after the one that reports the skip."""
         world, due = self.world, self.world.now + REST_SECONDS
         while True:
+            world.record.is_overdue |= world.now >= due
             try:
                 confirmed_is_counted(world.record, self._running())
                 return counts_are_true(world.record, self._running(), forks_too=True)

@@ -66,7 +66,7 @@ class Member:
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
-        incarnation.empty, self._is_empty = self._is_empty, False
+        incarnation.empty = self._is_empty
         world.record.is_cramped |= self.limits.history_bytes < Limits().history_bytes
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, incarnation, gives_position)
@@ -258,6 +258,7 @@ class Member:
 
     def _record_signatures(self):
         """What was signed and never reached the disk is unknown to the judge, so it must not be seen."""
+        self._is_empty = False
         for signed in self._signed:
             self._world.tap.signed(self.label, *signed)
         self._signed = []

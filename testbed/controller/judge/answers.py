@@ -14,7 +14,11 @@ def _awaited(record, member, correct):
 def _is_unrecovered(record, member, at):
     """Whether it had lost a folder by then, and the whole group had not come to rest since."""
     whole = max((each for each in record.reunions if each <= at), default=-1)
-    return record.programs[member].lost_between(whole, at)
+    program = record.programs[member]
+    blank = any(
+        each.empty and not each.first_start and whole <= each.at <= at for each in program.incarnations
+    )
+    return blank or program.lost_between(whole, at)
 
 
 def confirmation_awaits(record, member, correct):

@@ -71,15 +71,11 @@ def _removed_unawares(record, lost_at, until):
 
 
 def _is_out_of_touch(record, member, correct):
-    """Whether it runs on in an earlier group, and a member that could tell it of its removal is away."""
+    """Whether it runs on in an earlier group, of which nobody is left to tell it of its removal."""
     removal, program = record.removal(member), record.programs[member]
     if not (record.is_overdue and removal and program.incarnations[-1].ended_at is None):
         return False
-    known, newest = (
-        record.certificates[program.ran[-1][1] or 1],
-        record.certificates[max(record.certificates)],
-    )
-    return set(known.roster).isdisjoint(correct) and set(newest.roster) != set(correct)
+    return set(record.certificates[program.ran[-1][1] or 1].roster).isdisjoint(correct)
 
 
 def _within_the_models(record, passed, since, down=()):
@@ -170,9 +166,10 @@ def confirmed_comes_once(record):
         seen[member, event.line] = event
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
-            if all(
-                sent.confirmed_at < each.at and not each.first_start for each in since
-            ) and _within_the_models(record, record.certificates_from(batch.place[0]), batch.at):
+            removed = [one for each in since for one in _removed_unawares(record, each.at, event.at)]
+            passed = record.certificates_from(batch.place[0])
+            could_know = all(sent.confirmed_at < each.at for each in since)
+            if could_know and _within_the_models(record, passed, batch.at, removed):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"
                 )

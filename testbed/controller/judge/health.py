@@ -53,7 +53,11 @@ def all_is_well(record, correct):
         for peer, state in health.states.items():
             if state == "recovering" and peer in correct and is_held_back(record, peer, correct):
                 continue
-            if state == "behind" and peer in correct and _awaits_a_holder(record, peer, correct):
+            if (
+                state in ("behind", "recovering")
+                and peer in correct
+                and _awaits_a_holder(record, peer, correct)
+            ):
                 continue
             if peer not in record.liars and (state == UP) != (peer in correct):
                 raise Violation("health", f"at rest, {member} shows {peer} as {state}")
