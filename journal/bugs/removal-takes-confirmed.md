@@ -8,8 +8,8 @@ Rank 1. Found by the testing of changes and liars on real nodes.
 
 **Cause.** A removed member stopped at once, and its peers hung up on it.
 
-**Fix.** It names its heads and serves them until members that cannot all fail have them (`machine/leaving.py`). It may also restart with the files that remove it.
+**Fix.** It names its heads and serves them until members that cannot all fail have them (`machine/leaving.py`). The members dial it, since it may not know of its removal. It may also restart with the files that remove it.
 
-**Tests.** The last six in `tests/controller/simulation/test_removal.py`, and `tests/controller/runtime/test_leaving.py`.
+**Tests.** Those from `test_a_removed_member_hands_over_before_it_stops` on in `tests/controller/simulation/test_removal.py`, and `tests/controller/runtime/test_leaving.py`.
 
 **Cost.** A removed member runs on while too few members are in reach. Until closing, a stolen key can hand each member one list of broadcasts without an accomplice. They come as `replayed`.

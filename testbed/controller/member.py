@@ -150,7 +150,7 @@ class Member:
     # What the network calls.
 
     def dials(self, peer):
-        return peer.key.public in self.machine.peers
+        return peer.key.public in self.machine.peers | self.machine.unheard
 
     def admits(self, peer):
         """A former member too, which is then shown its removal."""

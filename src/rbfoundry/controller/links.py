@@ -16,6 +16,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
@@ -77,12 +78,18 @@ class Links(Owner):
 
     def regroup(self) -> None:
         """Follow a change of the machine's peers."""
-        peers = self._machine.peers
+        peers = self._to_dial()
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()
         for key in peers.keys() - self._dialers.keys():
-            if peers[key].name != self.name:  # its own next key, at its own address
-                self._dialers[key] = asyncio.create_task(self._keep_connected(key))
+            self._dialers[key] = asyncio.create_task(self._keep_connected(key))
+
+    def _to_dial(self) -> dict[bytes, Entry]:
+        """Not another key of its own name, nor a removed member whose address a member now has."""
+        machine = self._machine
+        taken = {one.address for one in machine.chain.latest.members}
+        removed = {key: one for key, one in machine.unheard.items() if one.address not in taken}
+        return {key: one for key, one in (removed | machine.peers).items() if one.name != self.name}
 
     def close(self) -> None:
         if self._gate is not None and self._watch is not None and not self._closed:
@@ -152,8 +159,10 @@ class Links(Owner):
             index = self._machine.chain.latest.index
             is_first = index.get(self.keys.public, -1) <= index.get(key, -1)
             await asyncio.sleep(pause if is_first else max(pause, min(self.second_dial_seconds, 1.0)))
-            entry = self._machine.peers.get(key)
-            if entry is None or entry.name in self.blocked:
+            if (entry := self._to_dial().get(key)) is None:
+                del self._dialers[key]
+                return
+            if entry.name in self.blocked:
                 pause = max(pause, _FIRST_RETRY_SECONDS)
                 continue
             if key not in self.channels and (is_first or self.second_dial_seconds < math.inf):

@@ -182,7 +182,11 @@ class Router:
             self._unanswered[key].add((certificate.number, route))
 
     async def _dial(self, key: bytes, route: Relays) -> bool:
-        path, loop, peers = (*route, key), asyncio.get_running_loop(), self._machine.peers
+        path, loop, peers = (
+            (*route, key),
+            asyncio.get_running_loop(),
+            self._machine.unheard | self._machine.peers,
+        )
         if not {key, path[0]} <= peers.keys():  # the epoch has changed during an earlier attempt
             return False
         name, (host, port) = peers[key].name, split_address(self._address_of(peers[path[0]]))

@@ -46,3 +46,13 @@ async def test_a_planned_change_of_key_raises_no_alarm(tmp_path, told):
         await rig.send("d", numbered(3))
         await rig.settle()
         assert not any(rig.alarms.values())
+
+
+async def test_a_new_member_calls_a_removed_one_that_nobody_else_can_tell(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
+        await rig.send("a", numbered(5))
+        await rig.settle()
+        await rig.stop("a", crash=True)
+        rig.new_epoch("eager", "ad")
+        await rig.start("d", first_start=True)
+        await until(lambda: rig.payloads("d", kind=Replayed) == numbered(5))

@@ -341,6 +341,28 @@ def test_a_removed_liar_that_serves_none_of_its_heads_cannot_put_off_the_closing
     assert world.all_are_up()
 
 
+def test_members_that_a_removed_holder_has_yet_to_reach_skip_nothing_that_it_holds():
+    world = World.running("three-crashes-4", share=20_000)
+    world.cut("b")
+    lines = world.send("b", 400, 600)
+    world.change("crash-3", "acd")
+    world.throttle("b", None, Throttle(100_000))
+    world.mend("b", "a")
+    world.run(60)
+    assert [(world.got(label), world.missed(label)) for label in "acd"] == [(lines, [])] * 3
+
+
+def test_a_certificate_may_close_as_soon_as_all_are_up_beside_a_removed_holder():
+    world, lines, _ = b_alone_has_confirmed_lines("pair", 400, share=20_000)
+    world.throttle("b", None, Throttle(250_000))
+    world.start("ad")
+    world.run_until(lambda: world.got("a"))
+    world.run_until(world.all_are_up)
+    world.change(close=True)
+    world.rest()
+    assert [(world.got(label), world.missed(label)) for label in "ad"] == [(lines, [])] * 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")
 def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_restarted():
     world = World.running("two-crashes-5")

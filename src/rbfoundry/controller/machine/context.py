@@ -6,7 +6,7 @@ from collections import deque
 import msgspec
 
 from rbfoundry.controller.bundle import Plan
-from rbfoundry.controller.certificate import Certificate, Chain
+from rbfoundry.controller.certificate import Certificate, Chain, Entry
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import Signer
@@ -103,6 +103,16 @@ class Context:
         for lane in self.agenda.changed:
             self.store.put(rows.lane_key(rows.LANE, lane.id), pack(lane.state))
         self.agenda.changed.clear()
+
+    def former(self) -> dict[bytes, Entry]:
+        """The members that have been removed, and whose epochs are not yet closed."""
+        if self.epoch is None:
+            return {}
+        running = self.epoch.certificate
+        earlier = (
+            each for each in self.chain.after(running.closed_before - 1) if each.number < running.number
+        )
+        return {one.key: one for each in earlier for one in each.members if one.key not in running.index}
 
     def common_links(self) -> list[Link]:
         return [link for link in self.links if link.common]

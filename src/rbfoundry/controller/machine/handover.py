@@ -54,10 +54,6 @@ class Named:
         self.vouchers = 0
         self.probes, self.probe_at = 0, math.inf
 
-    def is_being_inherited(self, since: float) -> bool:
-        """Only for a while, or a removed liar could put off the closing that silences it."""
-        return self.since > since and not (self.vouchers or self.want.tried) and self.want.has_source()
-
     def awaits(self, peer: Peer) -> bool:
         """Whether it has yet to be tried on that peer's word, which ends with the connection."""
         return bool(self.vouchers & peer.bit) and not self.want.tried and self.probes <= 1
@@ -432,7 +428,7 @@ class Handovers:
 
         Once it has, it gets a while for each new batch, since a liar can keep them coming.
         """
-        if not link.handed_over:
+        if not link.handed_over or self._is_inheriting():
             return False
         due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
         for lane in self._context.lanes.values():  # a gap that a liar has made keeps the peer as busy
@@ -446,11 +442,21 @@ class Handovers:
             if reading.since <= due and any(ref and not self._is_closed(ref) for ref in refs):
                 return False
         return not any(
-            (named.since <= due and named.vouchers & link.peer.bit)
-            or named.is_being_inherited(self._context.now - self._context.timing.overdue)
+            named.since <= due and named.vouchers & link.peer.bit and self.may_follow(ref, named)
             for lane, waiting in self.named.items()
             for ref, named in waiting.items()
-            if self.may_follow(ref, named) and not lane.is_in_gap(ref)
+            if not lane.is_in_gap(ref)
+        )
+
+    def _is_inheriting(self) -> bool:
+        """Only while that makes progress, or a removed liar could put off the closing that silences it."""
+        context = self._context
+        return any(
+            context.now
+            < max(link.peer.bequeathed_at, context.lane(id).progressed_at) + context.timing.overdue
+            for link in context.links
+            for id, ref in link.peer.bequest
+            if not (self._is_closed(ref) or self._chains.has_passed(context.lane(id), ref))
         )
 
     # Rule 10.

@@ -7,7 +7,7 @@ A removed key may have been stolen. So a member takes only one list of heads fro
 hangs up on it once its epochs are closed.
 """
 
-from rbfoundry.controller.certificate import Certificate, Chain
+from rbfoundry.controller.certificate import Certificate, Chain, Entry
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import ref_of
 from rbfoundry.controller.machine.chains import Chains
@@ -98,22 +98,21 @@ class Bequests:
         for key, peer in context.peers.items():
             peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[tuple[int, Ref]], [])
 
-    def is_open(self, link: Link) -> bool:
-        """For a key that has been removed."""
-        chain, epoch = self._context.chain, self._context.epoch
-        return (
-            epoch is not None
-            and last_certificate(chain, link.peer.key).number >= epoch.certificate.closed_before
-        )
+    def unheard(self) -> dict[bytes, Entry]:
+        context = self._context
+        return {key: entry for key, entry in context.former().items() if not context.peers[key].bequest}
 
     def on_handover(self, link: Link, handover: Handover) -> None:
         context, peer = self._context, link.peer
         last = last_certificate(context.chain, peer.key).number
-        heads = {(header.lane, ref_of(context.group, header)): header for header in handover.headers}
+        heads = {
+            (context.lane(header.lane).id, ref_of(context.group, header)): header
+            for header in handover.headers
+        }
         if any(ref.certificate > last for _, ref in heads):
             raise Malformed("a handover of a batch from after its removal")
         if heads and not peer.bequest:
-            peer.bequest = list(heads)
+            peer.bequest, peer.bequeathed_at = list(heads), context.now
             rows.write_note(context.store, f"bequest {peer.key.hex()}", peer.bequest)
         for (id, ref), header in heads.items():
             lane = context.lane(id)
@@ -121,5 +120,6 @@ class Bequests:
                 lane, ref
             ):
                 link.say(Covered(id, ref))
+                context.levels_changed = True
             elif (id, ref) in peer.bequest:
                 self._handovers.inherit(link, lane, ref, header)

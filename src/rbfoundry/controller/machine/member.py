@@ -85,6 +85,11 @@ class Machine(Rules):
         return self.roster
 
     @property
+    def unheard(self) -> dict[bytes, Entry]:
+        """The removed members that have yet to hand over. They may not know that, so dial them."""
+        return {} if self.leaving else self.bequests.unheard()
+
+    @property
     def started(self) -> bool:
         """Whether it has heard from its peers and caught up."""
         return self.watch.started

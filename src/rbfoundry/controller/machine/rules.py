@@ -172,7 +172,7 @@ class Rules:
 
     def _admit(self, link: Link) -> None:
         link.is_former = link.peer.key not in self.roster
-        if link.is_former and (self.leaving or not self.bequests.is_open(link)):
+        if link.is_former and (self.leaving or link.peer.key not in self.context.former()):
             link.closing = True
             link.wake()
 

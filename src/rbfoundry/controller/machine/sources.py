@@ -213,9 +213,9 @@ class Sources:
                     peer.shunned_until = context.now + _MEMORY * timing.stall
                 lane.awaited = ()
                 return False
-            self._await(lane, denials)
+            self._await(lane, ref, denials)
         elif not is_gone:
-            self._await(lane, denials)
+            self._await(lane, ref, denials)
         if retries:
             search.second_round, search.served, search.look_at = is_gone, {}, math.inf
             return self._best(search, links, ref) or True
@@ -225,8 +225,12 @@ class Sources:
         search.until = search.look_at
         return True
 
-    def _await(self, lane: Lane, denials: dict[Peer, Answer]) -> None:
-        lane.awaited = tuple(peer.name for peer in self._context.running.peers if peer not in denials)
+    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
+        removed = skipping.may_bequeath(self._context, lane, ref)
+        lane.awaited = (
+            *(peer.name for peer in self._context.running.peers if peer not in denials),
+            *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
+        )
         for peer in self._context.peers.values():
             peer.shunned_until = -math.inf
 
