@@ -48,8 +48,10 @@ def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer])
     return context.running.quorums.is_quorum(context.running.bit | sum(peer.bit for peer in _past(denials)))
 
 
-def may_bequeath(context: Context, lane: Lane, ref: Ref) -> list[Peer]:
+def may_bequeath(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> list[Peer]:
     """The removed members whose heads are unknown, or may lead to the batch."""
+    if _past(denials):  # they may then have handed it over, and stopped
+        return []
     return [
         peer
         for peer in map(context.peers.__getitem__, context.former())
@@ -60,11 +62,10 @@ def may_bequeath(context: Context, lane: Lane, ref: Ref) -> list[Peer]:
 def _is_gone_from(
     context: Context, lane: Lane, ref: Ref, certificate: Certificate, denials: dict[Peer, Answer]
 ) -> bool:
-    """A removed member counts as lacking the batch if anybody is past it, since it may then have stopped."""
     quorums, index = Quorums(certificate), certificate.index
     bits = {peer: 1 << index[key] for key, peer in context.peers.items() if key in index}
     past = _past(denials)
-    leaving = [] if past else may_bequeath(context, lane, ref)
+    leaving = may_bequeath(context, lane, ref, denials)
     silent = sum(bit for peer, bit in bits.items() if (peer.bit or peer in leaving) and peer not in denials)
     return quorums.is_honest(sum(bits.get(peer, 0) for peer in past)) or quorums.is_enough(
         quorums.everyone & ~silent

@@ -226,7 +226,7 @@ class Sources:
         return True
 
     def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
-        removed = skipping.may_bequeath(self._context, lane, ref)
+        removed = skipping.may_bequeath(self._context, lane, ref, denials)
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
