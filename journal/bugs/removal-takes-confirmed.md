@@ -12,4 +12,6 @@ Rank 1. Found by the testing of changes and liars on real nodes.
 
 **Tests.** Those from `test_a_removed_member_hands_over_before_it_stops` on in `tests/controller/simulation/test_removal.py`, and `tests/controller/runtime/test_leaving.py`.
 
+**What failed.** At first it counted only the members that it could reach itself. On a network with one neighbour down it then never stopped, which `chaos controllers` showed. Its neighbours now ask the others for it.
+
 **Cost.** A removed member runs on while too few members are in reach. Until closing, a stolen key can hand each member one list of broadcasts without an accomplice. They come as `replayed`.

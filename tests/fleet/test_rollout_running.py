@@ -15,7 +15,7 @@ from threading import Event
 
 import pytest
 
-from rbfoundry.controller.events import Delivery
+from rbfoundry.controller.events import Delivery, Replayed
 from testbed.networks.bundles import SPOKES
 from testbed.ports import reserved_ports
 from testbed.record_controllers import FIXTURES
@@ -142,6 +142,10 @@ def test_a_group_that_is_started_anew_refuses_a_data_folder_of_the_old_one(
     assert "another" in capfd.readouterr().err
 
 
+def fresh(events):
+    return [event for event in events if not isinstance(event, Replayed)]
+
+
 @pytest.mark.parametrize("release", ["0.3.0", "0.5.0"])
 def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, stack, ports, capfd, release):
     with tarfile.open(FIXTURES / f"{release}.tar.xz") as archive:
@@ -170,7 +174,12 @@ def test_a_group_goes_on_from_an_earlier_releases_data_folders(tmp_path, roll, s
     )
     settle([device.start() for device in devices])
     for device in devices:
-        events = device.read_until(lambda got: len(got) == 3, saved[device.name]["position"])
+        # What a member had pruned before the upgrade comes again from its peers, as `Replayed`.
+        every = device.read_until(lambda got: len(fresh(got)) == 3, saved[device.name]["position"])
+        events = fresh(every)
+        assert sorted(every, key=lambda event: event.version)[-3:] == sorted(
+            events, key=lambda event: event.version
+        )
         assert sorted(event.payload[:5] for event in events) == [b"ALARM", b"large", b"uncon"]
         assert all(isinstance(event, Delivery) for event in events)
 

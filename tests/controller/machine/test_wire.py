@@ -52,6 +52,7 @@ def busy_group():
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
         wire.Ask(2, 1),
+        wire.Passed(6, ref, True),
         wire.HasImported(3),
         *(wire.AskImported(wire.Cursor("d", False, 1), offset) for offset in (None, 0)),
         wire.ImportedList(wire.Cursor("d", False, 1), [(bytes(24), bytes(32))]),

@@ -5,6 +5,7 @@ import pytest
 from rbfoundry.controller.controller import Removed
 from rbfoundry.controller.events import Replayed
 from rbfoundry.core.errors import InputError
+from tests.controller.runtime.network_rig import NetworkRig
 from tests.controller.runtime.rig import Rig, numbered, until
 
 
@@ -56,3 +57,17 @@ async def test_a_new_member_calls_a_removed_one_that_nobody_else_can_tell(tmp_pa
         rig.new_epoch("eager", "ad")
         await rig.start("d", first_start=True)
         await until(lambda: rig.payloads("d", kind=Replayed) == numbered(5))
+
+
+async def test_a_removed_member_stops_though_only_one_of_its_neighbours_runs(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await rig.send("d", numbered(5))
+        await rig.settle()
+        await rig.stop("c")
+        rig.nodes["d"].links.blocked.add("b")
+        rig.nodes["d"].links.drop("b")
+        rig.new_epoch("eager", "abc")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: rig.nodes["d"].machine.removed)
+        with pytest.raises(Removed):
+            await rig.readers.pop("d")

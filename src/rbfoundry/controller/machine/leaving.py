@@ -1,7 +1,8 @@
 """Rule 7 for a removed member, which may be the last holder of a confirmed broadcast.
 
 It signs, votes and delivers nothing more. It names its heads to the members again and again, and serves their
-fetches. Each answers `Covered` for the heads that it has delivered or skipped.
+fetches. Each answers `Covered` for the heads that it has delivered or skipped. On a network the removed
+member reaches only its neighbours, so they ask the others on its behalf.
 
 A removed key may have been stolen. So a member takes only one list of heads from it, serves it nothing, and
 hangs up on it once its epochs are closed.
@@ -15,7 +16,7 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.wire import MAX_HEADERS, Covered, Handover, Malformed, Ref
+from rbfoundry.controller.machine.wire import MAX_HEADERS, Covered, Handover, Malformed, Passed, Ref
 from rbfoundry.core.protocol import mask, ranks
 
 
@@ -32,12 +33,14 @@ class Leaving:
         heads.sort(key=lambda each: (each[1] != each[0].state.highest, each[0].state.other_heads))
         self._heads = {(lane.id, ref): header for lane, ref, header in heads[:MAX_HEADERS]}
         self._covered: dict[tuple[int, Ref], set[bytes]] = {head: set() for head in self._heads}
+        self._assured: dict[tuple[int, Ref], set[bytes]] = {head: set() for head in self._heads}
+        self._unsafe = set(self._heads)
         self._name_at: dict[Link, float] = {}
         self._alarm_at: float | None = context.now + context.timing.overdue
 
-    def on_covered(self, link: Link, covered: Covered) -> None:
-        if (head := (covered.lane, covered.ref)) in self._covered:
-            self._covered[head].add(link.peer.key)
+    def on_answer(self, link: Link, answer: Covered | Passed) -> None:
+        if (head := (answer.lane, answer.ref)) in self._heads:
+            (self._covered if isinstance(answer, Covered) else self._assured)[head].add(link.peer.key)
 
     def advance(self, certificate: Certificate) -> bool:
         """`certificate` is the newest that has begun. Returns whether the member may stop."""
@@ -58,16 +61,25 @@ class Leaving:
 
     def _name(self, link: Link) -> None:
         if not (link.congested or link.closing):
-            left = (head for head, keys in self._covered.items() if link.peer.key not in keys)
+            left = (
+                head
+                for head, keys in self._covered.items()
+                if link.peer.key not in keys or head in self._unsafe
+            )
             link.say(Handover([self._heads[head] for head in left], [], True))
 
     def _awaited(self, certificate: Certificate) -> int:
         """Each head must be with members that cannot all fail, or with all that this member can reach."""
         last = last_certificate(self._context.chain, self._context.keys.public)
         quorums, awaited = Quorums(certificate), 0
-        for keys in self._covered.values() if last.number >= certificate.closed_before else ():
-            holders = mask(at for key, at in certificate.index.items() if key in keys)
-            if quorums.may_all_fail(holders):
+        self._unsafe = set()
+        for head in self._heads if last.number >= certificate.closed_before else ():
+            holders, assurers = (
+                mask(at for key, at in certificate.index.items() if key in answers[head])
+                for answers in (self._covered, self._assured)
+            )
+            if quorums.may_all_fail(holders) and not quorums.is_honest(assurers):
+                self._unsafe.add(head)
                 awaited |= ~holders
         return awaited & self._in_reach(last, certificate)
 
@@ -95,6 +107,7 @@ class Bequests:
 
     def __init__(self, context: Context, chains: Chains, handovers: Handovers) -> None:
         self._context, self._chains, self._handovers = context, chains, handovers
+        self._holders: dict[tuple[int, Ref], set[Peer]] = {}  # of the heads that it has asked about
         for key, peer in context.peers.items():
             peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[tuple[int, Ref]], [])
 
@@ -104,12 +117,12 @@ class Bequests:
 
     def on_handover(self, link: Link, handover: Handover) -> None:
         context, peer = self._context, link.peer
-        last = last_certificate(context.chain, peer.key).number
+        last = last_certificate(context.chain, peer.key)
         heads = {
             (context.lane(header.lane).id, ref_of(context.group, header)): header
             for header in handover.headers
         }
-        if any(ref.certificate > last for _, ref in heads):
+        if any(ref.certificate > last.number for _, ref in heads):
             raise Malformed("a handover of a batch from after its removal")
         if heads and not peer.bequest:
             peer.bequest, peer.bequeathed_at = list(heads), context.now
@@ -121,5 +134,21 @@ class Bequests:
             ):
                 link.say(Covered(id, ref))
                 context.levels_changed = True
+                if last.layout and (id, ref) in peer.bequest:
+                    self._ask_around(link, id, ref)
             elif (id, ref) in peer.bequest:
                 self._handovers.inherit(link, lane, ref, header)
+
+    def _ask_around(self, leaver: Link, id: int, ref: Ref) -> None:
+        epoch, holders = self._context.running, self._holders.setdefault((id, ref), set())
+        is_closed = ref.certificate < epoch.certificate.closed_before
+        if is_closed or not epoch.quorums.may_all_fail(epoch.bit | sum(peer.bit for peer in holders)):
+            leaver.say(Passed(id, ref))
+        else:
+            for link in self._context.common_links():
+                link.say(Passed(id, ref, asks=True))
+
+    def on_passed(self, link: Link, passed: Passed) -> None:
+        self._holders.get((passed.lane, passed.ref), set()).add(link.peer)
+        if passed.asks and self._chains.has_passed(self._context.lane(passed.lane), passed.ref):
+            link.say(Passed(passed.lane, passed.ref))

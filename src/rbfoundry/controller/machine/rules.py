@@ -264,8 +264,8 @@ class Rules:
 
     def dispatch(self, link: Link, message: Message) -> None:
         if self.leaving:
-            if isinstance(message, wire.Covered):
-                self.leaving.on_covered(link, message)
+            if isinstance(message, wire.Covered | wire.Passed):
+                self.leaving.on_answer(link, message)
             elif isinstance(message, Hello):
                 self.epochs.on_hello(message)
                 self.regroup()
@@ -336,6 +336,8 @@ class Rules:
                 self.losses.on_loss(link, message)
             case wire.Ask():
                 self.epochs.on_ask(link, message)
+            case wire.Passed():
+                self.bequests.on_passed(link, message)
             case wire.HasImported():
                 self.imported.on_total(link, message)
             case wire.AskImported():

@@ -278,6 +278,17 @@ class Loss(_Message, frozen=True, tag=20):
     skipped: Place = NOWHERE  # up to here, it cannot tell a fork from an ancestor
 
 
+class Passed(_Message, frozen=True, tag=34):
+    """The sender has delivered or skipped a removed member's head. It `asks` for the same in return.
+
+    To the removed member it says more: that members which cannot all fail have done so.
+    """
+
+    lane: Small
+    ref: Ref
+    asks: bool = False
+
+
 class Cursor(NamedTuple):
     """A point in the sender's history from before release 0.6.0, which is listed lane by lane."""
 
@@ -332,6 +343,7 @@ Message = (
     | CaughtUp
     | Received
     | Ping
+    | Passed
     | HasImported
     | AskImported
     | ImportedList
