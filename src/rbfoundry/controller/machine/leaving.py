@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.batches import ref_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
-from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import MAX_HEADERS, Covered, Handover, Malformed, Passed, Ref
 from rbfoundry.core.protocol import mask, ranks
