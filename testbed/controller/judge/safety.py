@@ -152,18 +152,20 @@ def delivered_as_accepted(record):
 
 
 def versions_rise(record):
-    """Versions rise along a chain, and with the certificate. A line carries its origin's clock."""
+    """Versions rise along a chain, and with a new key. A line carries its origin's clock."""
     versions = {event.line: event for _, event, _ in record.lines()}
     for line, event in versions.items():
         batch = record.batches[line.batch]
         earlier = versions.get(record.before(line))
         if earlier and earlier.version >= event.version and batch.origin not in record.liars:
             raise Violation("versions", f"the version of {record.tell(line)} is not above the one before")
-    numbers = [
-        record.batches[line.batch].place[0] for line in sorted(versions, key=lambda x: versions[x].version)
-    ]
-    if numbers != sorted(numbers):
-        raise Violation("versions", "a line of an earlier certificate outranks one of a later")
+    honest_keys = {}
+    for line in sorted(versions, key=lambda x: versions[x].version):
+        name, key = versions[line].origin, record.batches[line.batch].origin
+        if key not in record.liars:
+            honest_keys[name] = max(record.joined(key), honest_keys.get(name, 0))
+        if record.joined(key) < honest_keys.get(name, 0):
+            raise Violation("versions", "a line of an origin's earlier key outranks one of a later")
     for member, program in record.honest():
         for each in program.sent:
             event = versions.get(each.line)
@@ -197,7 +199,15 @@ def prefixes(record):
         for each in program.sent:
             possible = (terms for terms in record.certificates.values() if terms.number >= each.number)
             if each.refused and all(each.payload.startswith(t.prefixes.get(member, b"")) for t in possible):
-                raise Violation("prefixes", f"{member} refused {each.payload[:30]}")
+                _must_have_been_overtaken(member, program, each)
+
+
+def _must_have_been_overtaken(member, program, sent):
+    """After a lost folder and a clock set back, no version may be left below that of a later line."""
+    later = program.sent[program.sent.index(sent) + 1 :]
+    overtaken = any(each.line and each.incarnation == sent.incarnation for each in later)
+    if not (overtaken and program.losses() and program.clock_went_back):
+        raise Violation("prefixes", f"{member} refused {sent.payload[:30]}")
 
 
 def positions(record):

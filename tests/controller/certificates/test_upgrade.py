@@ -92,7 +92,9 @@ async def test_a_start_converts_the_folder_and_the_program_reads_on(release, nam
     assert new.position > events[-1].position
     assert all(new.version > event.version for event in events if not isinstance(event, Missed))
     assert not [
-        path.name for path in Path(name).iterdir() if not path.name.startswith(("history.db", "input"))
+        path.name
+        for path in Path(name).iterdir()
+        if not path.name.startswith(("history.db", "input", "seal"))
     ]
     async with alone(name, name) as node:
         for at, event in enumerate(events):

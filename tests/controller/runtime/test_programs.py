@@ -20,7 +20,7 @@ from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
-from rbfoundry.controller.messages import Accepted, Refused
+from rbfoundry.controller.messages import Accepted, Confirmed, Refused
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.reading import ReadingTime
 from testbed.ports import reserved_ports
@@ -180,7 +180,7 @@ def test_an_unread_output_keeps_only_the_confirmations_of_its_own_input():
     given = _Answers(printer := Mock(is_behind=True))
     given.give(Accepted(1, "own"), False)
     for each in "other", "own":
-        given.confirm(each)
+        given.conclude(Confirmed(each))
     assert [call.args[0].id for call in printer.reply.mock_calls] == ["own", "own"]
 
 

@@ -59,16 +59,16 @@ def only_a_decides(world, liar):
 
 
 def a_signs_a_slot_twice(world, holders):
-    """The holders have a line of a, and cannot serve it to a, which has lost its folder and sends another."""
+    """The holders have an alarm of a, and are away while a loses its folder and sends another."""
     world.cut("a" + holders, [label for label in world.roster if label not in "a" + holders])
-    lines = world.send("a")
+    lines = world.send("a", urgent=True)
     world.lose_folder("a")
     world.mend()
-    world.hold(world.honest, "a", trap=is_a(wire.Batch))
+    world.cut(holders)
     world.start("a")
-    lines += world.send("a")
+    lines += world.send("a", urgent=True)
     world.run_until(lambda: world.record.programs["a"].sent[-1].line, step=0.1)
-    assert len(world.record.heads(("a", False))) == 2
+    assert len(world.record.heads(("a", True))) == 2
     return lines
 
 
