@@ -162,3 +162,14 @@ def test_a_branch_on_a_batch_that_only_some_have_delivered_reaches_all():
     liar.name("abc", commands[-1])
     world.rest()
     assert world.got("c")[-4:] == payloads(world, *commands)
+
+
+def test_rounds_do_not_make_a_member_wait_for_the_same_silent_liars_for_ever():
+    world, lines = lagging("two-liars-7", keepers="")
+    for label in "fg":
+        manners = liar_in(world, label).manners
+        manners.signs_ready = world.roster
+    world.start("c")
+    for _ in range(30):
+        lines += world.send("a", gap=2)
+    gets_the_last(world, lines, 1)

@@ -47,6 +47,7 @@ class Fetching:
         self._context, self._chains, self.sources = context, chains, sources
         self._jobs: dict[Lane, dict[Hashable, Want]] = {}
         self._used_at: dict[Lane, float] = {}
+        self._unfinished: dict[tuple[Lane, bool], Search] = {}  # for history, with bodies or without
 
     def is_busy(self, lane: Lane, owner: Hashable) -> bool:
         want = self._jobs.get(lane, {}).get(owner)
@@ -183,12 +184,20 @@ class Fetching:
 
     # The history before a window.
 
+    def _search(self, lane: Lane, bodies: bool) -> Search:
+        """It goes on from one that a change of epoch has cut short, or rounds could keep it from ending."""
+        search = Search(lane, None, bodies)
+        if last := self._unfinished.get((lane, bodies)):
+            search.resume(last)
+        self._unfinished[lane, bodies] = search
+        return search
+
     def trace(self, lane: Lane, start: Ref) -> Generator[bool, None, list[tuple[Ref, int]]]:
         """Follow the headers back as far as any peer has them, or to what has been delivered.
 
         Returns the chain in stretches of about a share, highest first, each as its last batch and its length.
         """
-        context, chains, search = self._context, self._chains, Search(lane, None, bodies=False)
+        context, chains, search = self._context, self._chains, self._search(lane, bodies=False)
         left = max(context.limits.history_bytes, _MOST_HISTORY)
         stretches: list[tuple[Ref, int]] = []
         ref: Ref | None = start
@@ -212,10 +221,11 @@ class Fetching:
                     filled = 0
                 stretches[-1], ref = (stretches[-1][0], stretches[-1][1] + 1), header.parent
             yield header is None
-        self.sources.leave(search)
+        self.sources.leave(self._unfinished.pop((lane, False)))
         return stretches
 
     def stretch(self, lane: Lane, last: Ref, length: int) -> Iterator[bool]:
         """Keep as much of it as can be had."""
-        _, length = yield from self._walk(Search(lane, None), last, length)
+        _, length = yield from self._walk(self._search(lane, bodies=True), last, length)
+        del self._unfinished[lane, True]
         yield from self._keep(lane, last, length)

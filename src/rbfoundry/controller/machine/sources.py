@@ -60,6 +60,11 @@ class Search:
         self.overran: set[Peer] = set()  # those that have used up the time that one body may take
         self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
 
+    def resume(self, last: "Search") -> None:
+        """Slow and absent sources have had their time. Those that lacked the batch are asked again."""
+        self.served = {peer: got for peer, got in last.served.items() if got != _LACKS}
+        self.second_round, self.waited = last.second_round, last.waited
+
 
 class _Partial:
     def __init__(self, now: float) -> None:
