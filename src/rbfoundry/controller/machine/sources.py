@@ -60,6 +60,11 @@ class Search:
         self.overran: set[Peer] = set()  # those that have used up the time that one body may take
         self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
 
+    def resume(self, last: "Search") -> None:
+        """Slow and absent sources have had their time. Those that lacked the batch are asked again."""
+        self.served = {peer: got for peer, got in last.served.items() if got != _LACKS}
+        self.second_round, self.waited = last.second_round, last.waited
+
 
 class _Partial:
     def __init__(self, now: float) -> None:
@@ -213,9 +218,9 @@ class Sources:
                     peer.shunned_until = context.now + _MEMORY * timing.stall
                 lane.awaited = ()
                 return False
-            self._await(lane, denials)
+            self._await(lane, ref, denials)
         elif not is_gone:
-            self._await(lane, denials)
+            self._await(lane, ref, denials)
         if retries:
             search.second_round, search.served, search.look_at = is_gone, {}, math.inf
             return self._best(search, links, ref) or True
@@ -225,8 +230,12 @@ class Sources:
         search.until = search.look_at
         return True
 
-    def _await(self, lane: Lane, denials: dict[Peer, Answer]) -> None:
-        lane.awaited = tuple(peer.name for peer in self._context.running.peers if peer not in denials)
+    def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
+        removed = skipping.may_bequeath(self._context, lane, ref, denials)
+        lane.awaited = (
+            *(peer.name for peer in self._context.running.peers if peer not in denials),
+            *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),
+        )
         for peer in self._context.peers.values():
             peer.shunned_until = -math.inf
 
