@@ -14,7 +14,11 @@ def _awaited(record, member, correct):
 def _is_unrecovered(record, member, at):
     """Whether it had lost a folder by then, and the whole group had not come to rest since."""
     whole = max((each for each in record.reunions if each <= at), default=-1)
-    return record.programs[member].lost_between(whole, at)
+    program = record.programs[member]
+    blank = any(
+        each.empty and not each.first_start and whole <= each.at <= at for each in program.incarnations
+    )
+    return blank or program.lost_between(whole, at)
 
 
 def confirmation_awaits(record, member, correct):
@@ -51,10 +55,21 @@ def _unconfirmed(record, correct):
 
 
 def _may_fail(record, member, sent):
-    """Whether a line was signed before its origin could know its past, or has outlived the history."""
+    """Whether a line was signed before its origin could know its past, or too few got it in time.
+
+    That time ends when the history does, or when its epoch is closed.
+    """
     batch = record.batches[sent.line.batch]
     followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
-    return _is_unrecovered(record, member, batch.at) or followed >= record.share
+    if _is_unrecovered(record, member, batch.at) or followed >= record.share:
+        return True
+    for terms in record.certificates.values():
+        if batch.place[0] < terms.closed_before:
+            holders = {
+                each for each, event, _ in record.lines() if event.line == sent.line and event.at <= terms.at
+            }
+            return not terms.faults.is_lasting(terms.roster, holders)
+    return False
 
 
 def _is_lost_at_an_old_place(record, member, sent):

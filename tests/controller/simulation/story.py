@@ -3,7 +3,8 @@
 from rbfoundry.core.model import Model
 from rbfoundry.language.parse import parse
 from testbed.controller.designs import MAJORITY
-from testbed.controller.judge import UNMET, judge, judge_at_rest
+from testbed.controller.judge import judge, judge_at_rest
+from testbed.controller.judge.confirmed import confirmed_is_counted
 from testbed.controller.judge.faults import Faults
 from testbed.controller.judge.record import (
     DELIVERY,
@@ -28,7 +29,7 @@ class Story:
     """Three members run a majority vote under a uniform model. A share is two batches."""
 
     def __init__(self):
-        self.record = Record(share=1024, is_cramped=True, is_overdue=True, asks=UNMET)
+        self.record = Record(share=1024, is_cramped=True, is_overdue=True)
         self.correct = "abc"
         self.states = dict.fromkeys("abc", "up")
         self.certify("abc")
@@ -106,6 +107,7 @@ class Story:
         try:
             judge(self.record)
             judge_at_rest(self.record, self.correct)
+            confirmed_is_counted(self.record, self.correct)
         except Violation as violation:
             return violation.promise
         return None
