@@ -364,3 +364,20 @@ def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
     machine.epochs.ask([machine.context.own_lane(False)])  # as nine forks of the liar would make it
     lines = world.send("a", gap=40)
     assert (machine.epoch, world.got("a")) == ((1, last), lines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new key does not wait for an absent holder")
+def test_a_new_keys_lines_come_after_those_of_the_old_that_only_an_absent_member_has():
+    world = World.running("two-crashes-3", share=SHARE)
+    world.stop("c")
+    lines = world.send("b", 8)
+    world.hold(
+        "ab", ["c", "b2"], trap=lambda message: type(message) is wire.Batch and message.header.slot < 4
+    )
+    world.change(roster=["a", "b2", "c"])
+    world.start("c")
+    world.run(2)
+    world.cut("ab")
+    lines += world.send("b2", gap=30)
+    world.rest()
+    assert world.got("c") == lines

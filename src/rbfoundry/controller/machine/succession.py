@@ -1,6 +1,7 @@
 """Rule 5 across a change of key: a lane's first delivery comes after what the name's earlier keys have left.
 
 An earlier key may have been stolen. So a member waits only for what was handed over before it began to wait.
+A new key is also the cure for a lane that is stuck, so it does not wait for an absent holder.
 """
 
 from collections.abc import Iterator
@@ -23,7 +24,7 @@ def await_earlier_keys(context: Context, handovers: Handovers, lane: Lane) -> It
             while not context.is_handed_over():
                 yield _wait(context, lane)
             for ref in _ends(context, handovers, earlier):
-                while handovers.is_coming(earlier, ref):
+                while handovers.is_coming(earlier, ref) and not earlier.awaited:
                     yield _wait(context, lane)
 
 
