@@ -95,7 +95,19 @@ def test_a_group_that_a_restore_has_lost_gets_no_rival_but_a_deleted_one_may_beg
     shutil.rmtree(tmp_path / "out/north")
     assert roll(SOUTH + NORTH)["North"][0] == "new"
     restore()
-    assert roll(SOUTH + NORTH)["North"][:2] == ("blocked", None)
+    state, folder, why = roll(SOUTH + NORTH)["North"]
+    assert (state, folder) == ("blocked", None)
+    for record in re.findall(r"\S+\.json", why):
+        Path(record).unlink()
+    assert roll(SOUTH + NORTH)["North"][0] == "new"
+
+
+def test_a_group_is_not_changed_because_a_backups_protocol_is_over_its_budget(roll, back_up, restore):
+    tight = [row.replace(",30,", ",6,") for row in NORTH]
+    roll(NORTH, "eager"), back_up()
+    assert roll(tight)["North"][0] == "changed"
+    restore()
+    assert "budget" not in roll(tight)["North"][2]
 
 
 def test_a_replaced_status_key_does_not_come_back(roll, tmp_path, back_up, restore):

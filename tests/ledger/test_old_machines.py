@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import signal
 from contextlib import closing
 
 import msgspec
@@ -85,6 +86,35 @@ async def test_a_replica_on_its_earlier_folder_is_refilled_whatever_moves_that_h
     await assert_whole(rig, client, saved)
     assert "may hold records that this ledger lacks" in (said := (await client.health()).explanation)
     assert "delete" not in said
+
+
+@trial
+async def test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_earlier_ledger(rig, client):
+    old, spread = await spread_and_restore(rig)
+    await start_settled(rig, client, *ALL)
+    saved = await fill(client, "saved")
+    rig.kill(1, 2)
+    for number in AWAY:
+        rig.send_signal(number, signal.SIGSTOP)
+    rig.folders[:2] = old[:2]
+    rig.start(1, 2), start_old(rig, old, spread, *AWAY)
+    with closing(rig.client()) as misled:
+        await read(misled, saved)  # Nothing in reach knows of the restore.
+        for number in AWAY:
+            rig.send_signal(number, signal.SIGCONT)
+        assert await client.settle(PATIENCE)
+        await until(client, lambda _: misled.directory.ledger == client.directory.ledger)
+        await assert_whole(rig, misled, saved)
+
+
+@trial
+async def test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call(rig, client):
+    await start_settled(rig, client, *ALL)
+    for number in AWAY:
+        await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    rig.kill(1, 2), rig.wipe(1, 2)
+    await start_settled(rig, client, 1, 2)
 
 
 @trial
