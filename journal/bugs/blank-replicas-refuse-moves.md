@@ -1,6 +1,6 @@
 # An empty replica takes no moves from its callers, and is never filled
 
-Status: open
+Status: fixed
 
 Found by the testing of the fixes to the ledger and to rollouts.
 
@@ -9,3 +9,7 @@ Release 0.6.0 fills them in 2 s.
 
 **Cause.** `Directory.hear` drops moves until the ledger is known. A blank disk learns its ledger from the answers to its probes, which go to the old
 addresses.
+
+**Fix.** If no listed address names a ledger, an empty replica begins with its caller's.
+
+**Tests.** `test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call` in `tests/ledger/test_old_machines.py`.

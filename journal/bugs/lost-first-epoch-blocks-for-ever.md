@@ -1,6 +1,6 @@
 # A group whose first epoch was lost before it was copied out stays blocked
 
-Status: open
+Status: fixed
 
 Found by the testing of the fixes to the ledger and to rollouts.
 
@@ -8,3 +8,7 @@ Found by the testing of the fixes to the ledger and to rollouts.
 controller, but none ever had files. `--offline` does not help. In release 0.6.0 the group is `new`.
 
 **Cause.** `require_unsigned` (fleet/present.py) gives no way to say that the group never ran.
+
+**Fix.** Only the operator can know that no controller got the files. The message names the records to delete in that case. `--offline` does not say that much, so it does not lift the block.
+
+**Tests.** `test_a_group_that_a_restore_has_lost_gets_no_rival_but_a_deleted_one_may_begin_anew` in `tests/fleet/test_restored.py`.

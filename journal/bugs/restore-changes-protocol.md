@@ -1,6 +1,6 @@
 # After a restore, a plain apply changes a protocol that still fits
 
-Status: open
+Status: fixed
 
 Found by the testing of the fixes to the ledger and to rollouts.
 
@@ -8,3 +8,7 @@ Found by the testing of the fixes to the ledger and to rollouts.
 cheapest protocol, with the reason "its budget is now 23". Release 0.6.0 has it too.
 
 **Cause.** When the folder lacks the latest bundle, `Decider.decide` tests the bundle of the backup against the inventory instead.
+
+**Fix.** Without the latest bundle, only the members and the faults are compared with the inventory.
+
+**Tests.** `test_a_group_is_not_changed_because_a_backups_protocol_is_over_its_budget` in `tests/fleet/test_restored.py`.

@@ -204,6 +204,12 @@ def test_no_epoch_is_signed_while_too_few_controllers_answer(rolled, devices):
     assert "too few of its controllers answer" in rolled.run(*ONLINE, "--renew-protocol", "all", code=20)
 
 
+def test_a_renewal_goes_on_only_once_all_are_up_in_its_last_epoch(rolled, devices):
+    shows("ok")
+    rolled.run(*ONLINE, "--renew", "all")
+    assert "needs every controller up in epoch 2" in rolled.run(*ONLINE, "--continue-keys", code=20)
+
+
 def test_a_new_folder_makes_no_rival_of_a_running_group(rolled, devices):
     shows("ok")
     shutil.rmtree("out")

@@ -42,9 +42,9 @@ class Record:
         chains = map(_read_chain, self._files(certificate))
         return max(chains, key=lambda chain: chain.latest.number, default=None)
 
-    def chains_named(self, name: str) -> list[Chain]:
+    def chains_named(self, name: str) -> dict[Path, Chain]:
         pattern = f"{name}-{'?' * 2 * GROUP_ID_BYTES}.json"
-        return [_read_chain(path) for folder in self._folders for path in folder.glob(pattern)]
+        return {path: _read_chain(path) for folder in self._folders for path in folder.glob(pattern)}
 
     def extending(self, chain: Chain) -> Chain:
         """`chain` with any later certificates that are on record. An equal record is not verified again."""

@@ -21,7 +21,7 @@ from rbfoundry.explain.answers import question_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet import epochs, installed
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.differences import Provers, Trust, differences, over_limits
+from rbfoundry.fleet.differences import Provers, Trust, differences, in_the_roster, over_limits
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Earlier, Orders
@@ -94,8 +94,12 @@ class Decider:
         record, home = standing_orders(self._folder, before), self._home_of(before, before.epoch)
         roster, bundle = self._read(home or running[-1], any_key=True)
         trusts = self.trusts(bundle) if home else set[Trust]()
-        reasons = differences(group, before, bundle, trusts, self._provers)
-        keeps = record.is_pinned or orders.new_keys or orders.renew_keys or record.keys_due
+        reasons = list(
+            differences(group, before, bundle, trusts, self._provers)
+            if home
+            else in_the_roster(group, before)
+        )
+        keeps = not home or record.is_pinned or orders.new_keys or orders.renew_keys or record.keys_due
         if group.network and result.is_confirmed and not (reasons or keeps or orders.roll_back):
             reasons += installed.gains(result.plans, group.network, bundle)
         reasons += ["it was renewed"] * orders.renew

@@ -64,10 +64,14 @@ def roster_changes(before: Sequence[Member | EarlierMember], after: Sequence[Mem
             yield f"{what} {', '.join(sorted(names))}"
 
 
-def in_the_inventory(group: Group, before: Roster, bundle: Bundle) -> Iterator[str]:
+def in_the_roster(group: Group, before: Roster) -> Iterator[str]:
     yield from roster_changes(before.members, group.roster)
     if set(before.faults) != set(group.faults):
         yield f"its fault model is now {group.fault}"
+
+
+def in_the_inventory(group: Group, before: Roster, bundle: Bundle) -> Iterator[str]:
+    yield from in_the_roster(group, before)
     if group.network and bundle.origins:
         if not isinstance(before, Certified) or before.certificate.bundle != bundle.digest:
             yield "the folder lacks its latest bundle"

@@ -41,13 +41,19 @@ def how_to_copy_back(folder: Path, chain: Chain) -> str:
 def require_unsigned(folder: Path, signer: Signer, group: Group) -> None:
     """Before a first certificate. A group that the log knows to its end was deleted on purpose."""
     addresses = {member.address for member in group.roster}
-    for chain in signer.record.chains_named(file_name(group.name)):
-        is_this_group = any(member.address in addresses for member in chain.latest.members)
-        if is_this_group and not is_logged_in(read_log(folder))(chain.latest):
-            raise InputError(
-                f"this key has signed its epoch {chain.latest.number}, which the folder lacks, and new files "
-                f"would stop its controllers. First {how_to_copy_back(folder, chain)}"
-            )
+    lost = {
+        str(path): chain
+        for path, chain in signer.record.chains_named(file_name(group.name)).items()
+        if any(member.address in addresses for member in chain.latest.members)
+        and not is_logged_in(read_log(folder))(chain.latest)
+    }
+    if lost:
+        chain = max(lost.values(), key=lambda one: one.latest.number)
+        raise InputError(
+            f"this key has signed its epoch {chain.latest.number}, which the folder lacks, and new files "
+            f"would stop its controllers. First {how_to_copy_back(folder, chain)}. If no controller ever got "
+            f"that group's files, delete {' and '.join(sorted(lost))}"
+        )
 
 
 def has_retired(chain: Chain, monitor: bytes) -> bool:

@@ -39,6 +39,9 @@ class Directory:
         self._channels = weakref.WeakKeyDictionary[Channel, int]()
         self._news, self._asking = asyncio.Event(), asyncio.Lock()
         self._rounds = 0
+        self._is_confirmed = False
+        """Three listed addresses have answered for this ledger."""
+        self._callers = asyncio.Queue[Whereabouts](1)
 
     @property
     def moves(self) -> list[Move]:
@@ -76,10 +79,16 @@ class Directory:
         if self.ledger and told.ledger == self.ledger:
             self.learn(told.moves)
 
+    def _hear_caller(self, told: Whereabouts) -> None:
+        """Moves can lead a replica away from all that know better, but those still call it."""
+        self.hear(told)
+        if told.ledger not in ("", self.ledger) and self._callers.empty():
+            self._callers.put_nowait(told)
+
     def begin_with(self, known: Whereabouts) -> None:
         """Drop whatever is known of another ledger."""
         self.ledger, self._moves = known.ledger, {move.index: move for move in sorted(known.moves)}
-        self.is_in_use = self._is_suspended = False
+        self.is_in_use = self._is_suspended = self._is_confirmed = False
         self._changed()
 
     def keep_to(self, ledger: str | None) -> None:
@@ -112,12 +121,13 @@ class Directory:
                 _log.warning("ledger %s has taken the place of ledger %s", chosen, self.ledger)
             self.begin_with(Whereabouts(chosen, moves))
         self.hear(Whereabouts(chosen, moves))
+        self._is_confirmed |= chosen == self.ledger and len(theirs) >= QUORUM
 
     async def tell(self, call: ShareMoves, *, is_trusted: bool = False) -> Whereabouts:
         """A trusted caller's moves are taken, at a blank disk as soon as that knows its ledger."""
         known = call.known
         if is_trusted:
-            self.hear(known)
+            self._hear_caller(known)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(call.wait):
                 while not self.ledger or (
@@ -141,13 +151,32 @@ class Directory:
         self.hear(told)
         return told.ledger in ("", self.ledger)
 
-    async def follow(self, channels: Iterable[Channel], retry: float | None = None) -> None:
+    async def follow(self, channels: Sequence[Channel], retry: float | None = None) -> None:
         """Keep a call waiting for news at each of these channels.
 
         A move reaches at least one other replica, and the call goes to the new address as soon as that one
         tells of it. So no pause lies between two moves, however quickly they come.
         """
-        await asyncio.gather(*(self._follow(channel, retry or MOVES_RETRY_SECONDS) for channel in channels))
+        credentials = channels[0].credentials
+        watches = self._watch_callers(credentials), self._watch_left_addresses(credentials)
+        calls = (self._follow(channel, retry or MOVES_RETRY_SECONDS) for channel in channels)
+        await asyncio.gather(*calls, *watches)
+
+    async def _watch_callers(self, credentials: Credentials) -> None:
+        while True:
+            told = await self._callers.get()
+            await self.identify(credentials)
+            if not self.ledger:
+                self.begin_with(told)
+
+    async def _watch_left_addresses(self, credentials: Credentials) -> None:
+        """A choice that rests on one or two answers may be wrong, and its moves hide those that know."""
+        while not (self._is_confirmed or self._is_of_a_disk):
+            await asyncio.sleep(MOVES_RETRY_SECONDS * random.uniform(1, 3))
+            left = [listed for index, listed in enumerate(self._listed) if listed != self.address(index)]
+            answers = await asyncio.gather(*(_ask(address, credentials) for address in left))
+            if any(answer.ledger not in ("", self.ledger) for answer in answers):
+                await self.identify(credentials)
 
     async def _follow(self, channel: Channel, retry: float) -> None:
         while True:

@@ -103,6 +103,7 @@ class _Replica:
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
                     damage = self._before_fault = self._stopped = None
                     self._directory.keep_to(None)
+                    self._strangers.clear()
                     self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
                 await self._one_incarnation()
