@@ -194,6 +194,9 @@ class Machine:
         counts = is_apart or (self._note_cold_start(message.header) and self._note_claims(message))
         if counts and not is_apart and self._has_just_elected(message.header):
             self.status = Status.CATCHING_UP
+        is_call = isinstance(message, Append) or (isinstance(message, Probe) and not message.returned)
+        if is_call and self.is_foreign(message.header):  # This disk may be the stray, though it has a leader.
+            self._broadcast(Probe(self._header(), returned=True))
         if isinstance(message, Probe):  # Any is answered, so that its sender hears what it has missed.
             self._on_probe(message)
         elif not counts:
