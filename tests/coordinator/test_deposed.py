@@ -61,7 +61,7 @@ def test_a_new_coordinator_fences_a_worker_whose_lease_the_last_one_ended(early)
     assert world.scheduler.workers.keys() == {"w0"}
 
 
-@pytest.mark.parametrize("tag", ["Poll", "Poll2"])
+@pytest.mark.parametrize("tag", ["Poll", "Poll2", "Poll3"])
 async def test_a_worker_of_an_earlier_release_is_named_until_it_has_gone(monkeypatch, tag):
     for name in ("Credentials", "CatalogClient"):
         monkeypatch.setattr(process, name, lambda *_: None)

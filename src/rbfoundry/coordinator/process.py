@@ -42,6 +42,7 @@ _SENDERS = {
     m.Poll: Role.WORKER,
     m.OldPoll: Role.WORKER,
     m.OldPoll2: Role.WORKER,
+    m.OldPoll3: Role.WORKER,
     m.AwaitLead: Role.WORKER,
     m.BorrowHosts: Role.WORKER,
     m.CountHosts: Role.WORKER,

@@ -160,7 +160,11 @@ class OldPoll2(OldPoll, frozen=True, tag="Poll2"):
     """The same for 0.5.0, which knows no networks."""
 
 
-class Poll(Message, frozen=True, tag="Poll3"):
+class OldPoll3(OldPoll, frozen=True, tag="Poll3"):
+    """The same for 0.6.0."""
+
+
+class Poll(Message, frozen=True, tag="Poll4"):
     """A worker's heartbeat. It is answered when the worker's orders differ from those numbered `seen`.
 
     `holding` are the searches that it has in memory, `work` is by problem and `jobs` by id. `policy` is
@@ -291,5 +295,15 @@ class AwaitLead(Message, frozen=True):
 
 
 ToCoordinator = (
-    Hello | Alive | AwaitLead | Poll | OldPoll | OldPoll2 | BorrowHosts | CountHosts | Publish | GetOverview
+    Hello
+    | Alive
+    | AwaitLead
+    | Poll
+    | OldPoll
+    | OldPoll2
+    | OldPoll3
+    | BorrowHosts
+    | CountHosts
+    | Publish
+    | GetOverview
 )
