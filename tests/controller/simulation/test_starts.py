@@ -381,3 +381,36 @@ def test_a_new_keys_lines_come_after_those_of_the_old_that_only_an_absent_member
     lines += world.send("b2", gap=30)
     world.rest()
     assert world.got("c") == lines
+
+
+def test_an_alarm_goes_above_a_past_that_cannot_be_fetched_while_the_rest_waits_for_it():
+    world = World.running("liar-4")
+    [*_, lost] = world.send("a", 3, urgent=True)
+    world.send("b", gap=4)
+    world.lose_folder("a")
+    world.hold("bcd", "a", trap=is_a(wire.Batch))
+    world.start("a")
+    [line] = world.send("a", urgent=True, gap=90)
+    assert world.shows("a", "a") == "recovering"
+    world.rest()
+    before, after = (world.record.batches[sent(world, "a", each).line.batch].place for each in (lost, line))
+    assert before < after
+    assert fate(world, line) == "confirmed"
+
+
+def test_a_receipt_confirms_only_what_its_sender_has():
+    world = World.running("pair")
+    lines = world.send("a", confirm=True)
+    world.hold("a", "b")
+    lines += world.send("a", confirm=True, gap=5)
+    assert [fate(world, line) for line in lines] == ["confirmed", "accepted"]
+
+
+def test_a_start_takes_a_line_that_only_its_coming_epoch_allows():
+    world = World.running("crash-3")
+    world.change(prefixes={"a": (b"z",)})
+    world.stop("a")
+    world.change()
+    world.give_files("a")
+    world.start("a")
+    assert fate(world, *world.send("a", confirm=True, gap=5)) == "confirmed"
