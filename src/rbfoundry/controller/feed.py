@@ -7,6 +7,7 @@ has its writer's time, or else takes one when it is read, so waiting makes none 
 import asyncio
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
@@ -31,7 +32,11 @@ class Marks(NamedTuple):
 
 
 class Feed:
-    """`on_answer` is also told whether a confirmation was asked for. The lanes are answered independently."""
+    """`on_answer` is also told whether a confirmation was asked for. The lanes are answered independently.
+
+    A caller that holds the answers `in_order` needs the earlier ones soon, so there a change of lane takes
+    the waiting broadcasts past the window.
+    """
 
     def __init__(
         self,
@@ -40,13 +45,15 @@ class Feed:
         on_answer: Callable[[Accepted | Refused, bool], None],
         ahead_bytes: int,
         payload_bytes: float = math.inf,
+        *,
+        in_order: bool = False,
     ) -> None:
         self.lines = 0
         self._controller, self._marks, self._on_answer = controller, marks, on_answer
         self._ahead_bytes, self._unanswered_bytes = ahead_bytes, 0
         self._payload_room = payload_bytes
         self._room = asyncio.Event()
-        self._answer_to = self._answer  # one bound method serves them all
+        self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
     @property
     def is_empty(self) -> bool:
@@ -64,7 +71,7 @@ class Feed:
         urgent = urgent or (prefix is not None and payload.startswith(prefix))
         try:
             broadcast = self._controller.prepare(
-                payload, urgent, expires_in, confirm, self._answer_to, self.lines + 1, made_ns
+                payload, urgent, expires_in, confirm, self._writers[urgent], self.lines + 1, made_ns
             )
         except InputError as error:
             self.refuse(str(error))
@@ -75,7 +82,8 @@ class Feed:
         self._controller.offer(broadcast)
 
     def withdraw(self) -> None:
-        self._controller.sending.withdraw(self._answer_to)
+        for writer in self._writers:
+            self._controller.sending.withdraw(writer)
 
     def refuse(self, error: str) -> None:
         self.lines += 1

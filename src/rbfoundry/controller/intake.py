@@ -76,7 +76,7 @@ class Intake:
         self._controller, self._printer, self._binary, self._confirm = controller, printer, binary, confirm
         self._answers, self._loop = _Answers(printer), asyncio.get_running_loop()
         ahead = _AHEAD_BYTES if marks.urgent is None else _URGENT_AHEAD_BYTES
-        self._feed = Feed(controller, marks, self._answers.give, ahead, _PAYLOAD_BYTES)
+        self._feed = Feed(controller, marks, self._answers.give, ahead, _PAYLOAD_BYTES, in_order=True)
         self._input = Input(0, controller.folder / "input", is_timed=bool(marks.expiries))
         self._marks, self._begins_inside_a_line = marks, False
 

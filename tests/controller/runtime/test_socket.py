@@ -166,8 +166,9 @@ async def test_an_urgent_broadcast_passes_any_amount_of_ordinary_ones(tmp_path):
         await to_thread(pair.client.send, b"ALARM", urgent=True)
         requests = {"text": "waits"}, {"text": "ALARM", "urgent": True}
         both = replies(connect(pair, *({"request": "send", **each} for each in requests)))
-        assert [reply["event"] for reply in await take(both, 2)] == ["accepted"] * 2
+        assert [(reply["event"], reply["line"]) for reply in await take(both, 1)] == [("accepted", 2)]
         node.terminate()
+        assert await to_thread(list, both) == [], "the ordinary one is held to the window"
         with pytest.raises(ConnectionError):
             await to_thread(list, files)
         assert await ended(node) == 0
