@@ -1,0 +1,9 @@
+# A column Location that contradicts the network's sites is not asked about
+
+Status: open
+
+Rank 3. Found by the testing of inventories.
+
+**How it showed.** Location says "Substation 1" for six controllers that the network file puts in two sites. The group is clear under `outage:1@site`, which does not cover the loss of that substation. Under the title Site, the same cells are asked about.
+
+**Cause.** `networks._check_sites` compares a location only if some cell has a site's name from the network file.

@@ -1,0 +1,9 @@
+# An answer in a mapping file of 0.6.0 no longer settles its question
+
+Status: open
+
+Rank 3. Found by the testing of inventories.
+
+**How it showed.** Release 0.6.0 asks whether Carlton is Charlton, and takes `name."Carlton" = "Carlton"` for no. With the same two files, both groups are now provisional, so no rollout is signed for them until the question is answered again.
+
+**Cause.** The question's key is now `alike`, and `groups.check_groups` does not look for the old one.

@@ -1,0 +1,9 @@
+# Controllers under a retired heading are counted
+
+Status: open
+
+Rank 1. Found by the testing of inventories.
+
+**How it showed.** A heading row for Ashby is marked retired and has four controllers under it. A second, current heading for Ashby has seven. With `--inactive skip`, Ashby is clear with 11 controllers, and nothing is asked.
+
+**Cause.** `joins.retire_groups` passes over a retired heading if its table has a current one for the group. `groups._runs` asks only if both headings have the same failure kind.
