@@ -137,3 +137,20 @@ def test_the_atlas_lists_a_network_once_under_its_first_label(console, service):
     expect((listed := go(console, "atlas").locator("details")).first).to_contain_text("on a network")
     assert [text.partition(":")[0] for text in listed.locator("summary").all_inner_texts()] == ["Harbour"]
     expect(listed.locator("td.text")).to_have_text(["a1, a2, a3, a4, b1", "b2, b3, b4"])
+
+
+def test_going_back_offers_the_text_that_was_sent(console, service, tmp_path):  # noqa: F811
+    again = console.get_by_role("link", name="Edit and ask again")
+    for text, leave in ("mistaken", again.click), (GOOD, console.go_back):
+        (offer := tmp_path / "own.rbp").write_text(text)
+        before = console.locator("[name=offered]").input_value()
+        choose(console, "Offer your own", offer)
+        expect(console.locator("[name=offered]")).not_to_have_value(before)
+        ask(console)
+        expect(again).to_be_visible()
+        leave()
+        expect(console.get_by_label("Offer 1 file: own.rbp")).to_be_checked()
+    console.get_by_label("Message budget").fill("77")
+    ask(console)
+    expect(again).to_be_visible()
+    assert [one.question.offered[0].source for one in service.saved.values()] == ["mistaken", GOOD, GOOD]

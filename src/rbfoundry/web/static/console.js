@@ -174,15 +174,16 @@ function saveDraft(form) {
   }
 }
 
-// Files are offered to one request. "Edit and ask again" has them from that request.
-function forgetOffers({ dataset: { draft } }) {
-  if (sessionStorage[draft]) sessionStorage[draft] = JSON.stringify({ ...JSON.parse(sessionStorage[draft]), offered: undefined });
+// Files are offered to one request. A form that came with files keeps those that it sent, or the older ones would return.
+function forgetOffers({ cameWithOffers, dataset: { draft } }) {
+  if (!cameWithOffers && sessionStorage[draft]) sessionStorage[draft] = JSON.stringify({ ...JSON.parse(sessionStorage[draft]), offered: undefined });
 }
 
 function restoreDraft(path) {
   const form = find("[data-form=request], [data-form=plans], [data-form=check]", page);
   if (!form) return;
   form.dataset.draft = `draft ${path}`;
+  form.cameWithOffers ??= JSON.parse(form.elements.offered?.value || "[]").length > 0;
   const draft = JSON.parse(sessionStorage[form.dataset.draft] ?? null);
   for (const field of draft ? form.querySelectorAll("[name]") : []) {
     if (field.type === "checkbox") field.checked = field.name in draft;
