@@ -252,7 +252,8 @@ class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
     def problem(self) -> Problem:
         """Raises InputError. On a network this lists the placements, so keep it off an event loop."""
         if self.network is not UNSET:
-            ranks = stated_ranks(self.source) if self.ranks is UNSET else self.ranks
+            nodes = parse_network(self.network).nodes
+            ranks = stated_ranks(self.source, nodes) if self.ranks is UNSET else self.ranks
             return _on_network(self.network, self.n, self.faults, ranks)
         if self.n is None or not isinstance(self.fault, str) or self.ranks is not UNSET:
             raise InputError("expected `n`, one `fault` and no `ranks`, unless there is a `network`")

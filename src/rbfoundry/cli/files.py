@@ -129,7 +129,7 @@ def fit_plan(path: Path, plan: Plan, problem: Problem, has_ranks: bool) -> Fitti
     """A saved plan that no longer fits is a finding, but a protocol file that does not is bad input."""
     if plan.ranks is None:
         with naming(path):
-            if not has_ranks and (stated := stated_ranks(plan.source)):
+            if not has_ranks and (stated := stated_ranks(plan.source, problem.ranks)):
                 with naming("the --ranks in its comment"):
                     problem = problem.ranked(stated)
             protocol = parse(plan.source, problem.adversary)

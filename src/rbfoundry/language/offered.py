@@ -93,7 +93,7 @@ def _readings(source: str, own: int, model: Model) -> list[Protocol]:
 
 def plans_from(source: str, origins: Sequence[Problem]) -> list[Way]:
     """In the ranks that a comment gives as `--ranks`, or else from each origin. Raises UselessError."""
-    said, names = stated_ranks(source), [one.ranks[0] for one in origins]
+    said, names = stated_ranks(source, origins[0].ranks), [one.ranks[0] for one in origins]
     ways, why = [], UselessError("unfit", "the request does not ask for a plan from its origin")
     nodes = parse_network(origins[0].network_text).nodes
     rotated = (nodes[at:] + nodes[:at] for at in map(nodes.index, names))

@@ -218,7 +218,8 @@ def checks(listing: Checks) -> str:
 def check_again(earlier: api.Check) -> str:
     """Ranks that go without saying are left blank, or they would override those of the next plan."""
     question = earlier.question
-    usual = stated_ranks(question.source) or (question.network and parse_network(question.network).nodes)
+    nodes = parse_network(question.network).nodes if question.network else ()
+    usual = stated_ranks(question.source, nodes) or nodes
     ranks = question.ranks if question.ranks and question.ranks != usual else ()
     return _render("check", question=question, ranks=ranks, max_nodes=MAX_NODES)
 
