@@ -20,6 +20,16 @@ from rbfoundry.fleet import statuses
 from rbfoundry.fleet.inventory import ReadOptions, read_inventory
 
 SHARES = 8
+ANSWERS = {  # by line
+    145: {("former", "North", "Uniform", "yes"): "read", ("former", "North", "Max steps", "2"): "read"},
+    415: {("format", "grey 999999 fill"): "skip"},
+    421: {("format", "grey A6A6A6 fill"): "skip"},
+    427: {("format", "grey 808080 fill"): "skip"},
+    433: {("format", "grey C0C0C0 fill"): "skip"},
+    951: {("rows", "fields"): "any", ("group", "North"): "one"},
+    1235: {("rows", "fields"): "any"},
+    1376: {("former", "North", "Failure kind", "2 liars"): "read"},
+}
 
 
 def wrongs(case, path):
@@ -56,3 +66,10 @@ def test_each_is_read_rightly_or_asked_about(tmp_path, monkeypatch, lines, share
         found[f"line {number}, {case['name']}"] = wrongs(case, tmp_path / "file")
     assert len(found) > 200
     assert {name: wrong for name, wrong in found.items() if wrong} == {}
+
+
+@pytest.mark.parametrize("number", ANSWERS)
+def test_some_ask_just_these_questions_and_are_then_clear(tmp_path, lines, number):
+    case, answers, path = json.loads(lines[number - 1]), ANSWERS[number], tmp_path / "file"
+    assert wrongs(case | {"clear": True, "options": case["options"] | {"answers": answers}}, path) == []
+    assert [one.key for one in read_inventory(path, ReadOptions(**case["options"])).questions] == [*answers]
