@@ -7,3 +7,11 @@ Rank 1. Found by the testing of inventories.
 **How it showed.** The header has five fields, and rows such as `Ashby,7,300,0,2,` have six. The whole rows are asked about, while `Carlton,7,300,2,` is clear as `crash:2` in place of `byzantine:2`. The same happens if the header ends with a comma too and most rows are short.
 
 **Cause.** `rows._check_widths` picks one width and trusts each row that has it, even where most rows, or the header, have another.
+
+**Fix.** A row that ends with a separator is in question if it is shorter than the header, or than a third of the rows (at least two) that end so too.
+
+**Test.** `tests/fleet/test_layouts.py::test_a_short_row_among_rows_that_end_with_a_separator`.
+
+**Still open.** If the header has no closing separator and nearly all rows are short, they look like whole rows with an empty last cell. Only the longer rows are asked about, as an expected failure there shows.
+
+**What failed.** Doubting the others for a single longer row. One split cell then holds up groups that it does not touch, which `test_edits.py` forbids.

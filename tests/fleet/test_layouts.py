@@ -149,3 +149,54 @@ def test_a_long_row_of_one_titles_words_is_no_title():
 )
 def test_names_that_would_double_a_group(tmp_path, rows, key):
     assert keys(read(tmp_path, lines(LISTED, *(f"{row},1 crash,90" for row in rows)))) == [key]
+
+
+@pytest.mark.parametrize(("end", "whole", "short"), [("", 3, 1), ("", 2, 3), (",", 1, 4), (",", 0, 2)])
+def test_a_short_row_among_rows_that_end_with_a_separator(tmp_path, end, whole, short):
+    rows = [f"Ring {k},7,300,{'0,' * (k >= short)}2," for k in range(short + whole)]
+    found = read(tmp_path, lines(COUNTS + end, *rows))
+    assert keys(found) == [("rows", "fields")]
+    assert all(group.problem for group in found.groups[:short])
+
+
+@pytest.mark.parametrize("title", ["Owner", "Building", "Department"])
+def test_adjacent_groups_of_one_name_that_a_column_tells_apart(tmp_path, title):
+    text = lines(f"{LISTED},{title}", *sorted(rings(1, 7, ",North") + rings(2, 7, ",South")))
+    assert keys(found := read(tmp_path, text)) == [("column", title)]
+    assert all(group.problem for group in found.groups)
+    assert list(sizes(read(tmp_path, text, answers={("column", title): "region"})).values()) == [7] * 12
+
+
+def test_a_subtotal_ends_a_group(tmp_path):
+    text = lines(LISTED, *rings(1, 7)[:7], "Subtotal,7,,", *rings(2, 7)[:7], "Subtotal,7,,")
+    assert keys(read(tmp_path, text)) == [("group", "Ring 1")]
+    assert sizes(read(tmp_path, text, answers={("group", "Ring 1"): "one"})) == {"Ring 1": 14}
+
+
+@pytest.mark.parametrize("between", [None, ["South region"], ["", "South region", COUNTS], ["Uplands"]])
+def test_two_regions_with_a_row_for_each_group(tmp_path, between):
+    rows = [f"Ring {k},7,300,0,2" for k in (1, 2, 3)]
+    if between is None:
+        cells = [row.split(",") for row in (COUNTS, *rows)]
+        found = read(tmp_path, workbook(tmp_path, cells, with_sheet("South", cells)))
+    else:
+        found = read(tmp_path, lines(COUNTS, *rows, *between, *rows), answers={("row", "Uplands"): "ignore"})
+    assert keys(found) == [("names", "apart")]
+    assert all(group.problem for group in found.groups)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("name", ["Ashby", ""])
+def test_controllers_under_a_retired_heading_beside_a_current_one(tmp_path, name, order):
+    old = ["Ashby,,1 liar,100,yes", *(f"{name},RTU-{k},,," for k in range(4))]
+    new = ["Ashby,,2 liars,300,", *(f"{name},RTU-1{k},,," for k in range(7))]
+    text = lines(f"{LISTED},Retired", *(row for block in [old, new][::order] for row in block))
+    assert keys(read(tmp_path, text, inactive="skip")) == [key := ("retired", "Ashby")]
+    for answer, n in ("skip", 7), ("count", 11):
+        assert sizes(read(tmp_path, text, inactive="skip", answers={key: answer})) == {"Ashby": n}
+
+
+@pytest.mark.xfail(strict=True, reason="A single longer row is taken for the faulty one")
+def test_short_rows_that_end_with_a_separator_beside_one_whole_row(tmp_path):
+    found = read(tmp_path, lines(COUNTS, "Ashby,7,300,0,2,", "Carlton,7,300,2,", "Denholm,7,300,2,"))
+    assert all(group.problem for group in found.groups)

@@ -225,3 +225,8 @@ def test_a_site_of_the_network_file_is_no_question(tmp_path, title):
     text = inventory(sites=["Great Chilham"] * 4 + ["Brook", "West"]).replace("Site", title)
     assert not read(tmp_path, text).groups[0].problem
     assert read(tmp_path, text.replace("West", "Scrapyard")).groups[0].problem
+
+
+def test_a_location_is_compared_whatever_it_calls_the_sites(tmp_path):
+    text = inventory(sites=["Substation 1"] * 5 + ["Substation 2"]).replace("Site", "Location")
+    assert [one.key for one in read(tmp_path, text).questions] == [("sites", "Location")]

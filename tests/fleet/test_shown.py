@@ -117,3 +117,23 @@ def test_each_section_of_a_number_format(tmp_path, title, value, code, is_read):
     rows = [[*COUNTS[0][:4], title], [*COUNTS[1], (value, {"num_format": code})]]
     (group,) = read(tmp_path, workbook(tmp_path, rows)).groups
     assert (not group.problem, group.max_steps) == (is_read, None)
+
+
+@pytest.mark.parametrize("look", [{"bold": True}, {"font_color": "red"}])
+@pytest.mark.parametrize("columns", [{}, {"group": "Group name"}])
+def test_a_title_with_a_word_in_another_format(tmp_path, look, columns):
+    def decorate(book, sheet):
+        sheet.write_rich_string("A1", book.add_format(look), "Group", " name")
+
+    found = read(tmp_path, workbook(tmp_path, LISTED, decorate), columns=columns)
+    assert sizes(found) == {"A": 9}
+
+
+@pytest.mark.parametrize(
+    ("look", "budget"), [({"bold": True}, 90), (STRUCK, None), (STRUCK | {"bold": True}, None)]
+)
+def test_a_titles_last_word_counts_unless_it_is_struck_out(tmp_path, look, budget):
+    def decorate(book, sheet):
+        sheet.write_rich_string("D1", "Message", book.add_format(look), " budget")
+
+    assert read(tmp_path, workbook(tmp_path, LISTED, decorate)).groups[0].budget == budget

@@ -56,18 +56,19 @@ def check_unread(table: Table, column: int, sort: str, reading: Reading) -> None
     """One question for a column that gives no value, unless all of its cells are harmless."""
     title, values = table.title(column), table.columns[column]
     is_place = sort in PLACES or (sort == "describing" and column in table.locations)
+    may_divide = is_place or sort == "owner"
     odd = _odd_cells(table, column, sort)
     odd = _without_sites(odd, table, column, reading) if is_place else odd
     meant = {value for value in odd if _is_meant(table, fold(value), reading)}
     odd = [value for value in odd if value not in meant]
     choices = _CHOICES | dict.fromkeys(ROLES if sort in ("unknown", "group") else (), "the column gives that")
-    choices |= {"region": "each place has its own groups"} if is_place else {}
+    choices |= {"region": "each place has its own groups"} if may_divide else {}
     answer, key = None, ("column", title)
     if odd:
         what = "is not known. It holds" if sort == "unknown" else "has text that is not known to be harmless:"
         text = f"The column {quoted(title)} {what} {examples(odd)}."
         answer = reading.ask(key, table.entries[values.index(odd[0])].place(column), text, choices)
-    spread = _spread(table, column, sort) if is_place and "region" not in table.chosen else []
+    spread = _spread(table, column, sort) if may_divide and "region" not in table.chosen else []
     for entry in (one for one in spread if one.group not in reading.on_networks):
         text = f"The group {quoted(entry.name)} has more than one {quoted(title)}, so it may be two groups."
         answer = reading.ask(key, entry.place(column), text, choices, [entry.group])

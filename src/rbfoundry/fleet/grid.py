@@ -12,6 +12,7 @@ UNCALCULATED = "#UNCALCULATED!"
 """Stands for a formula whose result was not saved with it."""
 
 _RAISED = re.compile("([\xb2\xb3\xb9\u2070-\u2079]+)")
+_STRESSED = re.compile(r"\{(?![^:{}]*(?: out|invisible|unknown|tiny|raised))[^:{}]+: ([^{}]*)\}")
 _INVISIBLE = re.compile(
     r"\x1b\[[0-9;]*m|[\x00-\x08\x0e-\x1f\x7f-\x9f\xad\u200b\u200e\u200f\u202a-\u202e\u2060-\u2069\ufeff]"
 )
@@ -95,6 +96,11 @@ def fold(text: str) -> str:
         parts[::2] = [unicodedata.normalize("NFKC", part) for part in parts[::2]]
         text = "".join(parts)
     return text.casefold().replace("\n", " ").rstrip(". ")
+
+
+def unstressed(text: str) -> str:
+    """A text of mixed formats without the marks for weight and colour, as in "{bold: Group} name"."""
+    return tidy(_STRESSED.sub(r" \1", text)) if "{" in text else text
 
 
 def quoted(text: str) -> str:

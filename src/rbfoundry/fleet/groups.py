@@ -26,7 +26,11 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
     doubts = [doubt for table in tables if "controller" in table.roles for doubt in _runs(table, reading)]
     for group, entries in groups.items():
         if apart := next((entry for entry in entries if _part(entry) != _part(entries[0])), None):
-            how = "under two headings" if apart.table.sheet is entries[0].table.sheet else "on two sheets"
+            how = (
+                "on both sides of a heading or total"
+                if apart.table.sheet is entries[0].table.sheet
+                else "on two sheets"
+            )
             text = f"The group {quoted(apart.name)} has controllers {how}, so it may be two groups."
             doubts.append(Doubt(("group", apart.name), apart.place(), text, _ONE_GROUP, [group]))
         spellings = [list(run) for _, run in groupby(entries, lambda entry: entry.name)]
@@ -34,6 +38,7 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
             first, later = spellings[0][0], spellings[1][0]
             text = f"The group {quoted(first.name)} is {quoted(later.name)} from here on, so it may be two."
             doubts.append(Doubt(("group", later.name), later.place(), text, _ONE_GROUP, [group]))
+    doubts += _sized_twice(tables)
     summary = "The rows of some groups stand apart, so each may be two groups"
     reading.confirm(
         ("names", "apart"), summary, "rows with one name are one group wherever they stand", doubts
@@ -51,7 +56,21 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
 
 
 def _part(entry: Entry) -> tuple[Table, int]:
-    return entry.table, bisect(entry.table.headings, entry.row.number)
+    return entry.table, bisect(entry.table.breaks, entry.row.number)
+
+
+def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:
+    """Rows in two parts that each give a size may be two groups', unless they say different things."""
+    latest: dict[str, dict[Table, Entry]] = defaultdict(dict)
+    for entry in (entry for table in tables for entry in table.entries):
+        if entry.fate != "group row" or not entry["size"]:
+            continue
+        for other in latest[entry.group].values():
+            mine, its = (one.table.roles.keys() & REQUIREMENTS for one in (entry, other))
+            if _part(entry) != _part(other) and (mine == its or mine & its):
+                text = f"The group {quoted(entry.name)} has a size in {other.place()} too, so it may be two."
+                yield Doubt(("group", entry.name), entry.place(), text, _ONE_GROUP, [entry.group])
+        latest[entry.group][entry.table] = entry
 
 
 def _runs(table: Table, reading: Reading) -> Iterator[Doubt]:

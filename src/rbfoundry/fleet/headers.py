@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from itertools import chain, pairwise, zip_longest
 
 from rbfoundry.fleet import cells
-from rbfoundry.fleet.grid import Row, Sheet, fold, letter
+from rbfoundry.fleet.grid import Row, Sheet, fold, letter, unstressed
 from rbfoundry.fleet.kinds import failure_kind
 from rbfoundry.fleet.questions import Interview
 from rbfoundry.fleet.reading import Table
@@ -71,7 +71,7 @@ class Headers:
         sorts = {column: sort_of(header.cell(column)) for column in range(width)}
         titles = {column: table.title(column) for column in sorts}
         for role, name in self._wanted.items():
-            named = [one for one in sorts if fold(header.cell(one)) == fold(name)]
+            named = [one for one in sorts if fold(unstressed(header.cell(one))) == fold(unstressed(name))]
             named = named or [
                 one for one in sorts if letter(one) == name.upper() and (header.cell(one) or sample(one))
             ]

@@ -65,3 +65,17 @@ def retire_groups(groups: Groups, reading: Reading) -> None:
                     f"The group {quoted(gone.name)} is not in service by {gone.place()}, but has other rows."
                 )
                 reading.count_or_skip(("retired", gone.name), live, None, text, "")
+        else:
+            _ask_under_retired_headings(entries, reading)
+
+
+def _ask_under_retired_headings(entries: list[Entry], reading: Reading) -> None:
+    """A heading's rows reach to the next one. They may have gone with it, or serve under the current one."""
+    heading = None
+    for entry in entries:
+        if not entry["controller"]:
+            heading = entry
+        elif heading and heading.table is entry.table and heading.fate == OUT != entry.fate:
+            text = f"The heading of {quoted(heading.name)} in {heading.place()} is not in service, "
+            text += "but has rows under it."
+            reading.count_or_skip(("retired", heading.name), [entry], None, text, "")

@@ -83,7 +83,7 @@ def _check_sites(path: Path, network: Network, listed: list[Entry], reading: Rea
             places = {one: _place(one, column) for one in listed if one.table is table}
             named = {name for place in places.values() for name in named_in(place, names) | {place} & names}
             is_titled = "site" in (sort, sort_of(table.header.cell(column)))  # even if it is ignored
-            if not is_titled and len(named) < (1 if column in table.locations else 2):
+            if not is_titled and column not in table.locations and len(named) < 2:
                 continue
             title, first = table.title(column), dict[str, str]()
             for entry, place in places.items():

@@ -68,12 +68,16 @@ class Outside:
             is_whole = has_all_pages or "page" not in row.text.lower()
             if self._adds_up(one, last_total[1] if last_total[0] is table else 0):
                 fate, last_total = "total", (table, position)
+                if table:
+                    table.breaks.append(row.number)
             elif table and _is_heading(one):
                 fate = "title or footer"
-                table.headings.append(row.number)
+                table.breaks.append(row.number)
             elif is_whole and self.is_label(row.text) and (row.text in titles or _is_footer(one)):
                 fate = "title or footer"
             else:
+                if table and _is_between_groups(one):  # It may be a heading, even if it is ignored.
+                    table.breaks.append(row.number)
                 last = paragraphs[-1][-1] if paragraphs else None
                 is_next = last and (last.sheet, last.row.number + 1) == (sheet, row.number)
                 if not (last and is_next and _is_text(last) and _is_text(one)):
@@ -220,10 +224,15 @@ class Outside:
         )
 
 
+def _is_between_groups(one: Loose) -> bool:
+    entries, at = one.table.entries if one.table else [], one.position
+    return at < len(entries) and not (at and entries[at - 1].group == entries[at].group)
+
+
 def _is_heading(one: Loose) -> bool:
     """Whether a row between two groups only repeats a name that the next row gives, or names a region."""
     entries, at = one.table.entries if one.table else [], one.position
-    if at == len(entries) or (at and entries[at - 1].group == entries[at].group):
+    if not _is_between_groups(one):
         return False
     rest = re.sub(r"^(group|substation|site|region):? | (group|substation|region)$", "", fold(one.row.text))
     is_region = is_label(rest) and fold(one.row.text).endswith(" region")

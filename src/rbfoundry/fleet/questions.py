@@ -23,6 +23,7 @@ Key = tuple[str, ...]
 MOST_QUESTIONS = 1000
 _STRING = r""""(?:[^"\\]|\\.)*+"|'[^']*+'"""
 _LINE = re.compile(rf"((?:{_STRING}|[^=])*+=\s*)(?:{_STRING}|[^\s#])*+(\s*(?:#.*)?)")  # around the value
+_OLD_PAIR = re.compile(r'The group "(.{1,120}?)" may be the same as "(.{1,120}?)"\. NAME: .*\nname\.')
 _PREFACE = """\
 # Answers about an inventory, for `rbfoundry fleet`. Write each between the quotation marks.
 # If what a question shows changes a group, correct the inventory instead.
@@ -121,7 +122,15 @@ def mapping_path(inventory: Path) -> Path:
 
 
 def load_answers(path: Path) -> dict[Key, str]:
-    return _parse(path, _read(path))
+    answers = _parse(path, text := _read(path))
+    # Release 0.6.0 kept "these two differ" under one name. Only the question above it gives the other.
+    unwrapped = re.sub(r"(?<=\w-)\n# ", "", text).replace("\n# ", " ")
+    given = {_folded(key) for key, answer in answers.items() if answer.strip()}
+    for name, other in _OLD_PAIR.findall(unwrapped):
+        is_by_itself = fold(answers.get(("name", name), "").strip()) == fold(name)
+        if is_by_itself and _folded(key := ("alike", name, other)) not in given:
+            answers[key] = name
+    return answers
 
 
 def save_questions(path: Path, questions: Iterable[Question], answers: Mapping[Key, str]) -> None:

@@ -46,7 +46,7 @@ class Table:
     entries: list["Entry"] = field(default_factory=list)
     titles_elsewhere: set[str] = field(default_factory=set)  # those of the file's other tables
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
-    headings: list[int] = field(default_factory=list)  # the numbers of the rows that head its parts
+    breaks: list[int] = field(default_factory=list)  # the rows of the headings and totals between its parts
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:
@@ -73,7 +73,8 @@ class Table:
     @cached_property
     def locations(self) -> list[int]:
         """The columns that may name a site, or only a spot within one."""
-        return [column for column in self.sorts if "location" in title_words(self.title(column)).split()]
+        titles = {column: title_words(self.title(column)).split() for column in self.sorts}
+        return [column for column, words in titles.items() if "location" in words or "building" in words]
 
     @cached_property
     def identifiers(self) -> dict[int, str]:

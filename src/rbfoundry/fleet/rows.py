@@ -125,16 +125,20 @@ def _check_widths(table: Table, reading: Reading) -> None:
     usual, header = max(widths, key=widths.__getitem__, default=0), table.header.cells
     is_padded = usual <= len(header) and not any(header[usual:])
     width = usual if is_padded or not header else len(header)
+    # Where lines end with a separator, the empty field after it makes up for a missing one.
+    longer = sum(len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries)
+    may_trail = width < len(header) or longer >= max(2, len(table.entries) / 3)
     doubts = [
         Doubt(
             ("fields", entry.row.text),
             entry.place(),
-            f"The row {quoted(entry.row.text)} has {count} fields, where the table has {width}.",
+            f"The row {quoted(entry.row.text)} has {count} fields, "
+            + (f"where the table has {width}." if count != width else "but ends with a separator."),
             {"read": "each of its values stands in the right column"},
             [entry.group],
         )
         for entry in table.entries
-        if (count := len(entry.row.cells)) not in (1, width)
+        if (count := len(entry.row.cells)) not in (1, width) or (may_trail and not entry.row.cells[-1])
     ]
     summary = f"Some rows do not have the table's {width} fields"
     reading.confirm(("rows", "fields"), summary, "rows differ only in empty fields at their ends", doubts)

@@ -4,7 +4,7 @@ import re
 from functools import lru_cache
 
 from rbfoundry.fleet.cells import BROADCAST, UNIT
-from rbfoundry.fleet.grid import fold
+from rbfoundry.fleet.grid import fold, unstressed
 
 REQUIREMENTS = ("kind", "count", "crashes", "liars", "uniform", "budget", "steps", "network", "delay")
 ROLES = ("group", "controller", "size", *REQUIREMENTS, "status", "region", "address", "port")
@@ -169,7 +169,7 @@ _QUESTION = (
 @lru_cache(maxsize=4096)
 def title_words(title: str) -> str:
     """ "MsgBudget (max)" is "msg budget max"."""
-    text = fold(re.sub(r"(?<=[a-z])(?<!\b[km])(?=[A-Z])", " ", title[:100]))
+    text = fold(re.sub(r"(?<=[a-z])(?<!\b[km])(?=[A-Z])", " ", unstressed(title)[:100]))
     for pattern, word in _AS_ONE.items():
         text = re.sub(pattern, word, text)
     if re.match("(what|which|how many) ", text):  # a form's question
