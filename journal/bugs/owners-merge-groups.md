@@ -13,3 +13,5 @@ Rank 1. Found by the testing of inventories.
 **Test.** `tests/fleet/test_layouts.py::test_a_subtotal_ends_a_group` and `test_adjacent_groups_of_one_name_that_a_column_tells_apart`.
 
 **Cost.** One question if a group has a subtotal within it, or three controllers for each of two owners.
+
+**Still open.** Groups that differ only in a lesser column, such as Room, are still joined, as an expected failure there shows.

@@ -200,3 +200,9 @@ def test_controllers_under_a_retired_heading_beside_a_current_one(tmp_path, name
 def test_short_rows_that_end_with_a_separator_beside_one_whole_row(tmp_path):
     found = read(tmp_path, lines(COUNTS, "Ashby,7,300,0,2,", "Carlton,7,300,2,", "Denholm,7,300,2,"))
     assert all(group.problem for group in found.groups)
+
+
+@pytest.mark.xfail(strict=True, reason="One group may well fill two rooms, so rooms are not compared")
+def test_adjacent_groups_of_one_name_that_only_their_rooms_tell_apart(tmp_path):
+    text = lines(f"{LISTED},Room", *sorted(rings(1, 7, ",North") + rings(2, 7, ",South")))
+    assert 14 not in sizes(read(tmp_path, text)).values()
