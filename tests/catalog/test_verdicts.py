@@ -185,3 +185,14 @@ def test_every_page_is_the_same_however_batches_fall_into_rows(bench):
     for record in records:
         assert bench.ask(c.ShowKey(record.key)) == bench.ask(c.ShowKey(record.key[:8]))
         assert bench.ask(c.ShowKey(record.key)).verdicts[0].verdict["key"] == record.key
+
+
+def test_an_undecided_verdict_counts_once_though_two_workers_audit_it(bench):
+    pieces = evidence("bracha"), evidence("imbs-raynal")
+    for piece in pieces:
+        bench.offer(piece)
+    bench.do(c.StartAudit("a", "ada"))
+    for at in 1, 1, 0, 0:
+        finding = c.Finding(at, replace(pieces[at].recheck, outcome="inconclusive"))
+        bench.do(c.SaveAudit(bench.stamp, "a", at, at + 1, (finding,)))
+    assert bench.ask(c.GetAudit("a")).undecided == 2

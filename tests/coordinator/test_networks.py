@@ -53,6 +53,7 @@ def price(text, ranks=LOCAL, network=PAIR):
 
 class Networked(World):
     def __init__(self, workers=4):
+        self.release = {"ledger_format": 7}
         self.proofs, self.build, self.endless = 0, None, set()
         super().__init__(workers, quick=(PlanJob, PlansLiveJob, PriceJob, ReproveJob))
 
@@ -101,7 +102,7 @@ class Networked(World):
         return pages
 
     def save_run(self, job, outcome="confirmed", broken=()):
-        run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1})
+        run = api.LiveRun(outcome, "w0", "folder", 0.0, {"outcome": outcome, "drills": 1} | self.release)
         keys = tuple({plan.key for plan in job.plans})
         return self.do(c.SavePlansLive(self.stamp, job.key, job.attempt, run, keys, broken))
 

@@ -238,3 +238,16 @@ def test_a_live_run_is_not_cancelled_while_a_later_request_waits_for_it():
     run = world.job(world.holders(PlansLiveJob)[0], PlansLiveJob).id
     with pytest.raises(Rejected, match="request second is waiting"):
         world.do(c.CancelTask(task_id(run), api.Engineer("olga", True), run))
+
+
+def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one():
+    world = Networked()
+    world.quick = (PriceJob,)
+    world.search("first", seconds=60)
+    world.find_plan(GOOD)
+    world.run(3)
+    world.do(c.Cancel("first", api.Engineer("ada")))
+    world.run(3)
+    world.search("r", seconds=0.5)
+    world.run(2)
+    assert world.request("r").closed and world.request("r").effort.seconds < 1

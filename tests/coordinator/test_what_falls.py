@@ -136,3 +136,47 @@ def test_a_plan_of_format_6_falls_with_a_protocol_that_was_disputed_before_the_u
         world.run(10)
     assert sound.prices("first") == everywhere(price(GOOD)) and not sound.jobs
     assert not doubted.request("first").plans and not doubted.jobs
+
+
+def test_a_plan_falls_with_a_protocol_that_was_proved_after_it():
+    hold(world := Networked(), GOOD)
+    world.search("r", seconds=0)
+    world.offer(proved(GOOD, Model(8, liars=1)))
+    assert world.request("r").plans
+    dispute(world, 1)
+    assert not world.request("r").plans
+
+
+@pytest.mark.parametrize("is_disputed_first", [False, True])
+def test_a_protocol_falls_with_a_plan_that_was_proved_before_it(is_disputed_first):
+    hold(world := Networked(), GOOD)
+    if is_disputed_first:
+        dispute(world, 0)
+        assert len(world.alarms) == 1
+    world.offer(piece := proved(GOOD, Model(8, liars=1)))
+    if not is_disputed_first:
+        dispute(world, 0)
+    assert (world.standing(piece.verdict.key), len(world.alarms)) == ("disputed", 2)
+
+
+def test_a_plan_outlasts_a_disputed_failure_of_its_rules_under_worse_faults():
+    hold(world := Networked(), GOOD)
+    world.search("r", seconds=0)
+    world.save(failure := proved(GOOD, Model(8, liars=2)).verdict)
+    dispute(world, 1)
+    assert (failure.outcome, world.standing(failure.key)) == ("failed", "disputed")
+    assert world.request("r").plans
+
+
+def test_a_withdrawal_lists_the_answers_that_its_build_only_priced():
+    hold(world := Networked(), GOOD)
+    world.search("first", seconds=0)
+    world.build = "faulty"
+    world.search("priced", tariff(30), seconds=0)
+    world.build = None
+    assert world.ask(c.PreviewWithdrawal("faulty")).withdrawal.requests == ("priced",)
+    assert world.do(c.Withdraw("faulty", "olga")).requests == world.alarms[0].requests == ("priced",)
+    assert world.request("first").plans and not world.request("priced").plans
+    world.run(10)
+    assert world.request("priced").plans
+    assert world.ask(c.PreviewWithdrawal("faulty")).withdrawal.requests == ("priced",)

@@ -174,21 +174,34 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
         for model in uniform if not any(model.crashes for model in uniform) else ():
             if model.liars:
                 lying, crashing = Model(self.n, model.liars).fault, f"crash:{model.liars}"
-                raise _not_uniform(model.fault, lying, crashing)
+                raise InputError(_not_uniform(model.fault, lying, crashing))
 
     def askable_problem(self) -> Problem:
         """That of a new question, with the tests that need its network. Raises InputError."""
         self.require_askable()
         _require_quick(self.network, self.faults)
         problem = self.problem()
-        if self.is_on_network and (model := problem.adversary.idle_uniform):
-            terms = [term for term in model.terms if term.kind is Kind.BYZANTINE]
-            lying, crashing = (
-                ",".join(term._replace(kind=kind).fault for term in terms)
-                for kind in (Kind.BYZANTINE, Kind.CRASH)
-            )
-            raise _not_uniform(model.fault, lying, crashing)
+        if self.is_on_network and (refusal := uniform_refusal(problem.faults)):
+            raise InputError(refusal)
         return problem
+
+
+def uniform_refusal(faults: tuple[str, ...]) -> str | None:
+    """Why these models on a network cannot be asked for, if `uniform` would have no effect against liars.
+
+    They are spelt as in a `Problem` or a saved request. It reads no network, so a replica can afford it.
+    """
+    uniform = {
+        fault: [term for term in fault.split(",")[:-1] if not term.partition("@")[0].endswith(":0")]
+        for fault in faults
+        if fault.endswith(",uniform")
+    }
+    if all(term.startswith(Kind.BYZANTINE) for terms in uniform.values() for term in terms):
+        for fault, terms in uniform.items():
+            if terms:
+                crashing = (Kind.CRASH + term.removeprefix(Kind.BYZANTINE) for term in terms)
+                return _not_uniform(fault, ",".join(terms), ",".join(crashing))
+    return None
 
 
 def _require_quick(network: str | UnsetType, faults: tuple[str, ...]) -> None:
@@ -203,8 +216,8 @@ def _require_few_models(faults: tuple[str, ...]) -> None:
         require_within("the fault model's length", len(fault), 0, MAX_NETWORK_FAULT)
 
 
-def _not_uniform(fault: str, lying: str, crashing: str) -> InputError:
-    return InputError(
+def _not_uniform(fault: str, lying: str, crashing: str) -> str:
+    return (
         f"{fault} has no node that crashes, so a node could still deliver alone and then "
         f"crash. To rule that out, ask for both {lying} and {crashing},uniform, or "
         f"for {lying},crash:1,uniform if a node may crash while the others lie. Otherwise ask for {lying}"

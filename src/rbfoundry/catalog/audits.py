@@ -62,7 +62,8 @@ def save(tables: Tables, command: SaveAudit) -> None:
             # A pass from before a restore does not count again on the re-checker's word alone.
             era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0
             standing.save_recheck(tables, verdict, finding.recheck, "audit", era)
-            undecided += finding.recheck.outcome == "inconclusive"
+            if finding.recheck.outcome == "inconclusive":
+                undecided += tables.format < 7 or not _is_audited(tables, audit, finding.position)
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None
     audit = replace(audit, disputed=tuple(disputed)[:MAX_LISTED])
@@ -79,6 +80,12 @@ def save(tables: Tables, command: SaveAudit) -> None:
         audit.id, replace(audit, audited=audited, undecided=audit.undecided + undecided, done=done)
     )
     tables.touch("audit", audit.id)
+
+
+def _is_audited(tables: Tables, audit: api.Audit, position: int) -> bool:
+    own = f"{audit.id}/"
+    ends = tables.audited.values(own, own + place(position), reverse=True)
+    return position < audit.audited or any(position < end for end in ends)
 
 
 def _advance(tables: Tables, audit: api.Audit, start: int, end: int) -> int:

@@ -9,7 +9,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from rbfoundry.catalog import problems, requests
+from rbfoundry.catalog import jobs, plan_runs, problems, requests
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
@@ -37,9 +37,9 @@ def tables_for_command(store: Store, context: Context) -> Tables:
         _to_format_5(tables)
     if context.format >= 7 and tables.converted.get(_FORMAT_7) is None:
         tables.converted.put(_FORMAT_7, Conversion(tables.meta.revision, None))
-        tables.meta.winners_reviewed = (
-            None  # The review of answers notes their ranks, and mends their prices.
-        )
+        _close_the_refused(tables)
+        # The review of answers notes their ranks, mends their prices, and has them run live again.
+        tables.meta.winners_reviewed = None
     return tables
 
 
@@ -74,6 +74,15 @@ def _close_the_impossible(tables: Tables) -> None:
         question = record.question
         if reason := impossible_together(question.models(), question.most_messages, question.max_steps):
             ended = replace(record, state="done", finished=tables.now, outcome="impossible", reason=reason)
+            requests.save_ended(tables, ended)
+
+
+def _close_the_refused(tables: Tables) -> None:
+    for record in _open(tables):
+        if reason := plan_runs.refusal(tables, record):
+            if record.offers_job:
+                jobs.dequeue(tables, record.offers_job)
+            ended = replace(record, state="done", finished=tables.now, outcome="none-found", reason=reason)
             requests.save_ended(tables, ended)
 
 

@@ -29,6 +29,7 @@ from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import FamilyId, Problem, ProblemId
+from rbfoundry.ledger.application import FORMAT_VERSION
 
 MOST_REMEMBERED = 4096
 _MOST_MODELS = 2 * api.MAX_MODELS
@@ -128,21 +129,27 @@ def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found 
     )
 
 
-def live_runs(tables: Tables, key: str) -> list[api.LiveRun]:
-    """Those that count. Early releases could confirm a protocol with no drill, which says little of it."""
+def live_runs(tables: Tables, key: str, format: int = FORMAT_VERSION) -> list[api.LiveRun]:
+    """Those that count, or that did under an earlier `format`."""
     runs = tables.live.get(standing.live_name(tables, key)) or []
-    return [run for run in runs if tables.format < 5 or not _is_undrilled(run)]
+    return [run for run in runs if _counts(run, min(format, tables.format))]
 
 
-def _is_undrilled(run: api.LiveRun) -> bool:
-    return run.report.get("outcome") == "confirmed" and not run.report.get("drills")
+def _counts(run: api.LiveRun, format: int) -> bool:
+    """Up to format 4, a worker could confirm with no drill, and up to 6 with too few drills or faults."""
+    if format < 5 or run.report.get("outcome") != "confirmed":
+        return True
+    return bool(run.report.get("drills")) and (format < 7 or "ledger_format" in run.report)
+
+
+def latest_run(tables: Tables, key: str, format: int = FORMAT_VERSION) -> api.LiveRun | None:
+    return next(reversed(live_runs(tables, key, format)), None)
 
 
 def shown(tables: Tables, proof: ProofRecord) -> api.Proof:
-    runs = live_runs(tables, proof.key)
     builds = proof.checker_build, proof.rechecker_build
     return api.Proof(
-        proof.model.fault, proof.key, proof.steps, proof.states, *builds, runs[-1] if runs else None
+        proof.model.fault, proof.key, proof.steps, proof.states, *builds, latest_run(tables, proof.key)
     )
 
 

@@ -118,7 +118,7 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
     record = as_it_stands(tables, record)
     origins, proof_of = record.origins or origins, cache(partial(plans.proof_of, tables))
     proven = plan_runs.standing(tables, record)
-    live = next(reversed(fronts.live_runs(tables, plan_runs.run_key(proven))), None)
+    live = fronts.latest_run(tables, plan_runs.run_key(proven), record.format)
     text_of, shown, retracted = cache(tables.texts.__getitem__), list[api.Plan](), dict[str, None]()
     for origin, entry in ((one, one.plan) for one in origins.each if one.plan):
         text = text_of(entry.digest)
@@ -138,7 +138,7 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
     unserved = tuple(one.name for one in origins.each if one.name not in served)
     outcome, reason = record.outcome or "none-found", record.reason
     if retracted:
-        outcome, reason = "none-found", RETRACTED
+        outcome, reason = "none-found", plan_runs.refusal(tables, record) or RETRACTED
     elif outcome == "none-found" and reason is None:
         reason = _why_none(record, unserved)
     answer = api.Answer(
@@ -164,7 +164,7 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
 
 
 def _fronts(tables: Tables, record: RequestRecord, as_closed: bool = False) -> tuple[api.PlanFront, ...]:
-    alike = record.origins.by_problem() if record.origins else {}
+    alike = record.origins.by_problem() if record.origins and not plan_runs.refusal(tables, record) else {}
     held = record.fronts if as_closed else {name: plans.front_of(tables, name) for name in alike}
     return tuple(
         plans.shown_front(tables, name, held.get(name, []), *(one.name for one in alike[name]))

@@ -6,6 +6,7 @@ under a key of its own, made of all its plans with their problems and ranks. A r
 
 from collections.abc import Sequence
 
+from rbfoundry.api.questions import uniform_refusal
 from rbfoundry.catalog import plans, runs
 from rbfoundry.catalog.commands import SavePlansLive
 from rbfoundry.catalog.jobs import enqueue
@@ -18,9 +19,14 @@ LISTED_RUNS = 8
 """A key's report lists so many of the first runs that its plan was in, and any later violation."""
 
 
+def refusal(tables: Tables, record: RequestRecord) -> str | None:
+    """Why no plan answers a request that an earlier release took, and that would be refused today."""
+    return uniform_refusal(record.question.faults) if record.origins and tables.format >= 7 else None
+
+
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
     """The origins of an answer that have a plan that stands."""
-    each = record.origins.each if record.origins else ()
+    each = record.origins.each if record.origins and not refusal(tables, record) else ()
     return [one for one in each if one.plan and plans.still_stands(tables, one.problem_id, one.plan)]
 
 

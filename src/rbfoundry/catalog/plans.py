@@ -41,10 +41,9 @@ def offer(tables: Tables, command: OfferPlan) -> bool:
             text = earlier or Text(command.source, (), command.offered)
             tables.texts.put(digest, Text(text.source, (*text.proofs, proof), text.offered))
     for twin in command.twins if proof_of(tables, digest) else ():
-        if any(entry.outcome == "verified" for entry in tables.keys.get(twin.key) or ()):
-            tie(tables, twin.key, command.key)
-            if twin.covers:
-                tie(tables, command.key, twin.key)
+        tie(tables, twin.key, command.key)
+        if twin.covers:
+            tie(tables, command.key, twin.key)
     if proof_of(tables, digest) is None or not builds.isdisjoint(tables.meta.withdrawn):
         return False
     _index(tables, command, digest, tuple(sorted(builds)))
@@ -70,6 +69,8 @@ def _index(tables: Tables, command: OfferPlan, digest: str, builds: tuple[str, .
         repeats.note_plan(tables, command.problem_id)
     elif stands(tables, entry) and (entry.builds or not builds):
         return
+    elif entry.builds:
+        tables.relied.put(name, (tables.relied.get(name) or {}) | dict.fromkeys(entry.builds, command.key))
     if builds:
         entry = replace(entry, charges=command.charges, builds=builds, era=tables.meta.restored_at)
     for build in builds:  # One that has only priced can be withdrawn too.

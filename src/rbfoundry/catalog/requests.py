@@ -116,6 +116,7 @@ class Requests:
             "searching",
             tables.now,
             has_history=tables.format >= 6,
+            format=max(tables.format, 6),
         )
         if command.origins:
             record = replace(record, origins=plan_requests.begun(tables, command.origins))
@@ -246,6 +247,7 @@ class Requests:
 
     def _close(self, record: RequestRecord, state: api.RequestState) -> RequestRecord:
         tables = self._tables
+        record = replace(record, format=max(tables.format, record.format))
         if record.origins:
             record = plan_requests.answered(tables, record)
             save_ended(tables, record := replace(record, state=state, finished=tables.now))

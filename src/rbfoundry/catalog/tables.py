@@ -130,6 +130,7 @@ class Tables:
     searched = _Declared[bool]("searched")  # up to format 3, shapes that had the default effort
 
     searches = _Declared[SearchRecord]("cell")  # by problem
+    waiting_ties = _Declared[list[tuple[str, str]]]("waiting-tie")  # a key with no pass: its disputed ties
     asked = _Declared[int]("asked")  # problem: its requests
     recent = _Declared[list[FamilyId]](
         "recent"
@@ -150,7 +151,7 @@ class Tables:
     )  # "": how many have a number, and if any has none
     relied = _Declared[dict[str, str]](
         "relied"
-    )  # check: the key that each build gave it, before it was redone
+    )  # a check or a plan's entry: the key that each build gave it, before it was redone
     audits = _Declared[api.Audit]("audit")
     audited = _Declared[int]("audited")  # audit/start: end, for ranges done early
     cancelled = _Declared[str]("cancelled")  # the id of background work: its subject

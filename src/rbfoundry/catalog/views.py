@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import conversion, history, plan_requests, problems, requests, runs
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
-from rbfoundry.catalog.fronts import Fronts
+from rbfoundry.catalog.fronts import Fronts, latest_run
 from rbfoundry.catalog.preferences import winner_of
 from rbfoundry.catalog.records import RequestRecord, encode
 from rbfoundry.catalog.tables import EVERYONE, Tables, place
@@ -51,6 +51,9 @@ def _of_size(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Reque
 
     def shown(text: str | None) -> api.Found | None:
         found = fronts.found(text, models) if text else None
+        if found and record.format < tables.format:
+            proofs = (replace(one, live=latest_run(tables, one.key, record.format)) for one in found.proofs)
+            found = replace(found, proofs=tuple(proofs))
         if found and found.messages == least and question.in_time(found.steps):
             return replace(found, optimal=True)
         return found

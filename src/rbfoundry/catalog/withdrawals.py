@@ -18,6 +18,8 @@ from rbfoundry.core.model import Model
 PAGE_KIB = 2048
 """A record counts for its text's size, and at least 1."""
 _START = "text", ""
+_Position = tuple[str, str, str]
+_Read = tuple[_Position, int, str, str]
 
 
 def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
@@ -94,10 +96,16 @@ def preview(
     return Reliance(api.Withdrawal(build_id, dry_run, build.verdicts, build.rechecks, *listed), rest)
 
 
-def _relying(
-    tables: Tables, build: str, start: tuple[str, str, str]
-) -> Iterator[tuple[tuple[str, str, str], int, str, str]]:
+def _relying(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
     """For each thing read: where to start at it, its size, and the key and answer that rely on the build."""
+    if start[0] != "plan":
+        yield from _proved_by(tables, build, start)
+        start = "plan", "", ""
+    if tables.format >= 7:
+        yield from _priced_by(tables, build, start)
+
+
+def _proved_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
     for table, name, record in _records(tables, *start[:2]):
         first = start[2] if (table, name) == start[:2] else ""
         if isinstance(record, CheckRecord):
@@ -109,6 +117,23 @@ def _relying(
             yield (table, name, max(first, key)), 0, key, ""
             for handed, answer in tables.handed.items(f"{key}/", start=first):
                 yield (table, name, handed), 1, key, answer
+
+
+def _priced_by(tables: Tables, build: str, start: _Position) -> Iterator[_Read]:
+    """The answers whose plans it priced on another build's proof. Their keys do not rely on it."""
+    for name, entry in tables.plans.items(start=start[1]):
+        first = start[2] if name == start[1] else ""
+        yield ("plan", name, first), 1, "", ""
+        if build not in (*entry.builds, *(tables.relied.get(name) or ())):
+            continue
+        proofs = tables.texts[entry.digest].proofs
+        if any(build in (proof.checker_build, proof.rechecker_build) for proof in proofs):
+            continue
+        for handed, answer in tables.handed.items(f"{proofs[0].key}/", start=first):
+            record = tables.requests.get(answer)
+            each = record.origins.each if record and record.origins else ()
+            held = (plans.name_of(o.problem_id, o.plan.digest, o.plan.order) for o in each if o.plan)
+            yield ("plan", name, handed), 1 + len(each), "", answer if name in held else ""
 
 
 def _keys_by_build(tables: Tables, check: CheckRecord) -> dict[str, str]:

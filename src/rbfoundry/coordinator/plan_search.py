@@ -484,7 +484,9 @@ class PlanSearch(Search[PlanWaiter]):
             aim = replace(aim, spent=aim.spent or time_limits.is_spent(aim, lacking, moment.workers))
         if aim != earlier:
             self.change(aims=self.record.aims | {name: aim})
-        if self._lost.seconds_left(question, waiter.fits, met, self.record.effort.seconds):
+        # A new request's `--time` is all its own, so it has lost nothing with an earlier search's finds.
+        has_lost = question.seconds is None or request.inherited
+        if has_lost and self._lost.seconds_left(question, waiter.fits, met, self.record.effort.seconds):
             return True
         if question.seconds is not None:
             return self._time_left(waiter, question.seconds) > 0

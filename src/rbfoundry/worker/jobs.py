@@ -50,6 +50,7 @@ from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import resized, savings
+from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.net.messages import Find, JobOrder, JobReport
 from rbfoundry.proof.prove import judge
 from rbfoundry.recheck import Recheck
@@ -223,6 +224,7 @@ async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offlo
             session.overruns[job.key] += 1
         await offload.on_thread(prune)
         raise Unable(f"the run did not finish: {report['reason']}")
+    report["ledger_format"] = FORMAT_VERSION  # The catalog counts no confirmation by an earlier release.
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))

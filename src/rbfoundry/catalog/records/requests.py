@@ -133,6 +133,8 @@ class RequestRecord(Record, frozen=True):
     fronts: dict[ProblemId, list[IndexedPlan]] = field(default_factory=dict)
     given_up: tuple[str, ...] = ()
     """These three are fixed as it closes. Only a request on a network has `fronts`."""
+    format: int = 6
+    """The ledger's when it was submitted, and then as it closed. It shows the live runs that counted then."""
 
     @property
     def offers_job(self) -> str | None:

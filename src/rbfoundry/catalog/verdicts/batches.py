@@ -8,7 +8,7 @@ from rbfoundry.catalog.commands import Receipt
 from rbfoundry.catalog.records import KeyEntry
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts import sequence
-from rbfoundry.catalog.verdicts.disputes import dispute
+from rbfoundry.catalog.verdicts.disputes import dispute, note_pass
 from rbfoundry.catalog.verdicts.parcels import Label, Parcel
 
 
@@ -55,6 +55,8 @@ def _index(tables: Tables, key: str, entries: list[KeyEntry], new: Label) -> Non
         } and entry.build not in tables.meta.withdrawn:
             message = f"build {entry.build} said {entry.outcome}, and build {new.build} says {new.outcome}"
             dispute(tables, key, "conflict", message, {"positions": [entry.position, position]})
+    if new.outcome == "verified":
+        note_pass(tables, key)
 
 
 def credit(tables: Tables, build: str, verdicts: int = 0, rechecks: int = 0) -> None:

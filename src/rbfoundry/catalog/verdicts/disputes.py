@@ -54,13 +54,26 @@ def dispute(tables: Tables, key: str, kind: api.AlarmKind, message: str, evidenc
 
 
 def tie(tables: Tables, key: str, other: str) -> None:
-    """Let any dispute of `key`, past or future, be one of `other` too."""
-    tables.falls_with.put(f"{key}/{other}", other)
-    _pass_on(tables, key, other)
+    """Let any dispute of `key`, past or future, be one of `other` too, as soon as each has a pass."""
+    if tables.falls_with.get(name := f"{key}/{other}") is None:
+        tables.falls_with.put(name, other)
+        _pass_on(tables, key, other)
+
+
+def note_pass(tables: Tables, key: str) -> None:
+    """Pass on the disputes that waited for this key to be verified."""
+    if tables.counts.disputes and (ties := tables.waiting_ties.get(key)):
+        tables.waiting_ties.delete(key)
+        for disputed, other in ties:
+            _pass_on(tables, disputed, other)
 
 
 def _pass_on(tables: Tables, key: str, other: str) -> None:
     if is_disputed(tables, key) and not is_disputed(tables, other):
+        for one in key, other:
+            if not any(entry.outcome == "verified" for entry in tables.keys.get(one) or ()):
+                tables.waiting_ties.put(one, [*(tables.waiting_ties.get(one) or ()), (key, other)])
+                return
         first = tables.alarms[place(tables.disputes[key][0])]
         message = (
             f"it has the same rules as {key[:16]}, under some of the same faults: see alarm {first.number}"
