@@ -24,9 +24,7 @@ def test_a_protocol_that_was_checked_answers_a_lookup():
     assert bench.submit("r", seconds=0).answer.outcome == "found"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="skipped verdicts count as audited"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="skipped verdicts count as audited")
 def test_an_audit_names_a_key_that_was_disputed_before_it():
     (bench := Bench()).offer(piece := evidence("bracha"))
     dispute(bench, 0)
@@ -43,9 +41,7 @@ def test_the_history_of_an_ended_request_drops_a_disputed_plan():
     assert price(GOOD) not in [gain.cost for gain in world.request("first").history]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it silently has the first tariff's"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it silently has the first tariff's")
 def test_a_keys_report_does_not_contradict_the_price_in_the_latest_answer():
     (world := Networked()).solved()
     world.search("r", tariff(30), seconds=0)
