@@ -198,6 +198,7 @@ class Driver:
         if isinstance(error, Exception):
             self.fail(error)
         else:
+            self._syncing = False  # Its result may have been lost. Closing the store waits for a sync.
             self.fail(RuntimeError(f"{type(error).__name__} has interrupted it"))
             raise error
 

@@ -34,10 +34,6 @@ class Saver:
             except Empty:
                 self._loop_waits = False
                 self._collect()  # The sync may have ended just before the thread could see that.
-            except BaseException:  # from a signal's handler
-                self._loop_waits = False
-                self._loop.call_soon(self._collect)
-                raise
             else:
                 self._done(result)
 

@@ -1,4 +1,4 @@
-"""Tells a data folder from a copy of its files. An image of the whole disk looks the same as the folder."""
+"""Tells a data folder from a copy of its files. A disk image, or a copy in place with its times, passes."""
 
 from pathlib import Path
 
@@ -14,4 +14,4 @@ def fingerprint(folder: Path) -> str:
         seal.touch(0o600)
         sync_path(seal)
         sync_path(folder)
-    return f"{database.stat().st_ino} {born_ns(database)} {seal.stat().st_ctime_ns}"
+    return f"{database.stat().st_ino} {born_ns(database)} {seal.stat().st_mtime_ns}"

@@ -34,7 +34,10 @@ async def test_a_copy_of_a_folder_waits_until_it_is_attested(tmp_path, folder):
         if folder == "replaced":
             rig.lose_disk("a")
         elif folder == "overwritten":
-            shutil.copytree(tmp_path / "a-old", tmp_path / "a", dirs_exist_ok=True)
+            shutil.copytree(tmp_path / "a-old", tmp_path / "a", copy_function=shutil.copy, dirs_exist_ok=True)
+        else:
+            for path in (tmp_path / "a").iterdir():
+                path.chmod(0o700)
         await rig.start("a", resume=False)
         node = rig.nodes["a"]
         accepted = await node.submit(b"setting")

@@ -1,12 +1,11 @@
 """A signal's handler may raise inside the machine."""
 
 import asyncio
-from queue import SimpleQueue
 
 import pytest
 
-from rbfoundry.controller.saver import Saver
-from tests.controller.runtime.rig import Rig, until
+from rbfoundry.controller.controller import ControllerStopped
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, until
 
 
 class Exit(BaseException):
@@ -37,16 +36,14 @@ async def test_half_a_delivery_is_never_saved(tmp_path, step):
         assert rig.payloads("a") == [b"alarm", b"last"]
 
 
-async def test_a_sync_is_reported_though_the_wait_for_it_was_interrupted():
-    class Results(SimpleQueue):
-        def get(self, timeout=None):
-            if timeout:
-                raise Exit
-            return super().get()
+async def test_a_stop_does_not_wait_for_a_sync_whose_result_was_lost(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
 
-    saver = Saver(lambda: None, (ended := asyncio.Queue()).put_nowait)
-    saver._mean_seconds, saver._results = 0, Results()
-    with pytest.raises(Exit):
-        saver.start()
-    assert await asyncio.wait_for(ended.get(), 20) is None
-    saver.stop()
+        def interrupt():
+            raise Exit
+
+        rig.stop_reading("a")
+        rig.nodes["a"]._saver.start = interrupt
+        with pytest.raises(ControllerStopped):
+            await rig.nodes["a"].broadcast(b"alarm")
+        await asyncio.wait_for(rig.stop("a"), PATIENCE_SECONDS)

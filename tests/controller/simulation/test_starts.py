@@ -6,6 +6,8 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.machine import batches, wire
 from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
+from rbfoundry.core.errors import InputError
+from testbed.controller import hardship
 from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, is_a, liar_in, short
@@ -257,8 +259,9 @@ def test_an_early_line_is_not_confirmed_by_a_later_run():
     for lose in False, True:
         world.lose_folder("a") if lose else world.crash("a")
         world.rest()
-        with pytest.raises(NotConfirmed, match="stopped before"):
+        with pytest.raises(InputError, match="lost folder knew" if lose else "stopped before") as caught:
             world["a"].machine.is_confirmed(id_of(world, line))
+        assert isinstance(caught.value, NotConfirmed) != lose
     assert (fate(world, line), world.got("c")) == ("failed", [line])
 
 
@@ -414,3 +417,48 @@ def test_a_start_takes_a_line_that_only_its_coming_epoch_allows():
     world.give_files("a")
     world.start("a")
     assert fate(world, *world.send("a", confirm=True, gap=5)) == "confirmed"
+
+
+def test_a_witness_stays_one_when_it_is_told_of_a_batch_that_it_never_gets():
+    world = World.running("3-of-7")
+    world.crash("fg")
+    world.cut("a")
+    world.send("a")
+    world.mend()
+    world.hold("bcde", "a")
+    world.run(2)
+    world.crash("a")
+    world.mend()
+    world.start("a")
+    assert fate(world, *world.send("a", confirm=True, gap=20)) == "confirmed"
+
+
+@pytest.mark.parametrize("seed", [700194, 700687])
+def test_a_new_keys_first_line_may_be_stable_as_soon_as_an_epoch_begins(seed):
+    assert hardship.simulate(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty folder may be a lost one")
+def test_a_new_group_sends_without_first_start_while_one_member_is_absent():
+    world = World()
+    world.certify("3-of-7", "abcdefg")
+    for label in "abcdef":
+        world[label].start(gives_position=False)
+    assert world.send("a", gap=30) == world.got("b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run stays on the fork of its early alarm")
+def test_confirmed_lines_keep_their_order_around_an_early_alarm():
+    world = World.running("crash-3")
+    world.cut("c")
+    lines = world.send("a", urgent=True, confirm=True)
+    world.lose_folder("a")
+    world.mend()
+    world.cut("b")
+    world.start("a")
+    world.send("a", urgent=True, gap=5)
+    world.rest()
+    lines += world.send("a", urgent=True, confirm=True)
+    world.change("crash-4", "abcd")
+    world.rest()
+    assert [line for line in world.got("d") if line in lines] == lines

@@ -21,7 +21,7 @@ class Claims:
     def __init__(self, context: Context, chains: Chains) -> None:
         self._context, self._chains = context, chains
         self._known = context.chain.latest.number
-        self._pasts: dict[Peer, tuple[Place, Place]] = {}  # that settled runs have told since this start
+        self._pasts: dict[Peer, tuple[Place, Place]] = {}  # as a settled run first told them since this start
 
     def on_claimed(self, link: Link, message: Claimed) -> None:
         context, peer, claim = self._context, link.peer, message.claim
@@ -38,7 +38,7 @@ class Claims:
             link.say(Saved(saved, context.chain.latest.number))
         link.claimed = claim.number or -1
         if claim.settled:
-            self._pasts[peer] = message.past
+            self._pasts.setdefault(peer, message.past)
 
     def advance(self) -> None:
         """A run confirms under a new certificate only once the earlier group knows of it."""

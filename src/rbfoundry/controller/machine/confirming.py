@@ -85,7 +85,13 @@ class Confirming:
         window, header = self.windows[lane.urgent], record.header
         if not self._is_listed(window, ref, header.run):
             early = bool(header.run) and not header.informed
-            batch = _Batch(record.count, record.weight, header.run, early, self._has_failed(ref))
+            batch = _Batch(
+                record.count,
+                record.weight,
+                header.run,
+                early,
+                self._has_failed(ref) or (early and not record.signed_here),
+            )
             self._add(window, ref, batch, stable)
             self._save(window, ref, batch)
             self._judge(window, ref, batch)
@@ -281,10 +287,13 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
+        if header.run and not (header.informed or record.signed_here):
+            raise InputError(
+                "only the lost folder knew whether this broadcast was confirmed: members may have it"
+            )
         if self._is_listed(window, ref, header.run):
             return False
-        is_sound = header.informed or not header.run
-        if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
+        if record.signed_here or (stable and self._lasts(lane, ref)):
             return True
         self.expect(lane, ref, record, stable)
         self.find(line_id(ref, 0))  # which raises if it has just been given up

@@ -20,12 +20,12 @@ def await_earlier_keys(context: Context, handovers: Handovers, lane: Lane) -> It
         return
     for number, key in enumerate(context.numbered[: lane.id >> 1]):
         if context.chain.name_of(key) == lane.name:
-            earlier = context.lane(2 * number + lane.urgent)
             while not context.is_handed_over():
                 yield _wait(context, lane)
-            for ref in _ends(context, handovers, earlier):
-                while handovers.is_coming(earlier, ref) and not earlier.awaited:
-                    yield _wait(context, lane)
+            if earlier := context.lanes.get(2 * number + lane.urgent):
+                for ref in _ends(context, handovers, earlier):
+                    while handovers.is_coming(earlier, ref) and not earlier.awaited:
+                        yield _wait(context, lane)
 
 
 def _wait(context: Context, lane: Lane) -> bool:
