@@ -25,7 +25,7 @@ Plain seeds draw the same kinds of fault as before. Before any fix, the new ques
 | The same below an unconfirmed line, where a quorum may all fail | That line's claim may have been on no other disk |
 | A removed member counts as a fault of its last group until all have been `up` together, if a folder is lost meanwhile | A start that waited for it would wait for ever if it is dead |
 | A confirmed line whose earlier group has had more faults than its model allows, or whose holder runs on in a group of which no correct member is left | Nobody can reach a holder |
-| A removed key's closed lines, at a member that began after the closing, if histories are small | They keep no share |
+| A removed key's closed lines, at a folder that began or a program that read on after the closing, if histories are small | They keep no share |
 | A lane waits, and its member is not `up`, while only an absent member may hold an old batch, and health names it | Going on would skip the batch for good |
 | Counts of a liar's forks, and counts that are too high after too many liars | The rules prove the first unavoidable, and the second is outside the model |
 
@@ -37,7 +37,7 @@ Two faults stay out. `keys` refuses a change that leaves a closed epoch without 
 |---|---|
 | 10027 | `up` of a member that rightly waited for a holder |
 | 10939, 12362, 20745 | A line that only removed members held, which nobody could tell of their removal |
-| 10014, 11332 | A removed key's closed lines from full histories |
+| 10014, 11332, 43590 | A removed key's closed lines from full histories |
 | 11113, 11381, 22699 | Knowledge that only a removed member had |
 | 15079, 16601 | Ordinary lines of a member that a silent liar kept from learning its past |
 | 15997 | A vouch from a holder that had given a receipt |

@@ -120,7 +120,8 @@ def _lacking(record, correct):
 def confirmed_arrives(record, correct):
     """A confirmed line reaches every correct member, unless half a share was signed after it in its lane.
 
-    A removed key keeps no share once its epochs are closed, so a full history may drop its lines then.
+    A removed key keeps no share once its epochs are closed, so a full history may drop its lines before a
+    new folder or a slow program gets them.
     """
     for member, batch, lack in _lacking(record, correct):
         closings = [
@@ -128,7 +129,10 @@ def confirmed_arrives(record, correct):
         ]
         if closings and record.is_cramped and record.removal(batch.origin):
             program = record.programs[member]
-            if max(each.at for each in (program.incarnations[0], *program.losses())) >= min(closings):
+            overtaken = (each for each in program.events if each.kind == MISSED and each.origin is None)
+            if max(each.at for each in (program.incarnations[0], *program.losses(), *overtaken)) >= min(
+                closings
+            ):
                 continue
         if 2 * sum(each.size for each in record.lane(batch.lane) if each.at > batch.at) < record.share:
             raise Violation(f"confirmed and lost{' in a closed epoch' * record.is_closed(batch)}", lack)
