@@ -58,7 +58,7 @@ class Search:
         self.last_resort = False
         self.second_round = False
         self.overran: set[Peer] = set()  # those that have used up the time that one body may take
-        self.waited, self.look_at = 0.0, -math.inf  # for peers that are away, and when it next looks
+        self.waited, self.look_at = 0.0, math.inf  # for peers that are away, and when it next looks
 
     def resume(self, last: "Search") -> None:
         """Slow and absent sources have had their time. Those that lacked the batch are asked again."""
