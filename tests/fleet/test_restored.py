@@ -95,7 +95,19 @@ def test_a_group_that_a_restore_has_lost_gets_no_rival_but_a_deleted_one_may_beg
     shutil.rmtree(tmp_path / "out/north")
     assert roll(SOUTH + NORTH)["North"][0] == "new"
     restore()
-    assert roll(SOUTH + NORTH)["North"][:2] == ("blocked", None)
+    state, folder, why = roll(SOUTH + NORTH)["North"]
+    assert (state, folder) == ("blocked", None)
+    for record in re.findall(r"\S+\.json", why):
+        Path(record).unlink()
+    assert roll(SOUTH + NORTH)["North"][0] == "new"
+
+
+def test_a_group_is_not_changed_because_a_backups_protocol_is_over_its_budget(roll, back_up, restore):
+    tight = [row.replace(",30,", ",6,") for row in NORTH]
+    roll(NORTH, "eager"), back_up()
+    assert roll(tight)["North"][0] == "changed"
+    restore()
+    assert "budget" not in roll(tight)["North"][2]
 
 
 def test_a_replaced_status_key_does_not_come_back(roll, tmp_path, back_up, restore):
@@ -190,6 +202,12 @@ def test_no_epoch_is_signed_while_too_few_controllers_answer(rolled, devices):
     shows("ok")
     devices[0].stop(), devices[1].stop()
     assert "too few of its controllers answer" in rolled.run(*ONLINE, "--renew-protocol", "all", code=20)
+
+
+def test_a_renewal_goes_on_only_once_all_are_up_in_its_last_epoch(rolled, devices):
+    shows("ok")
+    rolled.run(*ONLINE, "--renew", "all")
+    assert "needs every controller up in epoch 2" in rolled.run(*ONLINE, "--continue-keys", code=20)
 
 
 def test_a_new_folder_makes_no_rival_of_a_running_group(rolled, devices):
