@@ -12,6 +12,6 @@ Rank 1. Found by the testing of plain use and of restarts on real nodes.
 
 **Tests.** In `tests/controller/simulation/test_skipping.py`: the first three, and `test_a_liar_that_answers_only_one_member_cannot_let_it_skip_alone`.
 
-**What failed.** Demanding enough denials under every earlier certificate left lanes waiting for a dead member although a holder had pruned the batch, in a scripted case and several seeds. The origin's word, and an honest set of that earlier roster, now count too. Counting every removed member as lacking the batch let members skip what one was still handing to a third (hard seed 508).
+**What failed.** Demanding enough denials under every earlier certificate left lanes waiting for a dead member although a holder had pruned the batch, in a scripted case and several seeds. The origin's word, and an honest set of that earlier roster, now count too. Counting every removed member as lacking the batch let members skip what one was still handing to a third (hard seed 508). Waiting for every removed member stopped a correct origin's lane for one that had left long before (hard seed 79).
 
 **Cost.** A lane with a gap of over a share waits, later broadcasts included, while only absent members may hold the gap. Removing them and closing ends the wait. The wire changes.

@@ -136,7 +136,7 @@ async def test_a_planned_change_of_key_raises_no_alarm_of_a_refusal(tmp_path, mo
         rig.operator.replace_key("d")
         rig.new_epoch("bracha", "abcd")
         await rig.nodes["a"].reconfigure(*rig.files("a"))
-        await until(lambda: "d" in met)
+        await until(lambda: "d" in met or rig.nodes["d"].machine.removed)  # it may stop before any dial
         await rig.stop("d", crash=True)
         await rig.start("d")
         await rig.settle()

@@ -50,8 +50,6 @@ def test_every_promise_holds_and_the_runs_reach_useful_states(first):
 
 # Hard seeds that show open bugs.
 OPEN = {
-    79: "a member on an empty folder waits until the closing for removed members that will never answer",
-    22507: "new members get nothing of a correct origin that has pruned what only it and liars had",
     31513: "a closing gives up a restarted member's line, which all have delivered",
 }
 

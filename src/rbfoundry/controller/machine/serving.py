@@ -151,7 +151,7 @@ class Serving:
         if self._chains.record(lane, fetch.ref):
             self._add(link, lane, fetch.ref, self._answer(self._flows[link], lane, fetch))
         else:
-            link.say(Served(lane.id, fetch.ref, denial(self._chains, lane, fetch.ref)))
+            link.say(Served(lane.id, fetch.ref, denial(self._context, self._chains, lane, fetch.ref)))
 
     def on_cancel(self, link: Link, cancel: Cancel) -> None:
         self._flows[link].queues[cancel.lane & 1].pop((cancel.lane, cancel.ref), None)
@@ -219,7 +219,11 @@ class Serving:
             left -= record.weight if fetch.bodies else LEAST_WEIGHT
             parent = record.header.parent
             ref, offset = parent if parent and parent.place > fetch.above else None, 0
-        yield Served(lane.id, fetch.ref, denial(self._chains, lane, ref) if ref == fetch.ref else Answer.SENT)
+        yield Served(
+            lane.id,
+            fetch.ref,
+            denial(self._context, self._chains, lane, ref) if ref == fetch.ref else Answer.SENT,
+        )
 
     def _pieces(self, flow: _Flow, lane: Lane, ref: Ref, offset: int) -> Iterator[Batch]:
         if record := self._chains.record(lane, ref):

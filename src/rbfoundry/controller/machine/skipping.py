@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import Answer, Ref
 
 
-def denial(chains: Chains, lane: Lane, ref: Ref) -> Answer:
+def denial(context: Context, chains: Chains, lane: Lane, ref: Ref) -> Answer:
     """What a member says of a batch that it cannot serve."""
     is_gone = (
         chains.has_passed(lane, ref)
@@ -22,7 +22,9 @@ def denial(chains: Chains, lane: Lane, ref: Ref) -> Answer:
         or ref.place <= lane.state.conceded
         or (lane.is_old(ref) and ref.place <= lane.state.delivered)
     )
-    return Answer.GONE if is_gone else Answer.LACKS
+    if is_gone:
+        return Answer.GONE
+    return Answer.AWAITS if may_bequeath(context, lane, ref, {}) else Answer.LACKS
 
 
 def is_outpaced(context: Context, lane: Lane) -> bool:
@@ -49,14 +51,17 @@ def concede(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer])
 
 
 def may_bequeath(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> list[Peer]:
-    """The removed members whose heads are unknown, or may lead to the batch."""
+    """The removed members that there is reason to wait for. The others may have stopped long ago."""
     if _past(denials):  # they may then have handed it over, and stopped
         return []
-    return [
+    removed = [context.peers[key] for key in context.former()]
+    likely = [
         peer
-        for peer in map(context.peers.__getitem__, context.former())
-        if not peer.bequest or any(id == lane.id and head >= ref for id, head in peer.bequest)
+        for peer in removed
+        if any(id == lane.id and head >= ref for id, head in peer.bequest)
+        or (peer.key == lane.key and not peer.bequest)
     ]
+    return likely or (removed if Answer.AWAITS in denials.values() else [])
 
 
 def _is_gone_from(

@@ -200,6 +200,7 @@ class Answer(IntEnum):
     LACKS = 0
     GONE = 1  # the sender has pruned the batch, or has skipped or conceded its place
     SENT = 2
+    AWAITS = 3  # it lacks the batch, but may yet get it from a removed member
 
 
 class Served(_Message, frozen=True, tag=9):
