@@ -48,31 +48,35 @@ def test_every_promise_holds_and_the_runs_reach_useful_states(first):
     assert not (USEFUL | {f"`{kind.__name__}` sent" for kind in kinds}) - set(reached)
 
 
-# Hard seeds that show open bugs.
-OPEN = {
-    31513: "a closing gives up a restarted member's line, which all have delivered",
-}
+def known_to_fail(run, seed, why):
+    return pytest.param(
+        run, seed, id=str(seed), marks=pytest.mark.xfail(strict=True, raises=Violation, reason=why)
+    )
 
 
 @pytest.mark.parametrize(
-    "seed",
+    ("run", "seed"),
     [
-        pytest.param(seed, marks=pytest.mark.xfail(strict=True, raises=Violation, reason=why))
-        for seed, why in OPEN.items()
+        known_to_fail(
+            hardship.simulate, 40203, "all are up, and close, while a removed sole holder is cut off"
+        ),
+        known_to_fail(simulate, 7103528, "a removed member does not hand over closed epochs"),
+        known_to_fail(simulate, 7102981, "after a lost folder's fork, a new member counts too few as missed"),
+        known_to_fail(hardship.simulate, 31513, "a closing gives up a line that all have delivered"),
     ],
 )
-def test_a_seed_that_still_fails(seed):
-    hardship.simulate(seed)
+def test_a_seed_that_still_fails(run, seed):
+    run(seed)
 
 
-@pytest.mark.parametrize("seed", [10149, 10357, 14362])
+@pytest.mark.parametrize("seed", [10149, 10357, 14362, 22507, 40218, 40445, 42042])
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 
 
 @pytest.mark.parametrize("first", range(0, 500, SEEDS_IN_A_TEST))
 def test_every_promise_holds_through_further_hardship(first):
-    reached = sum(map(hardship.simulate, set(range(first, first + SEEDS_IN_A_TEST)) - OPEN.keys()), Counter())
+    reached = sum(map(hardship.simulate, range(first, first + SEEDS_IN_A_TEST)), Counter())
     assert {"an empty folder", "an old folder", "a new member", "a closed epoch"} <= set(reached)
 
 

@@ -197,3 +197,14 @@ def test_a_member_on_a_long_or_slow_link_keeps_up_with_half_its_rate_without_a_r
     world.run(15)
     assert [world.got(label) == lines for label in "abcd"] == [True] * 4
     assert not rounds(world)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it takes each source for slow, and tries them all"
+)
+def test_a_member_on_a_slow_downlink_keeps_up_with_most_of_its_rate():
+    world = World.running("liar-4")
+    world.throttle("abc", "d", Throttle(8000))
+    lines = world.send("a", 60, 40_000, gap=6)
+    world.run(30)
+    assert len(world.got("d")) == len(lines)

@@ -1,0 +1,13 @@
+# A kill tears a long event in a pipe that outlives the node
+
+Status: open
+
+Rank 3, in 0.6.0. Found by the testing of plain use, on real processes.
+
+**How it showed.** The next run's first line is joined to the piece, so the reader gets a line that is not JSON. The torn event comes again.
+
+**Cause.** A writer cannot see how a pipe's bytes end, so only files are mended.
+
+**What was considered.** A newline at each start, which would give every reader an empty line. A mark in the data folder, as the input has, should work, and was not tried.
+
+**Test.** `test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one`, in `tests/controller/runtime/test_programs.py`, is expected to fail.
