@@ -12,6 +12,8 @@ Rank 1, in 0.6.0. Found by the testing of plain use, on real processes.
 The same rewrite counts `timeout` only while an answer is owed, and answers a payload over 1 MiB with `refused` instead of ending the stream.
 
 **What was considered.** Reading ahead in any form. A take that blocks cannot be cancelled, so either a `break` leaves it behind, or a failure goes untold until the next payload comes.
+The first fix dated each payload when it was taken, and waited for its confirmation. The testing of that fix showed stale commands that looked fresh, and alarms held up behind a confirmation.
+A ready payload now has the time at which its source was last empty, and a confirmation gets a quarter of a second.
 
 **Cost.** An iterator gets one payload for each batch, so at most 200 a second. Lists, and the input of `rbfoundry send`, still go out together.
 

@@ -25,9 +25,15 @@ class Bookmark:
 
     @contextmanager
     def held(self, by_hand: bool) -> Iterator[Hold]:
-        for other in self._holds:
-            other.is_relieved = True
-        self._holds = [*(other for other in self._holds if other.is_open), hold := Hold(by_hand)]
+        if others := [other for other in self._holds if not other.is_open] or self._holds:
+            # Nothing shows whose place it takes, so it is that of the one with the least to lose.
+            furthest = max(
+                others, key=lambda other: self._number_of(other.position) if other.position else -1
+            )
+            furthest.is_relieved = True
+            if not furthest.is_open:
+                self._holds.remove(furthest)
+        self._holds.append(hold := Hold(by_hand))
         try:
             yield hold
         finally:

@@ -6,7 +6,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -18,6 +18,8 @@ from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Re
 from rbfoundry.core.errors import InputError
 
 _AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written
+_CONFIRMING_SECONDS = 0.25  # for which an iterator's next payload waits for the last one's confirmation
+_READY_SECONDS = 0.001  # an iterator that gives a payload this quickly may have had it for long
 
 
 class NodeClient:
@@ -60,18 +62,29 @@ class NodeClient:
         """Broadcast many in order, and yield the answers. Nothing is sent until the first is asked for.
 
         A collection's payloads all have that time, and go out together. An iterator may block, so its next
-        payload is taken only when the last has all its answers, and nothing is taken that this call cannot
-        send. If the node fails, the error's `unanswered` lists the payloads that it has not answered.
+        payload is taken only when the last is answered, and nothing is taken that this call cannot send. If
+        the node fails, the error's `unanswered` lists the payloads that it has not answered.
         """
-        lines = 0
-        for some in [payloads] if isinstance(payloads, Collection) else ([each] for each in payloads):
-            exchange = _Exchange(urgent, expires_in, confirm, self._timeout, lines)
-            now = time.time()
-            exchange.waiting += ((payload, now) for payload in some)
-            with exchange.telling_the_rest(), self._connect() as (connection, _):
-                while exchange.is_busy:
-                    yield from exchange.step(connection)
-            lines += len(some)
+        lines, exchange = 0, None
+        with ExitStack() as stack:
+            for some, made in (
+                [(payloads, time.time())] if isinstance(payloads, Collection) else _dated(payloads)
+            ):
+                is_new = exchange is None
+                exchange = exchange or _Exchange(urgent, expires_in, confirm, self._timeout, lines)
+                exchange.waiting += ((payload, made) for payload in some)
+                if is_new:
+                    stack.enter_context(exchange.telling_the_rest())
+                    connection, _ = stack.enter_context(self._connect())
+                    patient_until = time.monotonic() + _CONFIRMING_SECONDS
+                lines += len(some)
+                while exchange.is_sending or (exchange.is_busy and time.monotonic() < patient_until):
+                    yield from exchange.step(connection, briefly=True)
+                if not exchange.is_busy:
+                    stack.close()
+                    exchange = None
+            while exchange and exchange.is_busy:
+                yield from exchange.step(connection)
 
     def send_lines(
         self,
@@ -150,6 +163,16 @@ class NodeClient:
         return ConnectionError(f"{self._path}: the node has stopped")
 
 
+def _dated(payloads: Iterable[bytes]) -> Iterator[tuple[Collection[bytes], float]]:
+    """Each with its earliest possible time: when the source last had to be waited for, and so was empty."""
+    since, asked = time.time(), time.monotonic()
+    for payload in payloads:
+        if time.monotonic() - asked > _READY_SECONDS:
+            since = time.time()
+        yield [payload], since
+        asked = time.monotonic()
+
+
 class _Exchange:
     """Payloads and their answers on one connection. It writes and reads in turn, so it needs no thread."""
 
@@ -165,8 +188,12 @@ class _Exchange:
         self._silent_seconds = 0.0
 
     @property
+    def is_sending(self) -> bool:
+        return bool(self.waiting or self._unanswered)
+
+    @property
     def is_busy(self) -> bool:
-        return bool(self.waiting or self._unanswered or self._unconfirmed)
+        return self.is_sending or bool(self._unconfirmed)
 
     @property
     def has_room(self) -> bool:
@@ -181,14 +208,16 @@ class _Exchange:
             vars(error)["unanswered"] = sent + [payload for payload, _ in self.waiting]
             raise
 
-    def step(self, connection: socket.socket, source: int | None = None) -> Iterator[Answer]:
+    def step(
+        self, connection: socket.socket, source: int | None = None, *, briefly: bool = False
+    ) -> Iterator[Answer]:
         """Wait for the node, but only briefly if there is a `source` of more payloads."""
         yield from self._encode()
         poll, began, patience = select.poll(), time.monotonic(), self._timeout if self.is_busy else 0
         poll.register(connection, select.POLLIN | select.POLLOUT * bool(self._unwritten))
-        if source is not None:
+        if briefly or source is not None:
             patience = LOOK_SECONDS
-            if self.has_room:
+            if source is not None and self.has_room:
                 poll.register(source, select.POLLIN)
         ready = dict(poll.poll(None if patience is None else 1000 * min(patience, 3600))).get(
             connection.fileno(), 0

@@ -16,6 +16,8 @@ from unittest.mock import Mock, patch
 import psutil
 import pytest
 
+from rbfoundry.controller.bookmark import Bookmark
+from rbfoundry.controller.client import _dated
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
@@ -277,3 +279,42 @@ async def test_a_forked_worker_keeps_neither_the_folder_nor_the_port(tmp_path):
         for _ in range(2):
             async with Controller(*rig.files("a"), tmp_path / "a", listening=f"127.0.0.1:{port}"):
                 assert await asyncio.wrap_future(pool.submit(os.getpid)) != os.getpid()
+
+
+def test_a_payload_that_was_ready_is_as_old_as_its_source_was_last_empty(monkeypatch):
+    now = [0]
+    monkeypatch.setattr(
+        "rbfoundry.controller.client.time", Mock(time=lambda: now[0], monotonic=lambda: now[0])
+    )
+
+    def source():
+        for wait in 1, 0, 1:
+            now[0] += wait
+            yield b"command"
+
+    times = []
+    for _, made in _dated(source()):
+        times.append(made)
+        now[0] += 6
+    assert times == [1, 1, 14]
+
+
+async def test_a_stream_goes_on_while_its_confirmations_wait(tmp_path):
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        await to_thread(pair.client.send, b"first", confirm=True)
+        heal, stream = pair.cut(), pair.client.send_all(iter(numbered(3)), confirm=True)
+        assert [(await to_thread(next, stream)).line for _ in range(3)] == [1, 2, 3]
+        heal()
+        assert [type(each) for each in await to_thread(list, stream)] == [Confirmed] * 3
+
+
+def test_a_reader_that_begins_again_takes_only_its_own_place():
+    bookmark = Bookmark(int, (saved := []).append)
+    with bookmark.held(False) as slow, bookmark.held(False) as quick:
+        slow.is_relieved = False  # it has been given an event
+        bookmark.move(1, slow)
+        bookmark.move(5, quick)
+    with bookmark.held(False) as quick:
+        bookmark.move(6, quick)
+    assert saved == [1, 1]
