@@ -1,0 +1,57 @@
+"""Open bugs beside the fixes for inventories and upgrades. Each is named for its file in journal/bugs."""
+# ruff: noqa: F811
+
+from unittest.mock import patch
+
+import pytest
+
+from rbfoundry import api
+from tests.coordinator.test_networks import GOOD, Networked
+from tests.coordinator.test_outcomes_last import hold
+from tests.coordinator.test_upgraded import in_format_6
+from tests.fleet.desk import desk  # noqa: F401
+from tests.fleet.inventories import keys, lines, read, workbook
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any recorded confirmation counts")
+def test_old_short_run_signs(desk):
+    short = api.LiveRun("confirmed", "w", "runs/1", 0, {"broadcasts": 27, "drills": 4110})
+    with patch.object(api, "LiveRun", return_value=short):
+        desk.roll()
+    desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="white type is taken for emphasis")
+def test_white_word_in_title(tmp_path):
+    def decorate(book, sheet):
+        sheet.write_rich_string("E1", book.add_format({"font_color": "white"}), "Out of ", "Service")
+
+    rows = [
+        ["Group", "Size", "Failure kind", "Budget", "Service"],
+        ["Ashby", 7, "2 crashes", 300, "yes"],
+        ["Brook", 7, "2 crashes", 300, "no"],
+    ]
+    assert keys(read(tmp_path, workbook(tmp_path, rows, decorate), inactive="skip"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated header ends no part")
+def test_repeated_header_merges_groups(tmp_path):
+    header = "Group,Controller,Failure kind,Budget"
+    north, south = ([f"Ring 1,RTU-{side}{k},2 liars,300" for k in range(7)] for side in (1, 2))
+    assert keys(read(tmp_path, lines(header, *north, "", header, *south)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused request retracts keys that stand")
+def test_retracted_key_is_served():
+    faults = ("byzantine:1,uniform",)
+    with (
+        in_format_6(),
+        patch.object(api.Question, "askable_problem", api.Question.problem),
+        patch("rbfoundry.catalog.plan_runs.refusal", return_value=None),
+    ):
+        hold(world := Networked(), GOOD, faults=faults)
+        world.search("old", faults=faults, seconds=0)
+    world.search("new", seconds=0)
+    world.run(3)
+    served = {plan.key for plan in world.request("new").plans}
+    assert served.isdisjoint(world.request("old").answer.retracted)
