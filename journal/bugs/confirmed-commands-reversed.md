@@ -1,0 +1,11 @@
+# After a lost folder, two confirmed commands are delivered in reverse order
+
+Status: open
+
+Rank 1. Found in the testing of controllers' starts, by the [recorder](../../testbed/recorders/controllers/starts.py), on a pair (seeds 1 to 3). Release 0.6.0 has it too.
+
+**How it showed.** Five members under `crash:2`. An urgent `OPEN` is confirmed. Its origin loses its folder, and sends one alarm while no holder of `OPEN` is in reach.
+It recovers, delivers `OPEN` itself, and has `CLOSE` confirmed. A member that was cut off then gets `CLOSE` and after it `OPEN`, both as `delivery`, the second marked `late`.
+Members that join later get the same order, as `replayed`. After a restored image, the ordinary lane shows it too.
+
+**Cause.** The alarm forks the lane. `Origin._sign` goes on from it even once the run is informed, so `CLOSE` does not descend from `OPEN`. `Handovers.advance` takes the highest head first.
