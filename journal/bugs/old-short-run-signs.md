@@ -1,6 +1,6 @@
 # After an upgrade, `fleet apply` and the dossier still go by a run of 0.6.0 with too few drills
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for upgrades.
 
@@ -8,4 +8,6 @@ Rank 1. Found by the testing of the fixes for upgrades.
 
 **Cause.** The epoch's record and the proposal hold copies of the run. The dossier replaces a recorded proof only if its builds no longer stand, and nothing in `fleet` applies the test of `fronts._counts`.
 
-**Test.** `test_old_short_run_signs` in `tests/fleet/test_after_fixes.py`.
+**Fix.** A rollout signs nothing on an earlier release's run. A dossier takes the ledger's run in its place, and has a gap if there is none. Proposals of 0.6.0 that change a protocol must be made again.
+
+**Tests.** `test_a_run_that_an_earlier_release_confirmed_signs_no_epoch` and the next in `tests/fleet/test_after_fixes.py`.

@@ -1,6 +1,6 @@
 # A word of a title that is white on white is read with no question
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for inventories.
 
@@ -8,4 +8,6 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Cause.** `grid._STRESSED` keeps the mark `invisible`, but only a cell's number format gives that. A white part of a text has the mark `white FFFFFF text`, which is dropped like any colour.
 
-**Test.** `test_white_word_in_title` in `tests/fleet/test_after_fixes.py`.
+**Fix.** A part in the colour of its cell's fill is marked as invisible. Keeping every colour's mark refused a title with a red word again.
+
+**Tests.** `test_white_word_in_title` in `tests/fleet/test_after_fixes.py`.

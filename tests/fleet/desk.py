@@ -42,7 +42,11 @@ class Desk:
         self.is_improved, self.standing, self.searches, self._requests = False, "verified", [], {}
 
     def submit(self, question, request_id):
-        run, plans, protocols = api.LiveRun("confirmed", "w", "runs/1", 0, {"broadcasts": 27}), [], []
+        run, plans, protocols = (
+            api.LiveRun("confirmed", "w", "runs/1", 0, {"broadcasts": 27, "ledger_format": 7}),
+            [],
+            [],
+        )
         self.searches.append(question.seconds)
         for origin in question.problem().origins() if question.is_on_network else ():
             text = CORE_OF_FOUR if origin.ranks[0] < "e" else THROUGH_THE_CORE

@@ -38,7 +38,8 @@ def roll(tmp_path):
     def result(group, name, live):
         protocol = found(source(name), group.n, group.fault)
         proofs = tuple(
-            replace(proof, live=live and api.LiveRun(live, "", "", 0, {})) for proof in protocol.proofs
+            replace(proof, live=live and api.LiveRun(live, "", "", 0, {"ledger_format": 7}))
+            for proof in protocol.proofs
         )
         answer = api.Answer("found", (replace(protocol, proofs=proofs),))
         question = api.Question(group.n, group.faults, group.budget)

@@ -1,4 +1,4 @@
-"""Open bugs beside the fixes for inventories and upgrades. Each is named for its file in journal/bugs."""
+"""Evidence from before an upgrade, and inventories whose titles or headers mislead."""
 # ruff: noqa: F811
 
 from unittest.mock import patch
@@ -9,19 +9,23 @@ from rbfoundry import api
 from tests.coordinator.test_networks import GOOD, Networked
 from tests.coordinator.test_outcomes_last import hold
 from tests.coordinator.test_upgraded import in_format_6
-from tests.fleet.desk import desk  # noqa: F401
+from tests.fleet.desk import desk, edit  # noqa: F401
 from tests.fleet.inventories import keys, lines, read, workbook
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any recorded confirmation counts")
-def test_old_short_run_signs(desk):
+def test_a_run_that_an_earlier_release_confirmed_signs_no_epoch(desk):
     short = api.LiveRun("confirmed", "w", "runs/1", 0, {"broadcasts": 27, "drills": 4110})
     with patch.object(api, "LiveRun", return_value=short):
-        desk.roll()
-    desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=20)
+        assert "an earlier release" in desk.roll(code=20)["North"]["why"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="white type is taken for emphasis")
+def test_nor_does_it_complete_a_dossier(desk):
+    desk.roll()
+    edit("out/north/record-1.json", "ledger_format", "drills")
+    said = desk.run("fleet", "dossier", "fleet.csv", "--rollout", "out", code=20)
+    assert "no record of a confirmed live run" in said
+
+
 def test_white_word_in_title(tmp_path):
     def decorate(book, sheet):
         sheet.write_rich_string("E1", book.add_format({"font_color": "white"}), "Out of ", "Service")

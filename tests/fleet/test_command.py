@@ -25,7 +25,10 @@ def run(tmp_path, monkeypatch):
 
     def run(*options, name="ring", live="confirmed", delay=None, refusal=None):
         protocol, saved = found(source(name), 4, "crash:1"), {}
-        proofs = tuple(replace(p, live=live and api.LiveRun(live, "", "", 0, {})) for p in protocol.proofs)
+        proofs = tuple(
+            replace(p, live=live and api.LiveRun(live, "", "", 0, {"ledger_format": 7}))
+            for p in protocol.proofs
+        )
         answer = api.Answer("found", (replace(protocol, proofs=proofs),))
 
         def submit(question, request_id):

@@ -90,7 +90,7 @@ def test_nothing_about_a_network_is_guessed(tmp_path, text, problem):
 
 def run(text, *options, extra="", live="confirmed", outcome="found"):
     """The cluster has plans that end in `extra`, and calls one kept if it was given as installed."""
-    saved, ran = {}, api.LiveRun(live, "", "", 0, {})
+    saved, ran = {}, api.LiveRun(live, "", "", 0, {"ledger_format": 7})
 
     def plan(origin, question):
         text = (CORE_OF_FOUR if origin.ranks[0] < "RTU_5" else THROUGH_THE_CORE) + extra

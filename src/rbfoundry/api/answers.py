@@ -38,6 +38,11 @@ class LiveRun(Struct, frozen=True):
     at: float
     report: dict[str, Any]
 
+    @property
+    def is_outdated(self) -> bool:
+        """Up to release 0.6.0, a run could be confirmed with too few drills or faults."""
+        return self.outcome == "confirmed" and "ledger_format" not in self.report
+
 
 class Proof(Struct, frozen=True):
     """Why one text is trusted under one fault model. `live` is None until it has been run."""

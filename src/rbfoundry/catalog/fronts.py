@@ -139,7 +139,7 @@ def _counts(run: api.LiveRun, format: int) -> bool:
     """Up to format 4, a worker could confirm with no drill, and up to 6 with too few drills or faults."""
     if format < 5 or run.report.get("outcome") != "confirmed":
         return True
-    return bool(run.report.get("drills")) and (format < 7 or "ledger_format" in run.report)
+    return bool(run.report.get("drills")) and (format < 7 or not run.is_outdated)
 
 
 def latest_run(tables: Tables, key: str, format: int = FORMAT_VERSION) -> api.LiveRun | None:

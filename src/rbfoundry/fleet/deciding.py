@@ -161,6 +161,8 @@ class Decider:
         if result.live != "confirmed" or request is None:
             lack = _LIVE_RUNS[result.live] if result.proofs else "it has no protocol"
             raise InputError(f"{why}, but {lack}" if why else lack)
+        if any(proof.live and proof.live.is_outdated for proof in result.proofs):
+            raise InputError("its protocol's live run is from an earlier release; ask again")
         if group.network:
             prove = None if self._signer.stands_for else self._provers.plans
             bundle = installed.bundle_of(result.plans, group.network, prove)

@@ -36,6 +36,10 @@ def as_plans(
     return tuple(plans[node] for node in problem.ranks)
 
 
+def latest_run(report: api.KeyReport | None) -> api.LiveRun | None:
+    return next((run for run in reversed(report.live if report else ()) if not run.is_outdated), None)
+
+
 def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.KeyReport | None) -> api.Proof:
     """A protocol that the ledger lacks is proved again, since a bundle does not say how it was checked."""
     verdicts = [one.result() for one in report.verdicts if not one.withdrawn] if report else []
@@ -48,5 +52,5 @@ def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.Key
     else:
         verdict = prove(source, under) if isinstance(under, Model) else prove_plan(source, under).verdict
         rechecker = verdict.recheck_build or ""
-    live = report.live[-1] if report and report.live else None
+    live = latest_run(report)
     return api.Proof(proof.fault, proof.key, proof.steps or 0, verdict.states, verdict.build, rechecker, live)

@@ -33,7 +33,7 @@ from rbfoundry.explain import claims
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.deployed import as_found, as_plans
+from rbfoundry.fleet.deployed import as_found, as_plans, latest_run
 from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, trust_in
 from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
 from rbfoundry.fleet.installed import as_nodes
@@ -134,6 +134,7 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
         unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
         doubts.append(DOUBTED if "doubted" in trusts else unknown)
     proofs, request = (request.proofs, replace(request, proofs=())) if request else ((), None)
+    proofs = tuple(_with_a_current_run(one, show) for one in proofs)
     fallen = [one for one in proofs if trusts == {"verified"} and not _stands(one, show(one.key))]
     if fallen or not request:  # An earlier release kept no record.
         if bundle.origins:
@@ -143,6 +144,12 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
         proofs = tuple(_proved_again(proofs, fallen, standing)) if request else standing
     dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
+
+
+def _with_a_current_run(proof: api.Proof, show: Show) -> api.Proof:
+    return (
+        replace(proof, live=latest_run(show(proof.key))) if proof.live and proof.live.is_outdated else proof
+    )
 
 
 def _stands(proof: api.Proof, report: api.KeyReport | None) -> bool:

@@ -326,10 +326,16 @@ def _marked(value: object, own: Look, runs: Runs) -> tuple[object, Look]:
     looks = {look for part, look in parts if part.strip()}
     if len(looks) < 2:
         return value, Look(*map(max, own, next(iter(looks), own)))
+    parts = [(part, _on_fill(look, own.fill)) for part, look in parts]
     marked = (f"{{{' '.join(filter(None, look))}: {part}}}" if any(look) else part for part, look in parts)
     return "".join(marked).replace("_x000D_", ""), Look(
         line=own.line.replace("struck out", ""), fill=own.fill
     )
+
+
+def _on_fill(look: Look, fill: str) -> Look:
+    is_invisible = (look.ink or "black").split()[0] == (fill or "white").split()[0]
+    return look._replace(line=look.line or "invisible") if is_invisible else look
 
 
 def _merge(sheet: Sheet, grid: Grid, numbers: range, columns: range) -> None:
