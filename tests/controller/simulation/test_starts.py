@@ -462,3 +462,36 @@ def test_confirmed_lines_keep_their_order_around_an_early_alarm():
     world.change("crash-4", "abcd")
     world.rest()
     assert [line for line in world.got("d") if line in lines] == lines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole earlier chain counts as a fork")
+def test_an_early_alarm_costs_a_later_member_none_of_the_history():
+    world = World.running("crash-3", share=SHARE)
+    world.cut("c")
+    lines = world.send("a", 40, urgent=True, confirm=True)
+    world.lose_folder("a")
+    world.mend()
+    world.cut("b")
+    world.start("a")
+    world.send("a", urgent=True, gap=5)
+    world.rest()
+    world.send("a", urgent=True, gap=20)
+    world.change("crash-4", "abcd")
+    world.rest()
+    reader = world["d"].machine.open_reader(0)
+    world.run(4)
+    kept = {getattr(event, "payload", None) for event in reader.read()}
+    assert kept >= set(lines)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only its folder has an early batch's verdict")
+def test_an_early_line_is_still_confirmed_after_a_lost_folder():
+    world = World.running("crash-3")
+    world.stop("c")
+    restart(world, "a")
+    [line] = world.send("a", confirm=True)
+    world.rest()
+    assert fate(world, line) == "confirmed"
+    world.lose_folder("a")
+    world.rest()
+    assert world["a"].machine.is_confirmed(id_of(world, line))
