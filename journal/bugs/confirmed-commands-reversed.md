@@ -9,3 +9,7 @@ It recovers, delivers `OPEN` itself, and has `CLOSE` confirmed. A member that wa
 Members that join later get the same order, as `replayed`. After a restored image, the ordinary lane shows it too.
 
 **Cause.** The alarm forks the lane. `Origin._sign` goes on from it even once the run is informed, so `CLOSE` does not descend from `OPEN`. `Handovers.advance` takes the highest head first.
+
+**What was tried.** Going back to the earlier chain once the run is informed put the confirmed broadcasts in order, but delivered an early `open` after a later `close`. A batch that names both branches as parents should end both.
+
+**Test.** `test_confirmed_lines_keep_their_order_around_an_early_alarm` in `tests/controller/simulation/test_starts.py`, expected to fail.

@@ -8,3 +8,7 @@ Rank 1. Found in the testing of controllers' starts, by reading the code, and sh
 The member loses its folder and catches up. `confirmed(id)` now raises `NotConfirmed`, and an alarm says that "the member stopped before enough peers had told it its past". A program may then repeat the command.
 
 **Cause.** Only the origin's folder records that an early batch was judged sound. `Confirming.is_confirmed` and `expect` go by `header.informed`, and `_judge` gives up every early batch of another run.
+
+**Partial fix.** An early batch is confirmed again if a peer shows that its run settled under that number. Peers keep only two claims, so for older runs `confirmed(id)` says that it cannot know.
+
+**Test.** `test_an_early_line_is_still_confirmed_after_a_lost_folder` in `tests/controller/simulation/test_starts.py`, of which one case is expected to fail.

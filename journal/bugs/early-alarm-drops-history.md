@@ -1,6 +1,6 @@
 # One alarm after a lost folder makes a member that catches up delete confirmed history
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of controllers' starts, by reading the code, and shown on real processes. Release 0.6.0 has it too, in one run of three.
 
@@ -9,3 +9,7 @@ A member that was cut off catches up. A program that then follows it from positi
 
 **Cause.** The member delivers the alarm's branch first, as it ends in a later round. `Deliveries._deliver_one` then counts every batch of the earlier chain as a fork.
 At four shares, `Pruning.advance` drops old batches, whatever the history's size and the readers' positions.
+
+**Fix.** Old batches that have been delivered stop counting as forks, and stay until the history is full.
+
+**Test.** `test_an_early_alarm_costs_a_later_member_none_of_the_history` in `tests/controller/simulation/test_starts.py`.

@@ -9,3 +9,7 @@ After 40 seconds an ordinary broadcast has no answer, and its origin is still `r
 The same befalls a seventh member that is added while one other is down. Health names the absent member.
 
 **Cause.** `Settling` makes an empty folder suspect. No peer can be a witness for a key that has never settled, so `Quorums.is_enough` needs all seven.
+
+**Partial fix.** An empty folder sends early once peers that cannot all fail have answered, and none knows its key. With fewer, as with two of three, one lost folder looks the same, so it still waits for them or for `attest`.
+
+**Test.** `test_a_new_group_sends_without_first_start_while_one_member_is_absent` in `tests/controller/simulation/test_starts.py`, of which one case is expected to fail.

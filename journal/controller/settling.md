@@ -23,16 +23,3 @@ Unstable batches may still fill a whole share. A lost tail of exactly one share,
 - The wire changes, so a group upgrades together. Batches of 0.6.0 keep their hashes, ids and versions.
 - A header grows by 10 bytes, and a status to the origin by about 50. Each start and each change costs a write at every peer. The speed was not measured with this change.
 - [The manual](../../docs/controller-starts.md) lists the new waits.
-
-## What its first testing found
-
-- A peer stopped being a witness when it was told of a batch that it never got. It now keeps the first past that it is told.
-- `chown` made a sound folder look like a copy, since the seal's time of change was used. It is now the time of writing.
-- After a lost folder, `confirmed(id)` said that an early broadcast would not be confirmed, though it had been. It now says that it cannot know.
-
-These are open, each with an expected failure in `tests/controller/simulation/test_starts.py`:
-
-- A run stays on the fork that an early alarm began. A member that catches up later can then get confirmed broadcasts out of order, and prunes the earlier chain as a fork. Release 0.6.0 did the same.
-  Going back to the earlier chain once the run is informed was tried. It put the confirmed ones in order, but delivered the early `open` after a later `close`. A batch that names both branches as parents should end both.
-- A new group that is started without `--first-start` sends nothing ordinary until enough members run, since each empty folder may be a lost one.
-- Peers do not know which early batches were confirmed. A later batch could say so.

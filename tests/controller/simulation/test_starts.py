@@ -438,11 +438,22 @@ def test_a_new_keys_first_line_may_be_stable_as_soon_as_an_epoch_begins(seed):
     assert hardship.simulate(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty folder may be a lost one")
-def test_a_new_group_sends_without_first_start_while_one_member_is_absent():
+@pytest.mark.parametrize(
+    "design",
+    [
+        "3-of-7",
+        pytest.param(
+            "crash-3",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="one lost folder looks the same"
+            ),
+        ),
+    ],
+)
+def test_a_new_group_sends_without_first_start_while_one_member_is_absent(design):
     world = World()
-    world.certify("3-of-7", "abcdefg")
-    for label in "abcdef":
+    world.certify(design, "abcdefg"[: DESIGNS[design].n])
+    for label in world.roster[:-1]:
         world[label].start(gives_position=False)
     assert world.send("a", gap=30) == world.got("b")
 
@@ -464,7 +475,6 @@ def test_confirmed_lines_keep_their_order_around_an_early_alarm():
     assert [line for line in world.got("d") if line in lines] == lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole earlier chain counts as a fork")
 def test_an_early_alarm_costs_a_later_member_none_of_the_history():
     world = World.running("crash-3", share=SHARE)
     world.cut("c")
@@ -484,8 +494,16 @@ def test_an_early_alarm_costs_a_later_member_none_of_the_history():
     assert kept >= set(lines)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="only its folder has an early batch's verdict")
-def test_an_early_line_is_still_confirmed_after_a_lost_folder():
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="peers keep two claims")
+        ),
+    ],
+)
+def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     world = World.running("crash-3")
     world.stop("c")
     restart(world, "a")
@@ -494,4 +512,23 @@ def test_an_early_line_is_still_confirmed_after_a_lost_folder():
     assert fate(world, line) == "confirmed"
     world.lose_folder("a")
     world.rest()
+    restart(world, "a" * restarts)
     assert world["a"].machine.is_confirmed(id_of(world, line))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that disk knew the higher number")
+def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
+    world = World.running("pair")
+    world.cut("a")
+    restart(world, "a")
+    restart(world, "a")
+    lines = world.send("a")
+    disk = world["a"].backup()
+    world.lose_folder("a")
+    world["a"].clock_error = -3600
+    world.rest()
+    lines += world.send("a", confirm=True)
+    world.lose_folder("a", disk)
+    world.rest()
+    world.run(30)
+    assert by_version(world, "b") == lines

@@ -75,8 +75,12 @@ class Chains:
         data = self._store.get(rows.ref_key(rows.STAGED, lane.id, ref)) if lane.state.staged_bytes else None
         return None if data is None else _records.decode(data)
 
-    def lowest(self, table: bytes, lane: Lane, limit: int) -> list[tuple[Ref, Record]]:
-        found = self._store.scan(rows.lane_key(table, lane.id), limit=limit)
+    def lowest(
+        self, table: bytes, lane: Lane, limit: int, after: Ref | None = None
+    ) -> list[tuple[Ref, Record]]:
+        prefix = rows.lane_key(table, lane.id)
+        start = rows.ref_key(table, lane.id, after)[len(prefix) :] + b"\0" if after else b""
+        found = self._store.scan(prefix, start, limit)
         return [(rows.read_ref(key), _records.decode(data)) for key, data in found]
 
     def body(self, lane: Lane, ref: Ref) -> bytes | None:

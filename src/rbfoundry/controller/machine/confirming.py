@@ -21,6 +21,7 @@ from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
 OUTRANKED = "the member had lost its folder, and what that had sent may outrank it or take its place"
+UNKNOWN = "only the lost folder knew whether it was confirmed"
 CLOSED = "its epoch has been closed"
 GONE = "too few members got it while the history lasted"
 
@@ -90,7 +91,7 @@ class Confirming:
                 record.weight,
                 header.run,
                 early,
-                self._has_failed(ref) or (early and not record.signed_here),
+                self._has_failed(ref),
             )
             self._add(window, ref, batch, stable)
             self._save(window, ref, batch)
@@ -187,13 +188,22 @@ class Confirming:
         if ref.certificate < self._closed and ref in window.unstable:
             self._fail(window, ref, batch, CLOSED)
         elif batch.early and not is_mine:
-            self._fail(window, ref, batch, ENDED)
+            record = self._chains.record(window.lane, ref)
+            if batch.run in settling.settled_runs:
+                self._clear(window, ref, batch)
+            elif record is None or record.signed_here:
+                self._fail(window, ref, batch, ENDED)
+            elif settling.informed:
+                self._fail(window, ref, batch, UNKNOWN)
         elif is_passed or (is_mine and batch.run <= settling.outranked):
             self._fail(window, ref, batch, OUTRANKED)
         elif batch.early and settling.informed:
-            batch = batch._replace(early=False)
-            (window.unstable if ref in window.unstable else window.stable[batch.run])[ref] = batch
-            self._save(window, ref, batch)
+            self._clear(window, ref, batch)
+
+    def _clear(self, window: Window, ref: Ref, batch: _Batch) -> None:
+        batch = batch._replace(early=False)
+        (window.unstable if ref in window.unstable else window.stable[batch.run])[ref] = batch
+        self._save(window, ref, batch)
 
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
@@ -287,13 +297,12 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        if header.run and not (header.informed or record.signed_here):
-            raise InputError(
-                "only the lost folder knew whether this broadcast was confirmed: members may have it"
-            )
+        is_sound = header.informed or not header.run or header.run in self._settling.settled_runs
+        if self._settling.informed and not (is_sound or record.signed_here):
+            raise InputError(f"members may have this broadcast, but {UNKNOWN}")
         if self._is_listed(window, ref, header.run):
             return False
-        if record.signed_here or (stable and self._lasts(lane, ref)):
+        if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
             return True
         self.expect(lane, ref, record, stable)
         self.find(line_id(ref, 0))  # which raises if it has just been given up

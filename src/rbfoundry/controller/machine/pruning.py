@@ -9,7 +9,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import FormerLane, Log
-from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place
+from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_BODY_BYTES, Place, Ref
 
 FORK_SHARES = 4
 _HEADS_IN_A_SHARE = 1024  # a change of epoch has all heads in memory, so each counts for more than its bytes
@@ -23,6 +23,7 @@ class Pruning:
     def __init__(self, context: Context, chains: Chains, log: Log) -> None:
         self._context, self._chains, self._log = context, chains, log
         self._bare: dict[Lane, Place] = {}  # the lanes that had no old batch, while this was their horizon
+        self._excused: dict[Lane, Ref] = {}  # the last batch that `_excuse_old` has looked at
         self._checked_at = 0  # the event up to which there is nothing to do, however large each is
         # A reader gets a moment for each event. Those up to the first number have had it, and the next will.
         self._read, self._next_read, self._next_at = log.last, log.last, -math.inf
@@ -42,10 +43,27 @@ class Pruning:
         heads = state.other_heads * (context.share // _HEADS_IN_A_SHARE) if state.forked else 0
         if state.fork_bytes + heads >= FORK_SHARES * context.share and not lane.given_up and not lane.walks:
             self._bare.pop(lane, None)
-            if self._prune(lane):
+            if self._excuse_old(lane) or self._prune(lane):
                 lane.wake(context.now)
             else:
                 self._give_up(lane)
+
+    def _excuse_old(self, lane: Lane) -> bool:
+        """Stop counting old, delivered batches as forks, since the history's own limit bounds them.
+
+        They may be all that a lost folder had confirmed. Returns whether it has looked at any.
+        """
+        state, chains, share = lane.state, self._chains, self._context.share
+        before, most = self._excused.get(lane), state.fork_bytes - share
+        for ref, record in chains.lowest(rows.RECORD, lane, _AT_ONCE, before):
+            if not lane.is_old(ref) or state.fork_bytes <= most:
+                break
+            self._excused[lane] = ref
+            if record.fork and record.entry and not chains.is_head(lane, ref):
+                record.fork = False
+                state.fork_bytes -= min(record.weight, share)
+                chains.save(lane, ref, record)
+        return self._excused.get(lane) != before
 
     def _give_up(self, lane: Lane) -> None:
         state = lane.state

@@ -59,6 +59,7 @@ class Settling:
         self._first_start, self._attested = first_start, False
         self._judged: object = None
         self.informed = False
+        self.settled_runs: set[int] = set()  # earlier ones, whose numbers were therefore right
         self.settled = 0  # the last certificate under which it has
         self.unsettled_since = context.now
         self.outranked = 0  # the highest number of another run
@@ -102,6 +103,8 @@ class Settling:
                 check_claim(context, context.keys.public, claim)
                 self._since = max(self._since, claim.settled)
                 self._meet_run(claim.number)
+                if claim.settled:
+                    self.settled_runs.add(claim.number)
         for header in saved.heads:
             if not (lane := context.lane(header.lane)).own:
                 raise Malformed("an answer with another key's batch")
@@ -154,6 +157,14 @@ class Settling:
 
     def is_mine(self, number: int) -> bool:
         return number in self._numbers
+
+    @property
+    def looks_new(self) -> bool:
+        """Whether every quorum has a peer that has never heard of this key. It then sends early."""
+        if self.outranked or self._last.settled or max(self.floors) > NOWHERE:
+            return False
+        context = self._context
+        return not context.running.quorums.may_all_fail(sum(context.peers[key].bit for key in self._answers))
 
     @property
     def may_sign(self) -> bool:

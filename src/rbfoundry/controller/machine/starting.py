@@ -197,7 +197,7 @@ class Starting:
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
         insists = context.suspect and not (lane.own and lane.urgent)
-        if not context.heard or (insists and not self._settling.informed):
+        if not context.heard or (insists and not (self._settling.informed or self._settling.looks_new)):
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
