@@ -123,7 +123,7 @@ def spared():
 
     A vote in reply needs no copy, two votes may share a frame, and a young group's counters are short.
     """
-    copy, seal, counters, saved = ALARM_BYTES + 95, 21, 2, Counter()
+    copy, seal, counters, saved = ALARM_BYTES + 105, 21, 2, Counter()
     for plan in known_plans(NAME):
         votes = traffic(parse(plan.source, plan.problem.adversary))
         for (one, other), count in votes.items():
