@@ -62,7 +62,7 @@ class Program:
             sent.line, sent.accepted_at = line_of(answer), self._world.now
             self._accepted[answer] = sent
         else:
-            sent.refused = True
+            sent.refused, sent.refused_as_removed = True, "has been removed" in str(answer)
 
     def take_answers(self, effects):
         now = self._world.now

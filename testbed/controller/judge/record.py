@@ -66,6 +66,7 @@ class Sent:
     expires: int | None
     number: int  # of the certificate that the origin ran then
     refused: bool = False
+    refused_as_removed: bool = False
     line: Line | None = None  # set by `accepted`
     accepted_at: float | None = None
     confirmed_at: float | None = None

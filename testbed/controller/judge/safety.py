@@ -197,7 +197,9 @@ def prefixes(record):
             raise Violation("prefixes", f"{member} got {event.payload[:30]} from {batch.origin}")
     for member, program in record.honest():
         for each in program.sent:
-            possible = (terms for terms in record.certificates.values() if terms.number >= each.number)
+            possible = [terms for terms in record.certificates.values() if terms.number >= each.number]
+            if each.refused_as_removed and member not in possible[-1].roster:
+                continue
             if each.refused and all(each.payload.startswith(t.prefixes.get(member, b"")) for t in possible):
                 _must_have_been_overtaken(member, program, each)
 

@@ -375,3 +375,19 @@ def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_r
     world.start("e")
     world.run(60)
     assert not world["e"].is_running
+
+
+def test_a_removed_member_that_waits_for_a_dead_peer_refuses_its_broadcasts_and_says_why():
+    world = World.running("crash-3", share=20_000)
+    world.send("c")
+    world.crash("a")
+    world.certify("pair", "ab")
+    world.give_files("b")
+    world.run_until(lambda: world["c"].machine.leaving)
+    world.send("c", 100, 600)  # more than its window takes
+    world.run(11)
+    world.send("c", urgent=True)
+    world.run(0.1)
+    assert [each.refused for each in world.record.programs["c"].sent] == [False] + [True] * 101
+    [warning] = world["c"].machine.health().warnings
+    assert warning.startswith("this member has been removed")

@@ -33,6 +33,7 @@ FLOODED = "a key has flooded a lane with forks, so nothing more is delivered fro
 NO_ROUNDS = "a broadcast is stuck, and this member has used up its rounds: a new epoch frees it"
 HASHES = "the hashes of delivered broadcasts take over 1 GiB: close the earlier epochs with `keys --close`"
 CHANGING = "a change of epoch is under way: the old one runs until a quorum is ready for the new"
+REMOVED = "this member has been removed: it sends and delivers nothing, and stops once it has handed over"
 
 _MOST_HASH_BYTES = 1 << 30
 _MISSED_SECONDS = 3600  # for which a loss stays a warning, so that monitoring sees it
@@ -185,6 +186,8 @@ class Watch:
         ]
 
     def _warnings(self, faults_left: int, uncovered: list[str]) -> list[str]:
+        if self._epochs.removed:
+            return [REMOVED]
         context = self._context
         due, lanes = context.now - context.timing.overdue, context.lanes.values()
         unshared = any(

@@ -85,6 +85,10 @@ class Imported:
         self._asking.discard(link)
         self._pages.pop(link, None)
 
+    def is_reading(self, link: Link) -> bool:
+        """Meanwhile the peer shows this member as `behind`, so that the operator keeps the holders."""
+        return link in self._asking
+
     def on_ask(self, link: Link, ask: AskImported) -> None:
         if ask.offset is None:
             end, events = self._log.imported_page(ask.after)
@@ -106,6 +110,7 @@ class Imported:
             is_unread = self._saved.read.get(peer.key) != reading.total
             if is_unread and peer.link and peer.link.common and peer.link not in self._asking:
                 self._asking.add(peer.link)
+                self._context.levels_changed = True
                 peer.link.say(AskImported(reading.cursor))
 
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
@@ -132,6 +137,7 @@ class Imported:
         else:
             self._asking.discard(link)
             self._saved.read[link.peer.key] = reading.total
+            context.levels_changed = True
             self._report_at = min(self._report_at, context.now + context.timing.overdue)
         rows.write_note(context.store, "levelling", self._saved)
 

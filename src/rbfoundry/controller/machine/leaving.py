@@ -38,6 +38,11 @@ class Leaving:
         self._name_at: dict[Link, float] = {}
         self._alarm_at: float | None = context.now + context.timing.overdue
 
+    @property
+    def is_overdue(self) -> bool:
+        """Only then are broadcasts refused. An error may end the program, and with it the handover."""
+        return self._alarm_at is None
+
     def on_answer(self, link: Link, answer: Covered | Passed) -> None:
         if (head := (answer.lane, answer.ref)) in self._heads:
             (self._covered if isinstance(answer, Covered) else self._assured)[head].add(link.peer.key)
@@ -51,6 +56,8 @@ class Leaving:
         if self._alarm_at is not None and context.now >= self._alarm_at:
             self._alarm_at, names = None, ", ".join(certificate.names[at] for at in ranks(awaited))
             context.alarm(f"this member has been removed, and waits to hand its broadcasts over to {names}")
+        if self._alarm_at is not None:
+            context.wake(self._alarm_at)
         self._name_at = {link: self._name_at.get(link, context.now) for link in context.links}
         for link, due in self._name_at.items():
             if context.now >= due:
@@ -118,6 +125,8 @@ class Bequests:
     def on_handover(self, link: Link, handover: Handover) -> None:
         context, peer = self._context, link.peer
         last = last_certificate(context.chain, peer.key)
+        if link.greeted_under <= last.number:
+            return  # it was sent before the peer knew of its removal, so these are not its last heads
         heads = {
             (context.lane(header.lane).id, ref_of(context.group, header)): header
             for header in handover.headers

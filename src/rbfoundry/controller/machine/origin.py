@@ -90,6 +90,7 @@ class Origin:
         self._context, self._chains, self._voting = context, chains, voting
         self._settling, self._confirming = settling, confirming
         self._queues = [_Queue(window) for window in confirming.windows]
+        self._refuses = False  # then no broadcast need wait for room
         self._tickets = self._time = 0  # the highest that have been given out
         self._signed_ticket, self._signed_run = 0, settling.number  # and that have been signed
         self._passed_ticket = 0  # the same under an earlier number. A line before it can get no lower version
@@ -117,6 +118,8 @@ class Origin:
             )
 
     def has_room(self, urgent: bool) -> bool:
+        if self._refuses:
+            return True
         queue, limits = self._queues[urgent], self._context.limits
         lines, weight = len(queue.waiting) + queue.window.lines, queue.waiting_bytes + queue.window.weight
         return lines < limits.window and weight < min(limits.window_bytes, self._context.share)
@@ -274,6 +277,13 @@ class Origin:
                 taken.append(line)
                 size += cost
         return taken
+
+    def refuse_all(self, reason: str) -> None:
+        """What an upgrade has left stays on the disk, for a new key to send."""
+        for queue in self._queues:
+            self._context.effects.refused += [(line.ticket, reason) for line in queue.waiting if not line.row]
+            queue.waiting, queue.waiting_bytes = deque(), 0
+        self._refuses = True
 
     def _refuse(self, lane: Lane, line: _Waiting, reason: str) -> None:
         lane.stir()

@@ -54,6 +54,7 @@ class Link:
         self.has_rival = False  # of a certificate, so it is ignored like a liar while this link lasts
         self.congested = False
         self.is_former = False  # the peer has been removed, so it may only hand over
+        self.greeted_under = 0  # the certificate that its last `Hello` named, even if it has been removed
         self.closing = False  # it is closed once the queue is empty
         self.queue: deque[bytes] = deque()
         self.queued_bytes = 0

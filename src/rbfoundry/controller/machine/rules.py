@@ -32,7 +32,7 @@ from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.epochs import Epochs, stored_chain
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
-from rbfoundry.controller.machine.health import Watch
+from rbfoundry.controller.machine.health import REMOVED, Watch
 from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.leaving import Bequests, Leaving, has_left
@@ -291,6 +291,8 @@ class Rules:
     # Messages.
 
     def dispatch(self, link: Link, message: Message) -> None:
+        if isinstance(message, Hello):
+            link.greeted_under = message.certificate
         if self.leaving:
             if isinstance(message, wire.Covered | wire.Passed):
                 self.leaving.on_answer(link, message)
@@ -391,6 +393,8 @@ class Rules:
         if self.leaving and not self.removed:
             self.removed = self.leaving.advance(self.epochs.certificate(self.epochs.coming.epoch[0]))
             context.effects.regrouped |= self.removed
+            if self.leaving.is_overdue:
+                self.origin.refuse_all(REMOVED)
         elif not self.leaving:
             if beats:
                 self._beat()
@@ -488,7 +492,7 @@ class Rules:
         if context.levels_changed:
             context.levels_changed = False
             for link in context.common_links():
-                if link.told_level != handovers.is_level(link):
+                if link.told_level != self._is_level(link):
                     link.send_status()
         if epoch.certificate.closed_before and self.watch.started:
             handovers.forget()
@@ -533,10 +537,13 @@ class Rules:
         elif link.closing:
             self._hang_up(link)
 
+    def _is_level(self, link: Link) -> bool:
+        return self.handovers.is_level(link) and not self.imported.is_reading(link)
+
     def _status(self, link: Link) -> Status:
         if not link.common:
             return Status([], self.watch.started, False, 0)
-        link.told_level = self.handovers.is_level(link)
+        link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
         filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

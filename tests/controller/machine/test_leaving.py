@@ -1,0 +1,66 @@
+"""What a removed member holds reaches those that follow it."""
+
+import pytest
+
+from tests.controller.machine.rig import Rig
+from tests.controller.machine.test_imported import settings, upgraded
+
+
+def test_a_handover_from_before_a_member_knew_of_its_removal_is_not_its_last_word():
+    rig = Rig("abc")
+    rig["c"].broadcast(b"early")
+    rig.run(1)
+    rig.certify("abc")
+    rig.give("a")
+    rig.run(1)
+    rig.cut("c")
+    rig["c"].broadcast(b"late")
+    rig.run(1)
+    slow = []  # what c sends from here on
+    for name in "ab":
+
+        def receive(peer, frame, arrive=rig[name].receive):
+            slow.append((arrive, frame)) if peer == rig.key("c") else arrive(peer, frame)
+
+        rig[name].receive = receive
+    rig.connect("abc")
+    rig.run(0.1)
+    rig.certify("ab")
+    rig.give("a")
+    rig.run(0.5)
+    del rig["a"].receive, rig["b"].receive
+    for arrive, frame in slow:
+        arrive(rig.key("c"), frame)
+    rig.run(5)
+    assert rig.got("a") == rig.got("b") == [b"early", b"late"]
+    assert rig["c"].removed
+
+
+def c_replaces_b():
+    rig = upgraded(settings(50, 40_000))
+    assert len(rig.got("b")) == 50
+    rig.certify("ac")
+    rig.give("a")
+    rig.start("c", first_start=True)
+    return rig
+
+
+def test_a_new_member_is_up_only_once_it_has_the_history_from_before_an_upgrade():
+    rig = c_replaces_b()
+    rig.connect("abc")
+    for _ in range(1000):
+        rig.now += 0.15
+        rig.step()
+        if rig["a"].health().members.get("c") == "up":
+            break
+    assert (rig["a"].health().members["c"], len(rig.got("c"))) == ("up", 50)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed member serves only its lanes")
+def test_a_removed_member_hands_over_the_history_from_before_an_upgrade():
+    rig = c_replaces_b()
+    rig.run(1)
+    rig.cut("a")
+    rig.connect("bc")
+    rig.run(60)
+    assert len(rig.got("c")) == 50
