@@ -125,6 +125,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 
 ## Controller
 
+- [What the fixes of 0.7.0 cost in speed](controller/cost-of-learning-the-past.md)
 - [Who may say what a group is](controller/certificates.md)
 - [Winning back most of an alarm's delay, and not the highest rate](controller/controller-alarm-delay.md)
 - [Bounding a flood without dropping honest messages](controller/controller-bounds.md)

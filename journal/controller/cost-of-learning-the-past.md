@@ -1,0 +1,17 @@
+# What the fixes of 0.7.0 cost the controller in speed
+
+Release 0.6.0 (e3a7204a) and ac6a665e took turns on a quiet 32-core AMD EPYC virtual machine, three runs each:
+
+```sh
+python benchmarks/controller/targets.py loopback rate idle --seconds 6 --alarms 40000
+```
+
+| Figure | 0.6.0 | ac6a665e |
+|---|---|---|
+| p99 at 500 alarms a second, in ms | 29.2, 28.7, 30.1 | 28.0, 32.8, 31.6 |
+| Median there, in ms | 13.6, 13.8, 15.6 | 13.5, 15.9, 15.2 |
+| Alarms a second | 15,167; 19,079; 18,834 | 16,540; 16,561; 14,486 |
+| Bytes a second when idle | 392 | 392 |
+
+The median rate is 12% lower, and the median p99 2.4 ms higher. The ranges overlap, so three runs do not settle either. Each run drew its own seed.
+The scenarios with sites and liars, and the time until `confirmed`, were not measured.
