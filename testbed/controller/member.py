@@ -37,6 +37,8 @@ class Member:
         self._wake_at, self._syncing = inf, False
         self._signed, self._met = [], []  # of the commit that is being synced
         self._words = []  # the lanes whose origins have said `CaughtUp` since the last commit
+        self._listens = False  # it is on a first start, and too few have spoken yet
+        self._spoken = set()  # the peers that have sent a `Status` on their present connections
 
     def clock(self):
         return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6)
@@ -67,7 +69,9 @@ class Member:
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
         incarnation.empty = self._is_empty
-        world.record.is_cramped |= self.limits.history_bytes < Limits().history_bytes
+        world.record.has_short_history |= self.limits.history_bytes < Limits().history_bytes
+        world.record.is_cramped |= world.record.has_short_history
+        self._listens, self._spoken = first_start, set()
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, incarnation, gives_position)
         self._record_certificate(self.machine.epoch[0])
@@ -168,6 +172,7 @@ class Member:
             self.wake()
 
     def connected(self, peer, known):
+        self._spoken.discard(peer.label)
         self.machine.connect(peer.key.public, known)
         self.wake()
 
@@ -184,6 +189,8 @@ class Member:
         for message in messages:
             if type(message) is wire.CaughtUp:
                 self._words.append((peer.label, message.urgent))
+            elif type(message) is wire.Status:
+                self._spoken.add(peer.label)
             elif type(message) is wire.Hello and peer.label not in self._world.liars:
                 self._record_headers(message.highest)
         self.wake()
@@ -201,10 +208,10 @@ class Member:
         if machine is not self.machine or at != self._wake_at:
             return
         self._wake_at = inf
-        was_syncing, had_heard = self._syncing, machine.context.heard
+        was_syncing = self._syncing
         commits = machine.tick()
-        if machine.context.heard and not had_heard:
-            self._record_doubt(machine)
+        if self._listens and machine.epoch[0]:
+            self._record_doubt(self._world.record.certificates[machine.epoch[0]])
         if commits:
             if was_syncing:
                 raise facts.Violation("syncs", f"{self.label} has committed while a sync was under way")
@@ -215,12 +222,17 @@ class Member:
             self._record_words()
         self._perform(machine)
 
-    def _record_doubt(self, machine):
-        """A first start counts as one only if those that are absent could not alone know better."""
-        terms, labels = self._world.record.certificates[machine.epoch[0]], self._world.labels
-        spoken = {labels[link.peer.key] for link in machine.context.links if link.introduced}
-        if terms.faults.may_hide(terms.roster, set(terms.roster) - spoken - {self.label}):
-            self.program.facts.incarnations[-1].first_start = False
+    def _record_doubt(self, terms):
+        """A first start counts as one only if those that are absent could not alone know better.
+
+        Who has spoken, and when the wait ends, are taken from the network and not from the machine.
+        """
+        incarnation = self.program.facts.incarnations[-1]
+        absent = set(terms.roster) - (self._spoken & self.links.keys()) - {self.label}
+        has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
+        if not absent or (has_waited and terms.faults.allow(crashers=absent)):
+            self._listens = False
+            incarnation.first_start = not terms.faults.may_hide(terms.roster, absent)
 
     def _committed(self, machine):
         self._syncing = True

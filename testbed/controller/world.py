@@ -23,6 +23,7 @@ from testbed.controller.tap import Tap
 from testbed.controller.timeline import Timeline
 
 REST_SECONDS = 120  # how long a group in peace may take to keep its promises
+SOUND_SYNC_SECONDS = 0.01  # a slower disk is a fault
 
 
 class _Operator(Operator):
@@ -79,7 +80,21 @@ class World:
     def honest(self):
         return [label for label in self.roster if label not in self.liars]
 
+    def _has_a_fault(self):
+        members = [self[label] for label in self.honest] if self.terms else []
+        return bool(
+            self.liars
+            or self.network.cuts
+            or any(route.held or route.trap or route.throttle for route in self.network.routes.values())
+            or any(
+                not each.is_running or each.crash_in or each.sync_seconds > SOUND_SYNC_SECONDS
+                for each in members
+            )
+        )
+
     def run(self, seconds):
+        if self._has_a_fault():
+            self.record.troubles.append(self.now)
         self.timeline.run(seconds)
         self.record.now = self.now
 
@@ -246,6 +261,7 @@ class World:
 
     def reset(self, some, others=None):
         self.note(f"the links of {' '.join(some)} with {' '.join(others or ['all'])} are reset")
+        self.record.troubles.append(self.now)
         for pair in self._pairs(some, others):
             self.network.reset(*pair)
 
@@ -319,7 +335,7 @@ class World:
         for label in correct:
             member = self[label]
             member.crash_in, member.program.paused = None, False
-            member.sync_seconds = min(member.sync_seconds, 0.01)
+            member.sync_seconds = min(member.sync_seconds, SOUND_SYNC_SECONDS)
             if member.is_running:
                 member.program.read()
                 member.wake()

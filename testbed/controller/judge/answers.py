@@ -55,13 +55,15 @@ def _unconfirmed(record, correct):
 
 
 def _may_fail(record, member, sent):
-    """Whether a line was signed before its origin could know its past, or too few got it in time.
+    """Whether a line was signed before its origin could know its past, or a fault let too few get it in time.
 
     That time ends when the history does, or when its epoch is closed.
     """
     batch = record.batches[sent.line.batch]
     followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
-    if _is_unrecovered(record, member, batch.at) or followed >= record.share:
+    if _is_unrecovered(record, member, batch.at):
+        return True
+    if followed >= record.share and record.is_troubled(batch.at, sent.failed_at):
         return True
     for terms in record.certificates.values():
         if batch.place[0] < terms.closed_before:

@@ -171,6 +171,8 @@ class Record:
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
     is_cramped: bool = False  # some history may be full, or some link has been slow
+    has_short_history: bool = False  # some member has run with less than the usual history
+    troubles: list[float] = field(default_factory=list)  # times at which some fault was in force
     is_overdue: bool = False  # the group has had time to rest, so a lane that waits will go on waiting
 
     def certificates_from(self, number):
@@ -248,14 +250,17 @@ class Record:
     def awaits_a_holder(self, waiter, lane, correct):
         """Whether an old batch of the lane may be left only at absent members.
 
-        To go on would be to skip that batch for good, so the lane must wait for them, and health say so.
+        To go on would be to skip that batch for good, so the lane must wait for them.
+        Health must name one that has had the batch.
         """
         passed = self.certificates_from(self.certificates[max(self.certificates)].closed_before)
         absent = [member for member, program in self.programs.items() if program.is_down]
         if not (self.is_overdue and any(terms.faults.may_hide(terms.roster, absent) for terms in passed)):
             return False
-        if not self.names_any(waiter, absent):
-            return False
+        hiding = {
+            each for terms in passed if terms.faults.may_hide(terms.roster, absent) for each in terms.roster
+        }
+        awaited = [each for each in absent if each in hiding and self.names_any(waiter, [each])]
         holders = {}
         for member, event, batch in self.lines():
             if member in correct and self.programs[member].still_has(event.at):
@@ -263,10 +268,27 @@ class Record:
         old_before = self.old_before(self.lane(lane)).get(lane, ())
         # Those that have pruned it are believed only if they cannot all be liars.
         return any(
-            each.hash not in holders or (self.is_cramped and passed[-1].faults.allow(holders[each.hash]))
+            each.hash not in holders
+            or (self.has_short_history and passed[-1].faults.allow(holders[each.hash]))
             for each in self.lane(lane)
             if each.place < old_before
+            and waiter not in holders.get(each.hash, ())
+            and any(self.has_had(member, each) for member in awaited)
         )
+
+    def has_had(self, member, batch):
+        """Whether it has signed, acknowledged or delivered the batch. Its peers cannot see a later loss."""
+        return (
+            member == batch.origin
+            or member in self.receipts.get(batch.hash, ())
+            or any(each.line and each.line.batch == batch.hash for each in self.programs[member].events)
+        )
+
+    def is_troubled(self, first, last):
+        """Whether there was a fault between these times, or one that the group had not yet got over."""
+        calm = max((each for each in self.reunions if each <= first), default=-1)
+        restarts = (each.at for program in self.programs.values() for each in program.incarnations[1:])
+        return any(calm <= at <= last for at in (*self.troubles, *restarts))
 
     def is_closed(self, batch):
         return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())

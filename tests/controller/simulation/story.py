@@ -29,7 +29,7 @@ class Story:
     """Three members run a majority vote under a uniform model. A share is two batches."""
 
     def __init__(self):
-        self.record = Record(share=1024, is_cramped=True, is_overdue=True)
+        self.record = Record(share=1024, is_cramped=True, has_short_history=True, is_overdue=True)
         self.correct = "abc"
         self.states = dict.fromkeys("abc", "up")
         self.certify("abc")

@@ -145,8 +145,7 @@ def test_a_count_covers_a_lost_branch_that_the_member_had_delivered():
     assert len(world.got("b")) + sum(count for _, count in world.missed("b")) == 33
 
 
-@pytest.mark.parametrize("changes", [1, 2])
-def test_lines_that_were_overtaken_keep_their_versions_through_changes_and_a_closing(changes):
+def overtaken_until_all_are_up(changes):
     world = short("liar-4")
     world.cut("a")
     lines = world.send("a", 1, SHARE)
@@ -156,12 +155,34 @@ def test_lines_that_were_overtaken_keep_their_versions_through_changes_and_a_clo
         world.change(via="b")
     world.mend()
     world.run_until(world.all_are_up, step=0.001)
+    return world, lines
+
+
+@pytest.mark.parametrize("changes", [1, 2])
+def test_lines_that_were_overtaken_keep_their_versions_through_changes_and_a_closing(changes):
+    world, lines = overtaken_until_all_are_up(changes)
     world.change(close=True)
     lines += world.send("a")
     world.rest()
     events = sorted(world.record.programs["b"].events, key=lambda event: event.version)
     assert [event.payload for event in events] == lines
     assert all(each.confirmed_at for each in world.record.programs["a"].sent)
+
+
+@pytest.mark.parametrize("changes", [1, 2])
+def test_lines_that_were_accepted_before_a_change_are_confirmed_once_all_are_up(changes):
+    world, _ = overtaken_until_all_are_up(changes)
+    sent = world.record.programs["a"].sent
+    earlier = [each for each in sent if each.line and each.accepted_at < world.terms.at]
+    assert [each.urgent for each in earlier] == [False, True]
+    assert all(each.confirmed_at for each in earlier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all are up while lines still wait for room")
+@pytest.mark.parametrize("changes", [1, 2])
+def test_lines_that_were_overtaken_are_confirmed_once_all_are_up(changes):
+    world, _ = overtaken_until_all_are_up(changes)
+    assert all(each.confirmed_at for each in world.record.programs["a"].sent[:4])
 
 
 def test_a_replay_ends_though_its_program_is_away_when_the_origin_is_met():

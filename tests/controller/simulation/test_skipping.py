@@ -173,3 +173,14 @@ def test_changes_of_epoch_do_not_make_a_member_wait_for_the_same_silent_liars_fo
         world.run(4)
         world.change()
     gets_the_last(world, lines, 0)
+
+
+def test_rounds_do_not_make_a_member_wait_for_the_same_silent_liars_for_ever():
+    world, lines = lagging("two-liars-7", keepers="")
+    for label in "fg":
+        manners = liar_in(world, label).manners
+        manners.signs_ready = world.roster
+    world.start("c")
+    for _ in range(30):
+        lines += world.send("a", gap=2)
+    gets_the_last(world, lines, 1)
