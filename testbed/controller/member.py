@@ -38,7 +38,7 @@ class Member:
         self._signed, self._met = [], []  # of the commit that is being synced
         self._words = []  # the lanes whose origins have said `CaughtUp` since the last commit
         self._listens = False  # it is on a first start, and too few have spoken yet
-        self._spoken = set()  # the peers that have sent a `Status` on their present connections
+        self._greeted, self._spoken = {}, {}  # by peer: the epoch of its last `Hello`, and of its `Status`
 
     def clock(self):
         return round((TRUE_TIME + self.clock_error + self._timeline.now) * 1e6)
@@ -71,7 +71,7 @@ class Member:
         incarnation.empty = self._is_empty
         world.record.has_short_history |= self.limits.history_bytes < Limits().history_bytes
         world.record.is_cramped |= world.record.has_short_history
-        self._listens, self._spoken = first_start, set()
+        self._listens, self._greeted, self._spoken = first_start, {}, {}
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, incarnation, gives_position)
         self._record_certificate(self.machine.epoch[0])
@@ -172,7 +172,7 @@ class Member:
             self.wake()
 
     def connected(self, peer, known):
-        self._spoken.discard(peer.label)
+        self._greeted[peer.label] = self._spoken[peer.label] = None
         self.machine.connect(peer.key.public, known)
         self.wake()
 
@@ -189,10 +189,12 @@ class Member:
         for message in messages:
             if type(message) is wire.CaughtUp:
                 self._words.append((peer.label, message.urgent))
-            elif type(message) is wire.Status:
-                self._spoken.add(peer.label)
-            elif type(message) is wire.Hello and peer.label not in self._world.liars:
-                self._record_headers(message.highest)
+            elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
+                self._spoken[peer.label] = self.machine.epoch
+            elif type(message) is wire.Hello:
+                self._greeted[peer.label] = message.certificate, message.round
+                if peer.label not in self._world.liars:
+                    self._record_headers(message.highest)
         self.wake()
 
     # The runtime's loop.
@@ -228,7 +230,8 @@ class Member:
         Who has spoken, and when the wait ends, are taken from the network and not from the machine.
         """
         incarnation = self.program.facts.incarnations[-1]
-        absent = set(terms.roster) - (self._spoken & self.links.keys()) - {self.label}
+        spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
+        absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):
             self._listens = False
