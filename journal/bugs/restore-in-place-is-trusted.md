@@ -1,0 +1,13 @@
+# A folder restored with `cp -a` passes for sound, and a later setting is outranked
+
+Status: open
+
+Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too, and even confirms the later setting.
+
+**How it showed.** In a group of three, a sends `limit=old`, which only b gets. Its folder is restored with `cp -a backup/. a`, and it starts an hour behind with only c in reach.
+It shows `up`, and accepts the ordinary `limit=new`. When b returns, that is reported as `unconfirmed`, and all three keep `limit=old`.
+After `cp -r` it waits, and the later setting wins. The manual says that such a copy looks like a disk image.
+
+**Cause.** `seal.fingerprint` uses the seal's `st_mtime_ns`, which `cp -a` restores. It used `st_ctime_ns`, which shows this copy, but which a harmless `chown` changes too.
+
+**Test.** `test_a_restore_that_keeps_times_changes_the_fingerprint` in `tests/controller/runtime/test_restore_in_place.py`, expected to fail.
