@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** `NodeClient.send_all` leaves payloads in the iterator until the last is answered, and reads the clock when it takes each. So the time spent waiting for the node no longer counts towards an expiry. The manual says when a payload is taken, but not what that does to its expiry.
 
-**Fix.** A payload that was ready is as old as the moment when its source was last empty. A wait of over 1 ms counts as empty.
+**Fix.** `send_all` refuses an expiry for an iterator, before it takes anything. Dating a payload when it was taken, or when its source last seemed empty, was a guess that failed both ways.
 
-**Tests.** `test_a_payload_that_was_ready_is_as_old_as_its_source_was_last_empty` in `tests/controller/runtime/test_programs.py`.
+**Cost.** Such a program must pass a list, or call `send` as each payload is made.
+
+**Tests.** `test_an_iterator_takes_no_expiry_and_loses_no_payload_to_the_refusal` in `tests/controller/runtime/test_programs.py`.

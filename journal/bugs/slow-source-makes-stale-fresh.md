@@ -1,6 +1,6 @@
 # `send_all` makes stale commands fresh if its source works for over 1 ms
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 
@@ -9,4 +9,8 @@ Four reach a peer as `delivery`. Without the 3 ms, all five are `expired`.
 
 **Cause.** `_dated` in `controller/client.py` takes any delay over `_READY_SECONDS` to mean that the source was empty, and dates the whole backlog anew.
 
-**Test.** `test_brief_work_in_the_source_does_not_renew_a_waiting_payload` in `tests/controller/runtime/test_streams_and_readers.py`, expected to fail.
+**Fix.** `send_all` refuses an expiry for an iterator, before it takes anything. Dating a payload when it was taken, or when its source last seemed empty, was a guess that failed both ways.
+
+**Cost.** Such a program must pass a list, or call `send` as each payload is made.
+
+**Tests.** `test_an_iterator_takes_no_expiry_and_loses_no_payload_to_the_refusal` in `tests/controller/runtime/test_programs.py`.

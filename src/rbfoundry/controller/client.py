@@ -19,7 +19,6 @@ from rbfoundry.core.errors import InputError
 
 _AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written
 _CONFIRMING_SECONDS = 0.25  # for which an iterator's next payload waits for the last one's confirmation
-_READY_SECONDS = 0.001  # an iterator that gives a payload this quickly may have had it for long
 
 
 class NodeClient:
@@ -65,12 +64,15 @@ class NodeClient:
         payload is taken only when the last is answered, and nothing is taken that this call cannot send. If
         the node fails, the error's `unanswered` lists the payloads that it has not answered.
         """
+        if expires_in is not None and not isinstance(payloads, Collection):
+            raise InputError(
+                "an iterator does not show how long a payload has waited in it, so `expires_in` cannot be "
+                "kept: pass a list, or call `send` for each payload as it is made"
+            )
         lines, exchange = 0, None
         with ExitStack() as stack:
-            for some, made in (
-                [(payloads, time.time())] if isinstance(payloads, Collection) else _dated(payloads)
-            ):
-                is_new = exchange is None
+            for some in [payloads] if isinstance(payloads, Collection) else ([one] for one in payloads):
+                is_new, made = exchange is None, time.time()
                 exchange = exchange or _Exchange(urgent, expires_in, confirm, self._timeout, lines)
                 exchange.waiting += ((payload, made) for payload in some)
                 if is_new:
@@ -161,16 +163,6 @@ class NodeClient:
 
     def _lost(self) -> ConnectionError:
         return ConnectionError(f"{self._path}: the node has stopped")
-
-
-def _dated(payloads: Iterable[bytes]) -> Iterator[tuple[Collection[bytes], float]]:
-    """Each with its earliest possible time: when the source last had to be waited for, and so was empty."""
-    since, asked = time.time(), time.monotonic()
-    for payload in payloads:
-        if time.monotonic() - asked > _READY_SECONDS:
-            since = time.time()
-        yield [payload], since
-        asked = time.monotonic()
 
 
 class _Exchange:

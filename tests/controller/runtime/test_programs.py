@@ -17,7 +17,7 @@ import psutil
 import pytest
 
 from rbfoundry.controller.bookmark import Bookmark
-from rbfoundry.controller.client import _dated
+from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
@@ -25,6 +25,7 @@ from rbfoundry.controller.intake import _Answers
 from rbfoundry.controller.messages import Accepted, Confirmed, Refused
 from rbfoundry.controller.output import Output
 from rbfoundry.controller.reading import ReadingTime
+from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
 from tests.controller.runtime.pair import WATCHED, Pair, answers, connect, ended, read_until, verdicts
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, until
@@ -281,22 +282,11 @@ async def test_a_forked_worker_keeps_neither_the_folder_nor_the_port(tmp_path):
                 assert await asyncio.wrap_future(pool.submit(os.getpid)) != os.getpid()
 
 
-def test_a_payload_that_was_ready_is_as_old_as_its_source_was_last_empty(monkeypatch):
-    now = [0]
-    monkeypatch.setattr(
-        "rbfoundry.controller.client.time", Mock(time=lambda: now[0], monotonic=lambda: now[0])
-    )
-
-    def source():
-        for wait in 1, 0, 1:
-            now[0] += wait
-            yield b"command"
-
-    times = []
-    for _, made in _dated(source()):
-        times.append(made)
-        now[0] += 6
-    assert times == [1, 1, 14]
+def test_an_iterator_takes_no_expiry_and_loses_no_payload_to_the_refusal(tmp_path):
+    commands = iter([b"OPEN"])
+    with pytest.raises(InputError, match="how long"):
+        next(NodeClient(tmp_path / "socket").send_all(commands, expires_in=2))
+    assert list(commands) == [b"OPEN"]
 
 
 async def test_a_stream_goes_on_while_its_confirmations_wait(tmp_path):

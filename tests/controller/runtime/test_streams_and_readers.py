@@ -2,7 +2,6 @@
 
 import asyncio
 import queue
-from types import SimpleNamespace
 
 import pytest
 
@@ -13,33 +12,6 @@ from tests.controller.runtime.pair import Pair
 
 def open_bug(name):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@pytest.fixture
-def clock(monkeypatch):
-    clock = SimpleNamespace(now=0)
-    clock.time = clock.monotonic = lambda: clock.now
-    monkeypatch.setattr(client, "time", clock)
-    return clock
-
-
-@open_bug("fresh-payloads-expire")
-def test_a_payload_made_on_demand_is_not_dated_from_the_start(clock):
-    for [payload], made in client._dated(b"%d" % clock.now for _ in range(3)):
-        assert made == int(payload)
-        clock.now += 6
-
-
-@open_bug("slow-source-makes-stale-fresh")
-def test_brief_work_in_the_source_does_not_renew_a_waiting_payload(clock):
-    def source():
-        for payload in b"first", b"queued with it":
-            clock.now += 0.003
-            yield payload
-
-    for _, made in client._dated(source()):
-        assert made < 1
-        clock.now += 6
 
 
 @open_bug("confirmation-is-withheld")
