@@ -1,6 +1,6 @@
 # A broadcast that an upgrade sends again can be a second delivery
 
-Status: fixed
+Status: open
 
 Rank 3. Found by a reading of the controller, on release 0.6.0.
 
@@ -8,6 +8,9 @@ Rank 3. Found by a reading of the controller, on release 0.6.0.
 
 **Cause.** Only a converted history that held the broadcast made it `replayed`.
 
-**Fix.** It is a `delivery` only where that history is whole, or reaches back before it. Such broadcasts also keep a version below all that a later run reads, so a restored copy cannot revive an old setting.
+**Tried, and undone.** It was a `delivery` only where that history was whole, or reached back before it. A member that had pruned only another lane then got a new alarm
+as `replayed`, which `test_a_group_goes_on_from_an_earlier_releases_data_folders` caught. A fix must know which lanes the earlier release had pruned.
 
-**Test.** `test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned` in `tests/controller/machine/test_imported.py`.
+Such broadcasts keep a version below all that a later run reads, so a restored copy cannot revive an old setting.
+
+**Test.** `test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned` in `tests/controller/machine/test_imported.py`, which is expected to fail.

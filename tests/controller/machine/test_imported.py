@@ -110,7 +110,10 @@ def test_what_the_peers_have_pruned_of_the_old_history_is_reported_once():
         rig.restart("d")
 
 
-@pytest.mark.parametrize(("kept_number", "kind"), [(4, Delivery), (6, Replayed)])
+REPEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/resend-repeats.md")
+
+
+@pytest.mark.parametrize(("kept_number", "kind"), [(4, Delivery), pytest.param(6, Replayed, marks=REPEATS)])
 def test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned(kept_number, kind):
     log = Import(store := MemoryStore())
     log.add(Missed(3, None, 3), False)

@@ -114,12 +114,6 @@ class Log:
         found = self._store.scan(rows.ENTRY, number.to_bytes(8), limit=1)
         return (int.from_bytes(found[0][0]), _entries.decode(found[0][1])) if found else None
 
-    def may_have_had(self, lane: FormerLane, id: bytes) -> bool:
-        """Before the upgrade. Those ids begin with their time, and each lane lost its oldest events first."""
-        oldest = rows.read_note(self._store, "oldest imported", dict[FormerLane, bytes], {})
-        is_covered = rows.read_note(self._store, "imported whole", bool, False) or oldest.get(lane, id) < id
-        return not is_covered or self.has_imported(lane[0], id)
-
     def has_imported(self, origin: str, id: bytes) -> bool:
         """Whether the history had this broadcast at the upgrade, even if it has been pruned since."""
         key, mark = _former(origin, id)
@@ -194,14 +188,12 @@ class Import:
         self._bytes: defaultdict[FormerLane, int] = defaultdict(int)
         self._unlisted: defaultdict[FormerLane, list[tuple[int, int]]] = defaultdict(list)
         self._runs = [(0, 0, 0)]  # each with the numbers before its first and of its last, and its offset
-        self._is_whole, self._oldest = True, dict[FormerLane, bytes]()
         self._former: defaultdict[bytes, bytearray] = defaultdict(bytearray)
 
     def add(self, event: Delivery | Replayed | Missed, urgent: bool) -> None:
         """In the order of their positions, which they keep. A `Missed` with no origin has `count` of them."""
         before, last, offset = self._runs[-1]
         pruned = isinstance(event, Missed) and event.origin is None
-        self._is_whole &= not pruned
         count = (
             min(event.count, event.position - last - offset) if isinstance(event, Missed) and pruned else 1
         )
@@ -215,7 +207,6 @@ class Import:
             self._former[key] += mark
             lane, size = (event.origin, urgent), len(event.payload) + _IMPORTED_OVERHEAD
             self._bytes[lane] += size
-            self._oldest.setdefault(lane, bytes.fromhex(event.id)[:FORMER_BYTES])
             self._unlisted[lane].append((last + 1, size))
             if len(self._unlisted[lane]) == _IMPORTED_IN_A_ROW:
                 self._list(lane)
@@ -239,6 +230,4 @@ class Import:
             self._list(lane)
         rows.write_note(self._store, "log", self._runs[-1][1])
         rows.write_note(self._store, "imported", dict(self._bytes))
-        rows.write_note(self._store, "imported whole", self._is_whole)
-        rows.write_note(self._store, "oldest imported", self._oldest)
         rows.write_note(self._store, "handled", done)

@@ -260,7 +260,7 @@ class Reader:
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(self._readers.context.joinings[lane.key], header, line.time, id)
-        is_repeat = line.former and self._log.may_have_had((origin, lane.urgent), line.former)
+        is_repeat = line.former and self._log.has_imported(origin, line.former)
         if is_repeat or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
