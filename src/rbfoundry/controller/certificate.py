@@ -238,6 +238,10 @@ class Chain:
         """What a member lacks whose latest certificate has this number."""
         return self._certificates[max(0, number + 1 - self.first.number) :]
 
+    def last_with(self, key: bytes) -> Certificate:
+        """Of a present or a removed member."""
+        return next(each for each in reversed(self._certificates) if key in each.index)
+
     def name_of(self, key: bytes) -> str | None:
         """Of a present or a removed member. A key keeps its name, but a name may pass to a new key."""
         return self._names.get(key)

@@ -1,7 +1,6 @@
 """What a removed member holds reaches those that follow it."""
 
-import pytest
-
+from rbfoundry.controller.machine import wire
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import settings, upgraded
 
@@ -56,7 +55,6 @@ def test_a_new_member_is_up_only_once_it_has_the_history_from_before_an_upgrade(
     assert (rig["a"].health().members["c"], len(rig.got("c"))) == ("up", 50)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed member serves only its lanes")
 def test_a_removed_member_hands_over_the_history_from_before_an_upgrade():
     rig = c_replaces_b()
     rig.run(1)
@@ -64,3 +62,20 @@ def test_a_removed_member_hands_over_the_history_from_before_an_upgrade():
     rig.connect("bc")
     rig.run(60)
     assert len(rig.got("c")) == 50
+    assert rig["b"].removed
+
+
+def test_a_stolen_key_is_not_asked_for_old_history_while_a_member_that_has_it_is_in_reach():
+    rig = c_replaces_b()
+    rig.run(1)
+    rig.puppets.add("b")
+    rig.connect("ac")
+    rig.run(1)
+    rig.connect("abc")
+    proof = rig["a"].epochs.proof
+    hello = wire.Hello(*proof.epoch, proof.bundle, proof.signatures, [], wire.Folder(b"", b""), None)
+    rig.lines.clear()
+    rig.say("b", "ac", hello, wire.HasImported(99), wire.Handover([], [], True))
+    rig.run(60)
+    assert not [line for line in rig.lines if "> b" in line and "AskImported" in line]
+    assert "c > b  Taken" in rig.lines

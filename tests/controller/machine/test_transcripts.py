@@ -203,7 +203,7 @@ def test_one_member_is_given_a_certificate_and_a_new_one_gets_the_history():
         a > b  Certified
         b > a  Ready 2.0; Hello 2.0
         a > b  Hello 2.0; Handover a:1.0/0
-        b > a  Covered a:1.0/0
+        b > a  Taken
         """
     )
     assert rig["a"].leaving

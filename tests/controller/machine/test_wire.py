@@ -54,6 +54,8 @@ def busy_group():
         wire.Receipt(False, ref, (1, 0, 0), ref, (1, 0, 0)),
         wire.Ask(2, 1),
         wire.Passed(6, ref, True),
+        wire.Taken(True),
+        wire.Holding(3, True, (1, 4)),
         wire.HasImported(3),
         *(wire.AskImported(wire.Cursor("d", False, 1), offset) for offset in (None, 0)),
         wire.ImportedList(wire.Cursor("d", False, 1), [(bytes(24), bytes(32))]),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine import health, wire
 from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import (
@@ -364,6 +364,74 @@ def test_a_certificate_may_close_as_soon_as_all_are_up_beside_a_removed_holder()
     world.change(close=True)
     world.rest()
     assert [(world.got(label), world.missed(label)) for label in "ad"] == [(lines, [])] * 2
+
+
+def b_is_replaced_while_it_is_cut_off(design, loses):
+    """b's lines are confirmed, and only a has them too."""
+    world = World.running(design)
+    rest = "c" * (design == "crash-3")
+    world.stop(rest)
+    lines = world.send("b", 3, confirm=True)
+    world.cut("b")
+    if loses:
+        world.lose_folder("a")
+    world.certify(design, f"a{rest}d")
+    world.give_files("a" + rest)
+    world.start("a" * loses + rest + "d")
+    world.run(60)
+    return world, lines
+
+
+@pytest.mark.parametrize("design", ["pair", "crash-3"])
+def test_all_are_not_up_while_a_removed_member_may_be_the_last_holder(design):
+    world, lines = b_is_replaced_while_it_is_cut_off(design, loses=True)
+    assert not world.all_are_up()
+    assert health.UNINHERITED + "b" in world["a"].machine.health().warnings
+    world.mend()
+    world.run_until(world.all_are_up)
+    world.change(close=True)
+    world.rest()
+    assert world.got("d") == lines
+
+
+@pytest.mark.parametrize("design", ["pair", "crash-3"])
+def test_an_absent_removed_member_alone_is_not_waited_for_even_after_a_later_loss(design):
+    world, _ = b_is_replaced_while_it_is_cut_off(design, loses=False)
+    assert world.all_are_up()
+    world.lose_folder("a")
+    world.start("a")
+    world.run_until(world.all_are_up)
+
+
+@pytest.mark.parametrize("word", ["attest", "close"])
+def test_the_operator_ends_the_wait_for_a_removed_member_that_is_dead(word):
+    world, _ = b_is_replaced_while_it_is_cut_off("pair", loses=True)
+    world.crash("b")
+    world["a"].machine.attest() if word == "attest" else world.change(close=True)
+    world.run_until(world.all_are_up)
+
+
+@pytest.mark.parametrize(("design", "roster"), [("pair", "ae"), ("liar-4", "abce")])
+def test_a_removed_member_hands_over_closed_epochs(design, roster):
+    """Among four, the new member needs a's word as well as the removed one's."""
+    world = World.running(design)
+    leaver = world.roster[-1]
+    lines = world.send("a", 3, confirm=True)
+    for close in False, True:
+        world.change(close=close)
+        world.rest()
+    world.cut(leaver)
+    forgetful = "a" if design == "pair" else "bc"
+    for label in forgetful:
+        world.lose_folder(label)
+    world.certify(design, roster)
+    world.give_files(roster)
+    world.start(forgetful + "e")
+    world.run(5)
+    world.mend()
+    world.run_until(lambda: not world[leaver].is_running)
+    world.run(1)
+    assert (world.got("e"), world.missed("e")) == (lines, [])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")

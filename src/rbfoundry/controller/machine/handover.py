@@ -18,6 +18,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.outbox import Frame, Link, Peer
@@ -52,6 +53,7 @@ class Named:
     def __init__(self, header: Header, want: Want, first: Peer) -> None:
         self.header, self.want, self.first, self.since = header, want, first, want.due
         self.vouchers = 0
+        self.inherited = False  # with a removed member, those that name it were an honest set
         self.probes, self.probe_at = 0, math.inf
 
     def awaits(self, peer: Peer) -> bool:
@@ -269,10 +271,12 @@ class Handovers:
             self._await(link, lane, ref, header)
 
     def inherit(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
-        """A removed member's head is followed like any other, but its word adds to no set."""
+        """A removed member's head is followed like any other, but its word adds to no quorum."""
         if not self.on_covered(link, lane, ref):
             self._await(link, lane, ref, header)
             self._context.levels_changed = True
+        if self._is_closed(ref) and (named := self.named.get(lane, {}).get(ref)):
+            named.inherited |= is_believed(self._context, named.want.sources, ref.certificate)
 
     def _await(self, link: Link, lane: Lane, ref: Ref, header: Header) -> None:
         self._chains.check_header(lane, ref, header)
@@ -317,7 +321,8 @@ class Handovers:
 
     def may_follow(self, ref: Ref, named: Named) -> bool:
         """Rules 8 and 10."""
-        return not self._is_closed(ref) or self._context.running.quorums.is_honest(named.vouchers)
+        is_honest = self._context.running.quorums.is_honest
+        return not self._is_closed(ref) or named.inherited or is_honest(named.vouchers)
 
     def advance(self, lane: Lane) -> None:
         if (waiting := self.named.get(lane)) is None:
@@ -441,7 +446,7 @@ class Handovers:
 
         Once it has, it gets a while for each new batch, since a liar can keep them coming.
         """
-        if not link.handed_over or self._is_inheriting():
+        if not link.handed_over:
             return False
         due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
         for lane in self._context.lanes.values():  # a gap that a liar has made keeps the peer as busy
@@ -461,15 +466,21 @@ class Handovers:
             if not lane.is_in_gap(ref)
         )
 
-    def _is_inheriting(self) -> bool:
-        """Only while that makes progress, or a removed liar could put off the closing that silences it."""
-        context = self._context
-        return any(
-            context.now
-            < max(link.peer.bequeathed_at, context.lane(id).progressed_at) + context.timing.overdue
-            for link in context.links
-            for id, ref in link.peer.bequest
-            if not (self._is_closed(ref) or self._chains.has_passed(context.lane(id), ref))
+    def is_idle(self) -> bool:
+        """Whether it has delivered, skipped or reported all that members have named."""
+        if any(each.is_unread for readings in self._reading.values() for each in readings.values()):
+            return False
+        for lane, waiting in self.named.items():
+            if self._unreported(lane) or any(
+                named.vouchers and self.may_follow(ref, named) for ref, named in waiting.items()
+            ):
+                return False
+        return all(
+            vouch.settled
+            or not self._lacks(lane, ref)
+            or (self._is_closed(ref) and self._chains.is_head(lane, ref))
+            for lane in self._context.lanes.values()
+            for ref, vouch in self._list(lane, limit=_NEAR)
         )
 
     # Rule 10.

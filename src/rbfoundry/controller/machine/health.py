@@ -8,6 +8,7 @@ from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
@@ -27,6 +28,7 @@ UNHELD = "the members that hold a broadcast could all fail, so its confirmation 
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 AWAITED = "some broadcasts are held up until it can fetch earlier ones from a member that may have them: "
+UNINHERITED = "do not close yet: confirmed broadcasts may be left only at these removed members: "
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 FLOODED = "a key has flooded a lane with forks, so nothing more is delivered from it: replace that key"
@@ -66,9 +68,11 @@ class Watch:
         settling: Settling,
         confirming: Confirming,
         log: Log,
+        holdings: Holdings,
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
+        self._holdings = holdings
         self.started = False
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
@@ -197,6 +201,7 @@ class Watch:
             for lane, tally in self._vouching.tallies.items()
         )
         awaited = sorted({name for lane in lanes if lane.has_had_gap(due) for name in lane.awaited})
+        removed = sorted(peer.name for peer in self._holdings.awaited())
         conditions = {
             OUTSIDE: faults_left < 0,
             UNCOVERED + ", ".join(uncovered): bool(uncovered),
@@ -205,6 +210,7 @@ class Watch:
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
             AWAITED + ", ".join(awaited): bool(awaited),
+            UNINHERITED + ", ".join(removed): bool(removed),
             HUNG: self.syncing_since <= due,
             MISSED: self._has_missed_lately(),
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),
@@ -219,7 +225,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, UNSETTLED))
+                if text.startswith((*OF_THE_MARGIN, SUSPECT, UNSETTLED, UNINHERITED))
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:

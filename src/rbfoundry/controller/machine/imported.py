@@ -2,10 +2,11 @@
 
 A member that has some says so on each connection. Each peer reads its list once, a page at a time, and takes
 as `replayed` each broadcast that it lacks and that an honest set has listed. It reports as `missed` any
-further ones that an honest set has had.
+further ones that an honest set has had. A removed member is read only when `bequests` says so.
 """
 
 import math
+import re
 from hashlib import sha256
 
 import msgspec
@@ -15,6 +16,7 @@ from rbfoundry.controller.events import Replayed
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
@@ -29,6 +31,10 @@ from rbfoundry.controller.machine.wire import (
 )
 from rbfoundry.core.errors import InputError
 
+_ID, _VERSION = (
+    re.compile("([0-9a-f]{2})+"),
+    re.compile("[0-9a-f]+"),
+)  # such versions are below all later ones
 _SPARE_SIGHTINGS = 1 << 17  # that one peer may add, beyond the number of broadcasts that an honest set has
 
 
@@ -72,6 +78,7 @@ class Imported:
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}
         self._asking: set[Link] = set()
+        self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
         self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
@@ -83,7 +90,17 @@ class Imported:
 
     def on_disconnect(self, link: Link) -> None:
         self._asking.discard(link)
+        self._leavers.discard(link)
         self._pages.pop(link, None)
+
+    def inherit(self, link: Link, total: int) -> None:
+        self._asking.discard(link)
+        if total:
+            self._leavers.add(link)
+            self.on_total(link, HasImported(total))
+
+    def _expects(self, link: Link) -> bool:
+        return link in self._asking and (link.common or link in self._leavers)
 
     def is_reading(self, link: Link) -> bool:
         """Meanwhile the peer shows this member as `behind`, so that the operator keeps the holders."""
@@ -108,23 +125,24 @@ class Imported:
             self._readings[link.peer] = _Reading(message.total)
         for peer, reading in self._readings.items() if self._honest_total() else ():
             is_unread = self._saved.read.get(peer.key) != reading.total
-            if is_unread and peer.link and peer.link.common and peer.link not in self._asking:
+            is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
+            if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
                 self._context.levels_changed = True
                 peer.link.say(AskImported(reading.cursor))
 
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
-        context, members = self._context, 0
+        context, peers = self._context, []
         totals = {peer.key: each.total for peer, each in self._readings.items()} if totals is None else totals
         for key in sorted(totals, key=totals.__getitem__, reverse=True):
-            members |= context.peers[key].bit
-            if context.running.quorums.is_honest(members):
+            peers.append(context.peers[key])
+            if is_believed(context, peers):
                 return totals[key]
         return 0
 
     def on_list(self, link: Link, page: ImportedList) -> None:
-        if link not in self._asking:
+        if not self._expects(link):
             return
         context, reading = self._context, self._readings[link.peer]
         lacking = (digest for id, digest in page.listed if not self._log.has_earlier(page.end.origin, id))
@@ -155,11 +173,10 @@ class Imported:
             keys |= 1 << peer.number
             sightings[peer.key] = sightings.get(peer.key, 0) + 1
             context.store.put(rows.SIGHTED + digest, keys.to_bytes(keys.bit_length() // 8 + 1))
-        epoch = context.running
-        return epoch.quorums.is_honest(sum(each.bit for each in epoch.peers if keys >> each.number & 1))
+        return is_believed(context, [each for each in context.peers.values() if keys >> each.number & 1])
 
     def on_piece(self, link: Link, piece: ImportedPiece) -> None:
-        if link not in self._asking:
+        if not self._expects(link):
             return
         context, log, reading = self._context, self._log, self._readings[link.peer]
         reading.data += piece.data
@@ -172,6 +189,9 @@ class Imported:
             raise Malformed("a page of history that cannot be read") from None
         for event in events:
             digest = _digest(event, reading.page_end.urgent)
+            is_sound = _ID.fullmatch(event.id) and _VERSION.fullmatch(event.version)
+            if not is_sound or event.origin != reading.page_end.origin:
+                raise Malformed("a broadcast that no earlier release can have delivered")
             if digest in reading.wanted and not log.has_earlier(event.origin, bytes.fromhex(event.id)):
                 log.add_earlier(event, reading.page_end.urgent)
                 context.store.put(rows.SIGHTED + digest, None)

@@ -132,6 +132,7 @@ class Machine(Rules):
     def attest(self) -> None:
         """End this run's wait for absent peers, on the operator's word that they know no more of its past."""
         self._begin_input()
+        self.holdings.attest()
         self.settling.attest()
 
     def alarm(self, text: str) -> None:

@@ -8,7 +8,7 @@
 | 4, confirm | the same, and `confirming`, `receipts` |
 | 5, deliver | `delivery`, `chains`, `marks`, `fetching`, `sources`, `skipping`, `serving`, `succession` |
 | 6 and 9, prune and give up | `pruning` |
-| 7 and 11, change and ask | `epochs`, `bundles`, `leaving` |
+| 7 and 11, change and ask | `epochs`, `bundles`, `leaving`, `bequests`, `holdings` |
 | 8 and 10, hand over and close | `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
 | 13, settle | `settling`, `claims` |
@@ -22,6 +22,7 @@ from rbfoundry.controller.certificate import Chain, Entry
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import rows, wire
 from rbfoundry.controller.machine.batches import Signer, ref_of
+from rbfoundry.controller.machine.bequests import Bequests
 from rbfoundry.controller.machine.bundles import Bundles
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.claims import Claims
@@ -33,9 +34,10 @@ from rbfoundry.controller.machine.epochs import Epochs, stored_chain
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import REMOVED, Watch
+from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.leaving import Bequests, Leaving, has_left
+from rbfoundry.controller.machine.leaving import Leaving, has_left
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import Marks
@@ -57,7 +59,7 @@ from rbfoundry.controller.machine.wire import Hello, Malformed, Message, Ref, St
 _STEPS = 128  # rows that one lane may work through in a tick
 _PASSES = 8  # over the lanes in a tick
 _TO_THE_REMOVED = wire.Fetch, wire.Cancel, wire.Ping, wire.Received, wire.Certified, wire.FetchBundle
-_FROM_THE_REMOVED = wire.Batch, wire.Served, wire.Ping
+_FROM_THE_REMOVED = wire.Batch, wire.Served, wire.Ping, wire.Holding, wire.ImportedList, wire.ImportedPiece
 
 
 class Rules:
@@ -108,6 +110,7 @@ class Rules:
             self.readers,
             self.settling,
         )
+        self.holdings = Holdings(context)
         self.watch = Watch(
             context,
             self.epochs,
@@ -117,9 +120,10 @@ class Rules:
             self.settling,
             self.confirming,
             self.log,
+            self.holdings,
         )
-        self.bequests = Bequests(context, chains, self.handovers)
-        self.leaving = Leaving(context, chains) if self.epochs.removed else None
+        self.bequests = Bequests(context, chains, self.handovers, self.imported, self.holdings)
+        self.leaving = Leaving(context, chains, self.log, self.holdings) if self.epochs.removed else None
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
         if epoch := self.epochs.open(self.epochs.proof):
@@ -158,7 +162,7 @@ class Rules:
             return
         if epochs.removed:
             epochs.save_removal()
-            self.leaving = Leaving(context, self.chains)
+            self.leaving = Leaving(context, self.chains, self.log, self.holdings)
             for link in context.links:
                 link.begin_epoch(common=False)
                 self._greet(link)
@@ -224,7 +228,8 @@ class Rules:
         self.context.busy_links.pop(link, None)
         for part in (self.voting, self.vouching, self.handovers, self.losses, self.sources, self.serving):
             part.on_disconnect(link)
-        self.imported.on_disconnect(link)
+        for heir in (self.imported, self.holdings, self.bequests):
+            heir.on_disconnect(link)
         self.on_links_changed()
 
     def _hang_up(self, link: Link) -> None:
@@ -283,6 +288,7 @@ class Rules:
                 for part in (self.handovers, self.voting, self.vouching, self.losses):
                     part.on_common(link)
                 self.imported.on_common(link)
+                self.holdings.on_common(link)
             else:
                 self.context.alarm(f"{link.peer.name} runs another bundle in this epoch")
         self.epochs.repeat(link)
@@ -294,15 +300,17 @@ class Rules:
         if isinstance(message, Hello):
             link.greeted_under = message.certificate
         if self.leaving:
-            if isinstance(message, wire.Covered | wire.Passed):
-                self.leaving.on_answer(link, message)
+            if isinstance(message, wire.Taken):
+                self.leaving.on_taken(link, message)
+            elif isinstance(message, wire.AskImported) and self.leaving.is_heir(link):
+                self.imported.on_ask(link, message)
             elif isinstance(message, Hello):
                 self.epochs.on_hello(message)
                 self.regroup()
             elif isinstance(message, _TO_THE_REMOVED):
                 self._dispatch(link, message)
-        elif link.is_former and isinstance(message, wire.Handover):
-            self.bequests.on_handover(link, message)
+        elif link.is_former and isinstance(message, wire.Handover | wire.HasImported):
+            self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
 
@@ -352,6 +360,12 @@ class Rules:
                 self.epochs.bundles.on_fetch(link, message)
             case wire.BundlePiece():
                 self.epochs.bundles.on_piece(link, message)
+            case wire.Holding():
+                self.holdings.on_holding(link, message)
+            case wire.ImportedList():
+                self.imported.on_list(link, message)
+            case wire.ImportedPiece():
+                self.imported.on_piece(link, message)
             case _ if link.common:
                 self._dispatch_in_epoch(link, message)
 
@@ -378,10 +392,6 @@ class Rules:
                 self.imported.on_total(link, message)
             case wire.AskImported():
                 self.imported.on_ask(link, message)
-            case wire.ImportedList():
-                self.imported.on_list(link, message)
-            case wire.ImportedPiece():
-                self.imported.on_piece(link, message)
 
     # A tick.
 
@@ -484,6 +494,9 @@ class Rules:
         self.imported.advance()
         self.confirming.advance()
         self.pruning.make_room()
+        if context.suspect or self.watch.started:
+            self.holdings.advance(self._has_all_of, self._lacks_nothing)
+        self.bequests.advance()
         if context.suspect and self.starting.is_over():
             self.settling.on_caught_up()
         if not self.watch.started and self.starting.is_over():
@@ -521,6 +534,8 @@ class Rules:
                 self.receipts.fill(link, frame)
         if link.status_due and frame.room > 0 and not self.handovers.is_writing(link):
             link.status_due = False
+            if link.common:
+                self.holdings.fill(link, frame)
             frame.add(pack(self._status(link)))
         if link.common:
             self.voting.fill(link, frame, urgent=False)
@@ -537,8 +552,18 @@ class Rules:
         elif link.closing:
             self._hang_up(link)
 
-    def _is_level(self, link: Link) -> bool:
+    def _has_all_of(self, link: Link) -> bool:
         return self.handovers.is_level(link) and not self.imported.is_reading(link)
+
+    def _is_level(self, link: Link) -> bool:
+        return self._has_all_of(link) and not (self.bequests.is_taking() or self.holdings.awaited())
+
+    def _lacks_nothing(self, of_the_removed: bool) -> bool:
+        if any(lane.tasks for lane in self.context.lanes.values()) or any(
+            tally.lacking for tally in self.vouching.tallies.values()
+        ):
+            return False
+        return not (of_the_removed and self.bequests.is_taking()) and self.handovers.is_idle()
 
     def _status(self, link: Link) -> Status:
         if not link.common:

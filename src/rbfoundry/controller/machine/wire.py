@@ -294,14 +294,25 @@ class Loss(_Message, frozen=True, tag=20):
 
 
 class Passed(_Message, frozen=True, tag=34):
-    """The sender has delivered or skipped a removed member's head. It `asks` for the same in return.
-
-    To the removed member it says more: that members which cannot all fail have done so.
-    """
+    """The sender has delivered or skipped a removed member's head. It `asks` for the same in return."""
 
     lane: Small
     ref: Ref
     asks: bool = False
+
+
+class Taken(_Message, frozen=True, tag=35):
+    """Tells a removed member that the sender lacks nothing that it has offered."""
+
+    by_enough: bool  # so do members that cannot all fail
+
+
+class Holding(_Message, frozen=True, tag=36):
+    """What the sender's folder is sure to have. It comes before a status, if it has changed."""
+
+    whole: Small  # it has all that was confirmed under the certificates before this one
+    forgot: bool  # it began empty or old, and has not since been level with every member
+    taken: Annotated[tuple[Small, ...], Meta(max_length=MAX_HEADERS)]  # removed keys that have handed over
 
 
 class Cursor(NamedTuple):
@@ -387,6 +398,8 @@ Message = (
     | Received
     | Ping
     | Passed
+    | Taken
+    | Holding
     | HasImported
     | AskImported
     | ImportedList
