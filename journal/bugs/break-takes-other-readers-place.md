@@ -1,6 +1,6 @@
 # A reader that leaves its loop with `break` makes another skip commands
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too.
 
@@ -9,4 +9,6 @@ Meanwhile the historian leaves its loop with `break`, and opens it again. The ac
 
 **Cause.** Python closes an abandoned asynchronous generator later. So the historian's last hold is still open when its next begins, and `Bookmark.held` removes the only ended one, the actuator's.
 
-**Test.** `test_a_reader_that_begins_before_its_last_loop_is_closed_keeps_the_slowest_place` in `tests/controller/runtime/test_streams_and_readers.py`, expected to fail.
+**Fix.** A reader is a task, and its next loop takes the place of its own last one. A loop counts as ended as soon as nothing refers to it.
+
+**Tests.** `test_a_reader_that_reopens_its_loop_makes_no_other_skip` and `test_a_reader_that_comes_in_a_pause_makes_no_other_skip`, in `tests/controller/runtime/test_bookmark.py`.

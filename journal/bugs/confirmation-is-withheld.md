@@ -1,6 +1,6 @@
 # `send_all` hangs a program that waits for a slow confirmation
 
-Status: open
+Status: fixed
 
 Rank 2. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 
@@ -9,4 +9,10 @@ After 20 s the program has only `Accepted`, though all are `up`, a peer has the 
 
 **Cause.** After `_CONFIRMING_SECONDS`, a quarter of a second, `NodeClient.send_all` blocks in the iterator, and does not read the socket until the next payload comes.
 
-**Test.** `test_a_slow_confirmation_is_yielded_while_the_source_is_empty` in `tests/controller/runtime/test_streams_and_readers.py`, expected to fail.
+**Fix.** `send_all` refuses `confirm` for an iterator, before it takes anything. The timer is gone. A list, `send`, and the input of `rbfoundry send` all give confirmations.
+
+**What was considered.** To yield a confirmation while an iterator blocks, a thread must wait in that iterator. Such a wait cannot be cancelled, so a program that then leaves its loop loses its next payload to the thread. To wait for each confirmation first holds back alarms.
+
+**Cost.** Such a program must pass a list, or call `send`.
+
+**Tests.** `test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal` and the next, in `tests/controller/runtime/test_programs.py`.

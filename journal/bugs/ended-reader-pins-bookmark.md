@@ -1,6 +1,6 @@
 # After a second reader has run once, the bookmark stops moving
 
-Status: open
+Status: fixed
 
 Rank 2. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 
@@ -9,4 +9,6 @@ The remaining reader gets one later command 13 times in 6 s, once each time that
 
 **Cause.** `Bookmark.held` removes at most one hold for each that it adds, and always the furthest. The hold of a reader that never returns stays until the process ends. Readers have no identity.
 
-**Test.** `test_a_reader_that_never_returns_does_not_hold_the_bookmark_for_good` in `tests/controller/runtime/test_streams_and_readers.py`, expected to fail.
+**Fix.** A reader is a task, and its next loop goes on from its own last one. The saved bookmark still waits for a reader that has ended, since nothing shows that it will not return. So the next start replays from there once.
+
+**Test.** `test_a_reader_that_never_returns_makes_no_other_get_repeats` in `tests/controller/runtime/test_bookmark.py`.

@@ -13,7 +13,7 @@ The same rewrite counts `timeout` only while an answer is owed, and answers a pa
 
 **What was considered.** Reading ahead in any form. A take that blocks cannot be cancelled, so either a `break` leaves it behind, or a failure goes untold until the next payload comes.
 The first fix dated each payload when it was taken, and waited for its confirmation. The testing of that fix showed stale commands that looked fresh, and alarms held up behind a confirmation.
-An iterator now takes no expiry, and a confirmation gets a quarter of a second.
+An iterator now takes neither an expiry nor `confirm`.
 
 **Cost.** An iterator gets one payload for each batch, so at most 200 a second. Lists, and the input of `rbfoundry send`, still go out together.
 

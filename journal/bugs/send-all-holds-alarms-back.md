@@ -8,6 +8,4 @@ Status: fixed
 
 **Cause.** `NodeClient.send_all` takes an iterator's next payload only when the last has all its answers, and `confirmed` now waits for absent peers. Each rule is documented, but together they hold back delivery itself.
 
-**Fix.** The next payload waits only for the last to be accepted or refused.
-
-**Tests.** `test_a_stream_goes_on_while_its_confirmations_wait` in `tests/controller/runtime/test_programs.py`.
+**Fix.** An iterator [takes no `confirm`](confirmation-is-withheld.md), which names the tests.

@@ -1,6 +1,6 @@
 # A kill tears a long event in a pipe that outlives the node
 
-Status: open
+Status: fixed
 
 Rank 3, in 0.6.0. Found by the testing of plain use, on real processes.
 
@@ -8,6 +8,6 @@ Rank 3, in 0.6.0. Found by the testing of plain use, on real processes.
 
 **Cause.** A writer cannot see how a pipe's bytes end, so only files are mended.
 
-**What was considered.** A newline at each start, which would give every reader an empty line. A mark in the data folder, as the input has, should work, and was not tried.
+**Fix.** A file in the data folder names the pipe while a long line is being written. A start that finds its own pipe there begins with a newline. Nobody can take the piece back out of the pipe.
 
-**Test.** `test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one`, in `tests/controller/runtime/test_programs.py`, is expected to fail.
+**Test.** `test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one` in `tests/controller/runtime/test_programs.py`.

@@ -3,49 +3,72 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from weakref import WeakKeyDictionary
 
 
 @dataclass(eq=False)
 class Hold:
-    """How far one reader lets the bookmark go."""
+    """How far one loop over the log lets the bookmark go."""
 
+    position: int
     by_hand: bool  # its program calls `handled`
-    position: int | None = None  # None until it has finished an event
+    is_in_use: Callable[[], bool]  # false as soon as the loop is left, though Python closes it later
     is_open: bool = True
-    is_relieved: bool = False  # another reader has begun since its last event, and so gets that event too
+    is_relieved: bool = False  # another loop has begun since its last event, and so gets that event too
+
+    @property
+    def has_ended(self) -> bool:
+        return not (self.is_open and self.is_in_use())
 
 
 class Bookmark:
-    """It follows the slowest reader. One that has ended holds it until another has taken its place."""
+    """It follows the slowest loop. One that has ended holds it until another has taken its place.
+
+    A reader is a task. Its next loop goes on from its last, whatever the other readers have done meanwhile.
+    """
 
     def __init__(self, number_of: Callable[[int], int], save: Callable[[int], None]) -> None:
         """Readers may have different positions for one event, so `number_of` gives its place in the log."""
         self._number_of, self._save = number_of, save
         self._holds: list[Hold] = []
+        self._own: WeakKeyDictionary[object, list[Hold]] = WeakKeyDictionary()  # by reader
+
+    def place_of(self, reader: object) -> int | None:
+        """None for a new reader, which begins at the bookmark."""
+        return self._slowest(own) if (own := self._own.get(reader)) else None
 
     @contextmanager
-    def held(self, by_hand: bool) -> Iterator[Hold]:
-        if others := [other for other in self._holds if not other.is_open] or self._holds:
-            # Nothing shows whose place it takes, so it is that of the one with the least to lose.
-            furthest = max(
-                others, key=lambda other: self._number_of(other.position) if other.position else -1
-            )
-            furthest.is_relieved = True
-            if not furthest.is_open:
-                self._holds.remove(furthest)
-        self._holds.append(hold := Hold(by_hand))
+    def held(self, reader: object, hold: Hold) -> Iterator[None]:
+        own = self._own.setdefault(reader, [])
+
+        def release(hold: Hold) -> None:
+            for holds in own, self._holds:
+                holds[:] = (each for each in holds if each is not hold)
+
+        if others := own or self._holds:
+            # Nothing more shows whose place it takes, so it is that of the one with the least to lose.
+            last = max(others, key=lambda other: (other.has_ended, self._number_of(other.position)))
+            last.is_relieved = True
+            if last.has_ended:
+                release(last)
+        own.append(hold)
+        self._holds.append(hold)
+        self.move(hold.position, hold)
         try:
-            yield hold
+            yield
         finally:
             hold.is_open = False
             if hold.is_relieved:
-                self._holds.remove(hold)
+                release(hold)
+                own[:] = own or [hold]  # It is still this reader's place, if another has relieved it.
 
     def move(self, position: int, hold: Hold | None = None) -> None:
-        """For one reader, or else for all whose program moves it by hand."""
+        """For one loop, or else for all whose program moves it by hand."""
         for each in self._holds:
             if each is hold or (hold is None and each.by_hand):
                 each.position = position
-        positions = [each.position for each in self._holds if each.position is not None]
-        if len(positions) == len(self._holds):
-            self._save(min(positions, key=self._number_of) if len({position, *positions}) > 1 else position)
+        self._save(self._slowest(self._holds) if self._holds else position)
+
+    def _slowest(self, holds: list[Hold]) -> int:
+        positions = {hold.position for hold in holds}
+        return min(positions, key=self._number_of) if len(positions) > 1 else positions.pop()

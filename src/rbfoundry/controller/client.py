@@ -6,7 +6,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -18,7 +18,6 @@ from rbfoundry.controller.messages import Accepted, Answer, Confirmed, Error, Re
 from rbfoundry.core.errors import InputError
 
 _AHEAD_BYTES = 256 << 10  # of requests that are encoded and not yet written
-_CONFIRMING_SECONDS = 0.25  # for which an iterator's next payload waits for the last one's confirmation
 
 
 class NodeClient:
@@ -64,29 +63,19 @@ class NodeClient:
         payload is taken only when the last is answered, and nothing is taken that this call cannot send. If
         the node fails, the error's `unanswered` lists the payloads that it has not answered.
         """
-        if expires_in is not None and not isinstance(payloads, Collection):
+        if (confirm or expires_in is not None) and not isinstance(payloads, Collection):
             raise InputError(
-                "an iterator does not show how long a payload has waited in it, so `expires_in` cannot be "
-                "kept: pass a list, or call `send` for each payload as it is made"
+                "an iterator hides how long a payload has waited in it, and no confirmation can be yielded "
+                "while it blocks: for `expires_in` or `confirm`, pass a list, or call `send` for each payload"
             )
-        lines, exchange = 0, None
-        with ExitStack() as stack:
-            for some in [payloads] if isinstance(payloads, Collection) else ([one] for one in payloads):
-                is_new, made = exchange is None, time.time()
-                exchange = exchange or _Exchange(urgent, expires_in, confirm, self._timeout, lines)
-                exchange.waiting += ((payload, made) for payload in some)
-                if is_new:
-                    stack.enter_context(exchange.telling_the_rest())
-                    connection, _ = stack.enter_context(self._connect())
-                    patient_until = time.monotonic() + _CONFIRMING_SECONDS
-                lines += len(some)
-                while exchange.is_sending or (exchange.is_busy and time.monotonic() < patient_until):
-                    yield from exchange.step(connection, briefly=True)
-                if not exchange.is_busy:
-                    stack.close()
-                    exchange = None
-            while exchange and exchange.is_busy:
-                yield from exchange.step(connection)
+        lines = 0
+        for some in [payloads] if isinstance(payloads, Collection) else ([one] for one in payloads):
+            exchange, made = _Exchange(urgent, expires_in, confirm, self._timeout, lines), time.time()
+            exchange.waiting += ((payload, made) for payload in some)
+            lines += len(some)
+            with exchange.telling_the_rest(), self._connect() as (connection, _):
+                while exchange.is_busy:
+                    yield from exchange.step(connection)
 
     def send_lines(
         self,
@@ -180,12 +169,8 @@ class _Exchange:
         self._silent_seconds = 0.0
 
     @property
-    def is_sending(self) -> bool:
-        return bool(self.waiting or self._unanswered)
-
-    @property
     def is_busy(self) -> bool:
-        return self.is_sending or bool(self._unconfirmed)
+        return bool(self.waiting or self._unanswered or self._unconfirmed)
 
     @property
     def has_room(self) -> bool:
@@ -200,16 +185,14 @@ class _Exchange:
             vars(error)["unanswered"] = sent + [payload for payload, _ in self.waiting]
             raise
 
-    def step(
-        self, connection: socket.socket, source: int | None = None, *, briefly: bool = False
-    ) -> Iterator[Answer]:
+    def step(self, connection: socket.socket, source: int | None = None) -> Iterator[Answer]:
         """Wait for the node, but only briefly if there is a `source` of more payloads."""
         yield from self._encode()
         poll, began, patience = select.poll(), time.monotonic(), self._timeout if self.is_busy else 0
         poll.register(connection, select.POLLIN | select.POLLOUT * bool(self._unwritten))
-        if briefly or source is not None:
+        if source is not None:
             patience = LOOK_SECONDS
-            if source is not None and self.has_room:
+            if self.has_room:
                 poll.register(source, select.POLLIN)
         ready = dict(poll.poll(None if patience is None else 1000 * min(patience, 3600))).get(
             connection.fileno(), 0

@@ -2,8 +2,9 @@
 
 import asyncio
 import math
+import weakref
 from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing, nullcontext
+from contextlib import aclosing
 from functools import cached_property
 
 from rbfoundry.controller.bookmark import Bookmark, Hold
@@ -12,6 +13,7 @@ from rbfoundry.controller.config import check_payload
 from rbfoundry.controller.driver import ControllerStopped, Driver, Removed, listen
 from rbfoundry.controller.events import Event, Health, NotConfirmed
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.machine.reader import Reader
 from rbfoundry.controller.messages import Unconfirmed, Verdict, checked_expiry
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.controller.sending import Broadcast
@@ -110,34 +112,52 @@ class Controller(Driver):
         self._check_running()
         self._run(self.machine.attest)
 
-    async def deliveries(
-        self, after: int | None = None, *, confirm: bool = True
-    ) -> AsyncGenerator[Event, None]:
+    def deliveries(self, after: int | None = None, *, confirm: bool = True) -> AsyncGenerator[Event, None]:
         """This node's log, until it is closed. An event is on disk first, so a slow reader costs no memory.
 
         A program that saves positions itself passes the last as `after`, and sees each event once. Without
         one, it goes on from the member's bookmark, also across restarts, and what may have been handled
-        before comes as `Replayed`. The bookmark follows the slowest of those readers. Asking for the next
-        event finishes the one before, unless `confirm` is false: then call `handled`.
+        before comes as `Replayed`. The bookmark follows the slowest of those readers, and a task that reads
+        again goes on from its own last loop. Asking for the next event finishes the one before, unless
+        `confirm` is false: then call `handled`.
         """
-        with self._bookmark.held(by_hand=not confirm) if after is None else nullcontext() as hold:
-            async with aclosing(self.pages(after, bookmarked=after is None, size=1)) as pages:
-                async for [event] in pages:
-                    if hold:
-                        hold.is_relieved = False
-                    yield event
-                    if hold and confirm:
-                        self._move_bookmark(event.position, hold)
 
-    async def pages(
+        async def read() -> AsyncGenerator[Event, None]:
+            if after is not None:
+                async with aclosing(self.pages(after, bookmarked=False, size=1)) as pages:
+                    async for [event] in pages:
+                        yield event
+                return
+            task = asyncio.current_task()
+            reader = self._open_reader(None, True, self._bookmark.place_of(task))
+            hold = Hold(reader.position, not confirm, lambda: in_use() is not None)
+            with self._bookmark.held(task, hold):
+                async with aclosing(self._pages_of(reader, 1)) as pages:
+                    async for [event] in pages:
+                        hold.is_relieved = False
+                        yield event
+                        if confirm:
+                            self._move_bookmark(event.position, hold)
+
+        in_use = weakref.ref(events := read())
+        return events
+
+    def pages(
         self, after: int | None, *, bookmarked: bool, size: int = _EVENTS_AT_ONCE
     ) -> AsyncGenerator[list[Event], None]:
         """The log, many events at a time. With neither `after` nor `bookmarked` it begins at the oldest."""
+        return self._pages_of(self._open_reader(after, bookmarked), size)
+
+    def _open_reader(self, after: int | None, bookmarked: bool, bookmark: int | None = None) -> Reader:
         if not self._readable:
             raise self._stopped()
         with self._calling():
-            reader, was_idle = self.machine.open_reader(after, from_oldest=not bookmarked), False
+            reader = self.machine.open_reader(after, from_oldest=not bookmarked, bookmark=bookmark)
         self.wake()
+        return reader
+
+    async def _pages_of(self, reader: Reader, size: int) -> AsyncGenerator[list[Event], None]:
+        was_idle = False
         while True:
             await self._reading_time.wait(was_idle=was_idle)
             if not self._readable:

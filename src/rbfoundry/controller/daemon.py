@@ -102,6 +102,7 @@ class Daemon:
         jobs.append(self._watch(controller, listener))
         async with AsyncExitStack() as pipes:
             if options.pipes:
+                printer.start()
                 following = asyncio.create_task(printer.follow_reader(self._stop))
                 pipes.push_async_callback(asyncio.wait_for, following, None)
                 pipes.callback(intake.close)

@@ -165,11 +165,11 @@ class Driver:
                 self._readable = False
                 self._halt()
                 known = self._failure
-                while self._syncing:
-                    await self._wait_for_progress()
+                if self._syncing and self._saver:
+                    await self._saver.finish()
                 if self._failure and not known:
                     raise self._failure
-                if self._failure is None:
+                if self._failure is None and not self._syncing:  # else the last sync's result is lost
                     self.machine.close()
                     self._store.sync()
                     self.machine.synced()

@@ -23,18 +23,16 @@ from contextlib import suppress
 from pathlib import Path
 
 from rbfoundry.controller.config import MAX_PAYLOAD
-from rbfoundry.controller.output import WIDE_PIPE_BYTES
+from rbfoundry.controller.output import MARK_BYTES, WIDE_PIPE_BYTES, name_of_pipe
 from rbfoundry.core.errors import InputError
 
 MAX_LINE_BYTES = 2 * MAX_PAYLOAD  # longer ones are cut, and are still too long in base64
 LOOK_SECONDS = 0.05  # between two looks at an idle input. A line may count as this much older than it is.
 READ_BYTES = 64 << 10
 
-_MARK_BYTES = 96
 _DEFAULT_CAPACITY = 16 * os.sysconf("SC_PAGESIZE")
 _WIDENED = b"widened"
 _CLOSE_SECONDS = 1.0  # A read blocks only if another process shares the input.
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 class MarkFailed(Exception):
@@ -119,11 +117,11 @@ class Input:
             return offset > 0 and os.pread(self._descriptor, 1, offset - 1) != b"\n"
         if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
             try:
-                self._pipe = f"{status.st_dev} {status.st_ino} {_BOOT_ID.read_text()}".encode()
+                self._pipe = name_of_pipe(self._descriptor)
                 self._mark = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-                marked = os.pread(self._mark, _MARK_BYTES, 0).rstrip(b" ")
-                is_new = os.pread(self._mark, _MARK_BYTES, _MARK_BYTES).rstrip(b" ") != self._pipe
-                os.pwrite(self._mark, marked.ljust(_MARK_BYTES) + self._pipe.ljust(_MARK_BYTES), 0)
+                marked = os.pread(self._mark, MARK_BYTES, 0).rstrip(b" ")
+                is_new = os.pread(self._mark, MARK_BYTES, MARK_BYTES).rstrip(b" ") != self._pipe
+                os.pwrite(self._mark, marked.ljust(MARK_BYTES) + self._pipe.ljust(MARK_BYTES), 0)
             except OSError as error:
                 raise MarkFailed(error) from error
             self._is_named = is_named_pipe(self._descriptor)
@@ -180,6 +178,6 @@ class Input:
         try:
             if self._pipe:
                 mark = self._pipe + _WIDENED * self._widen() if is_inside_a_line else b""
-                os.pwrite(self._mark, mark.ljust(_MARK_BYTES), 0)
+                os.pwrite(self._mark, mark.ljust(MARK_BYTES), 0)
         except OSError as error:
             raise MarkFailed(error) from error

@@ -22,7 +22,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.wire import MAX_FRAME_BYTES
-from rbfoundry.controller.queries import MONITOR, Queries, Report
+from rbfoundry.controller.queries import MONITOR, Queries, report_of
 from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
 from rbfoundry.system.gate import Entrant, Gate
@@ -201,9 +201,7 @@ class Links(Owner):
 
     def on_open(self, channel: Channel) -> None:
         if channel.peer == MONITOR:
-            health = self._machine.health()
-            report = Report(health.epoch, self.addresses.epoch, health.members, health.warnings)
-            return self._queries.answer(channel, report)
+            return self._queries.answer(channel, report_of(self._machine.health(), self.addresses.epoch))
         key, transport = channel.peer_key, channel.transport
         if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()

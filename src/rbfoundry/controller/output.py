@@ -14,12 +14,22 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from errno import ENOENT, EPIPE
+from pathlib import Path
 from queue import SimpleQueue
 
 _EVENT_START = b'{"event":'
 _LONGEST_LINE_BYTES = 8 << 20  # a payload of 1 MiB with every byte escaped
 WIDE_PIPE_BYTES = 1 << 20  # the most that Linux gives any user by default
 _DRAIN_SECONDS = 2.0
+MARK_BYTES = 96
+
+
+def name_of_pipe(descriptor: int) -> bytes:
+    """The same for every process that has this pipe or socket. It is empty for anything else."""
+    status = os.fstat(descriptor)
+    if not (stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode)):
+        return b""
+    return b"%d %d %s" % (status.st_dev, status.st_ino, Path("/proc/sys/kernel/random/boot_id").read_bytes())
 
 
 class Output:
@@ -42,9 +52,10 @@ class Output:
         self._mode, self._had_a_name = status.st_mode, status.st_nlink > 0
         self._name = self._present_name()
         self._synced = 0
-        self._failed = False
+        self._failed = self._is_marked = False
         self._lines: list[bytes] = []
         self._handed = 0  # bytes
+        self._mark: Path | None = None
         self._batches: SimpleQueue[tuple[int, bytes]] = SimpleQueue()  # each with where it ends
         self._loop, self._progress = asyncio.get_running_loop(), asyncio.Event()
         threading.Thread(target=self._write_batches, daemon=True).start()
@@ -112,6 +123,15 @@ class Output:
             raise OSError(EPIPE, os.strerror(EPIPE))
         return max(written - unread, 0)
 
+    def end_torn_line(self, mark: Path) -> None:
+        """A pipe may outlive a killed writer. The file `mark` names it while a line may be half written."""
+        if pipe := name_of_pipe(self._descriptor):
+            mark.touch(0o600)
+            self._mark = mark
+            if mark.read_bytes().rstrip(b" ") == pipe:
+                self._is_marked = True
+                self.write(b"\n")
+
     def blank_torn_event(self) -> None:
         """Overwrite half an event at a file's end with spaces, so that the next one makes a line of JSON.
 
@@ -139,11 +159,19 @@ class Output:
                 while True:
                     end, batch = self._batches.get()
                     rest = memoryview(batch)
+                    self._note(self._is_marked or len(batch) > select.PIPE_BUF)
                     while rest:
                         rest = rest[self._write_some(rest) :]
+                    self._note(False)
                     self._loop.call_soon_threadsafe(self._on_written, end)
             except OSError as error:
                 self._loop.call_soon_threadsafe(self._on_failed, error)
+
+    def _note(self, may_be_torn: bool) -> None:
+        if self._mark and may_be_torn != self._is_marked:
+            self._is_marked = may_be_torn
+            with self._mark.open("r+b") as file:
+                file.write((name_of_pipe(self._descriptor) * may_be_torn).ljust(MARK_BYTES))
 
     def _write_some(self, data: memoryview) -> int:
         try:

@@ -31,6 +31,11 @@ class Printer:
         self._replied = self._last_reply_end = 0  # bytes of answers; where the last ends in the output
         self._replied_when_written = self._last_verdict_end = 0
 
+    def start(self) -> None:
+        """An earlier run may have been killed in the middle of a line."""
+        self._output.blank_torn_event()
+        self._output.end_torn_line(self._controller.folder / "output")
+
     def reply(self, answer: messages.Answer) -> None:
         if self._last_reply_end <= self._output.written:
             self._replied_when_written = self._replied
@@ -53,7 +58,6 @@ class Printer:
 
     async def print_events(self, after: int | None) -> None:
         output = self._output
-        output.blank_torn_event()
         async for events in self._controller.pages(after, bookmarked=True):
             for event in events:
                 output.write(messages.encode_event(event, binary=self._binary) + b"\n")

@@ -5,17 +5,20 @@ up. It takes nothing from the caller, so that key can change nothing.
 """
 
 import time
+from textwrap import shorten
 from typing import Annotated
 
 import msgspec
 
 from rbfoundry.controller.channel import Channel
+from rbfoundry.controller.events import Health
 
 MONITOR = "(monitor)"
 MAX_REPORT_BYTES = 16 << 10
 
 _RATE, _BURST = 20, 40  # queries a second, and at once. One takes about half a millisecond.
 _KNOWN_HOSTS = 16
+_MOST_WARNINGS, _LONGEST_WARNING = 16, 200
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -24,7 +27,16 @@ class Report(msgspec.Struct, frozen=True):
     epoch: int
     files_epoch: int  # of the group file that it last read; it may have a later epoch from its peers
     members: dict[str, Annotated[str, msgspec.Meta(max_length=16)]]
-    warnings: Annotated[list[Annotated[str, msgspec.Meta(max_length=200)]], msgspec.Meta(max_length=16)]
+    warnings: Annotated[
+        list[Annotated[str, msgspec.Meta(max_length=_LONGEST_WARNING)]],
+        msgspec.Meta(max_length=_MOST_WARNINGS),
+    ]
+
+
+def report_of(health: Health, files_epoch: int) -> Report:
+    """A warning that names many members is cut short, since a monitor refuses a long one."""
+    warnings = [shorten(text, _LONGEST_WARNING) for text in health.warnings[:_MOST_WARNINGS]]
+    return Report(health.epoch, files_epoch, health.members, warnings)
 
 
 class Queries:

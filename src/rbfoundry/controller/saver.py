@@ -23,7 +23,8 @@ class Saver:
         self._orders: SimpleQueue[bool] = SimpleQueue()
         self._results: SimpleQueue[Exception | None] = SimpleQueue()
         self._loop_waits = False
-        threading.Thread(target=self._serve, daemon=True).start()
+        self._thread = threading.Thread(target=self._serve, daemon=True)
+        self._thread.start()
 
     def start(self) -> None:
         waits = self._loop_waits = self._mean_seconds <= _QUICK_SECONDS
@@ -39,6 +40,13 @@ class Saver:
 
     def stop(self) -> None:
         self._orders.put(False)
+
+    async def finish(self) -> None:
+        """Stop after the present sync. It needs no callback, since a signal's handler can raise in one."""
+        self.stop()
+        while self._thread.is_alive():
+            await asyncio.sleep(_QUICK_SECONDS)
+        self._collect()
 
     def _collect(self) -> None:
         if not self._results.empty():

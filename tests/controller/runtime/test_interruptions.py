@@ -47,3 +47,22 @@ async def test_a_stop_does_not_wait_for_a_sync_whose_result_was_lost(tmp_path):
         with pytest.raises(ControllerStopped):
             await rig.nodes["a"].broadcast(b"alarm")
         await asyncio.wait_for(rig.stop("a"), PATIENCE_SECONDS)
+
+
+@pytest.mark.parametrize("has_taken_the_result", [False, True])
+async def test_a_stop_needs_no_callback_of_the_event_loop(tmp_path, has_taken_the_result):
+    async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
+        rig.stop_reading("a")
+        saver, lost = rig.nodes["a"]._saver, asyncio.Event()
+
+        def interrupt():
+            if has_taken_the_result:
+                saver._results.get()
+            del saver._collect
+            lost.set()
+
+        await until(lambda: not rig.nodes["a"]._syncing)
+        saver._collect, saver._mean_seconds = interrupt, 1.0
+        (await rig.nodes["a"].submit(b"alarm")).cancel()
+        await lost.wait()
+        await asyncio.wait_for(rig.stop("a"), PATIENCE_SECONDS)

@@ -13,17 +13,20 @@ from functools import partial
 from multiprocessing import get_context
 from unittest.mock import Mock, patch
 
+import msgspec
 import psutil
 import pytest
 
-from rbfoundry.controller.bookmark import Bookmark
+from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
+from rbfoundry.controller.machine.health import UNHELD
 from rbfoundry.controller.messages import Accepted, Confirmed, Refused
 from rbfoundry.controller.output import Output
+from rbfoundry.controller.queries import Report, report_of
 from rbfoundry.controller.reading import ReadingTime
 from rbfoundry.core.errors import InputError
 from testbed.ports import reserved_ports
@@ -253,7 +256,6 @@ async def test_all_that_a_client_wrote_is_sent_though_it_leaves_without_reading(
         await until(lambda: pair.got == lines)
 
 
-@pytest.mark.xfail(strict=True, reason="a pipe does not show that an earlier run left half an event in it")
 async def test_the_first_event_after_a_kill_is_not_joined_to_a_torn_one(tmp_path):
     async with Pair(tmp_path) as pair:
         reading, writing = os.pipe()
@@ -282,29 +284,43 @@ async def test_a_forked_worker_keeps_neither_the_folder_nor_the_port(tmp_path):
                 assert await asyncio.wrap_future(pool.submit(os.getpid)) != os.getpid()
 
 
-def test_an_iterator_takes_no_expiry_and_loses_no_payload_to_the_refusal(tmp_path):
+@pytest.mark.parametrize("option", [{"expires_in": 2}, {"confirm": True}])
+def test_an_iterator_takes_no_expiry_or_confirmation_and_loses_no_payload_to_the_refusal(tmp_path, option):
     commands = iter([b"OPEN"])
-    with pytest.raises(InputError, match="how long"):
-        next(NodeClient(tmp_path / "socket").send_all(commands, expires_in=2))
+    with pytest.raises(InputError, match="pass a list"):
+        next(NodeClient(tmp_path / "socket").send_all(commands, **option))
     assert list(commands) == [b"OPEN"]
 
 
-async def test_a_stream_goes_on_while_its_confirmations_wait(tmp_path):
+async def test_a_stream_goes_on_while_its_confirmations_wait_and_yields_them_while_it_is_idle(tmp_path):
     async with Pair(tmp_path) as pair:
         await pair.serve("--first-start")
         await to_thread(pair.client.send, b"first", confirm=True)
-        heal, stream = pair.cut(), pair.client.send_all(iter(numbered(3)), confirm=True)
-        assert [(await to_thread(next, stream)).line for _ in range(3)] == [1, 2, 3]
+        reading, writing = os.pipe()
+        heal, stream = pair.cut(), pair.client.send_lines(reading, confirm=True)
+        for line in 1, 2, 3:
+            os.write(writing, b"ALARM\n")
+            assert (await to_thread(next, stream)).line == line
         heal()
-        assert [type(each) for each in await to_thread(list, stream)] == [Confirmed] * 3
+        assert [type(await to_thread(next, stream)) for _ in range(3)] == [Confirmed] * 3
+        stream.close()
+        os.close(reading)
+        os.close(writing)
 
 
 def test_a_reader_that_begins_again_takes_only_its_own_place():
     bookmark = Bookmark(int, (saved := []).append)
-    with bookmark.held(False) as slow, bookmark.held(False) as quick:
+    slow, quick, again = (Hold(0, False, lambda: True) for _ in range(3))
+    with bookmark.held(Mock(), slow), bookmark.held(Mock(), quick):
         slow.is_relieved = False  # it has been given an event
         bookmark.move(1, slow)
         bookmark.move(5, quick)
-    with bookmark.held(False) as quick:
-        bookmark.move(6, quick)
-    assert saved == [1, 1]
+    with bookmark.held(Mock(), again):
+        bookmark.move(6, again)
+    assert saved[-1] == max(saved) == 1
+
+
+def test_a_monitor_takes_a_warning_that_names_many_members():
+    warning = UNHELD + ", ".join(f"substation-relay-{number}" for number in range(15))
+    report = report_of(Mock(epoch=1, members={}, warnings=[warning]), 1)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=Report).warnings[0].startswith(UNHELD)

@@ -264,13 +264,15 @@ class Machine(Rules):
                 if ref.epoch == self.epoch:
                     self.vouching.ask_about(lane, ref)
 
-    def open_reader(self, after: int | None, *, from_oldest: bool = False) -> Reader:
-        """Without `after` it begins after the last position given to `handled`, or else `from_oldest`.
+    def open_reader(
+        self, after: int | None, *, from_oldest: bool = False, bookmark: int | None = None
+    ) -> Reader:
+        """Without `after` it begins `from_oldest`, or after `bookmark`, or the last position `handled`.
 
         Raises `InputError` for a position that this disk cannot have given out.
         """
         self._begin_input()
-        return self.readers.open(after, from_oldest)
+        return self.readers.open(after, from_oldest, bookmark)
 
     def handled(self, position: int) -> None:
         """The program is done with the events up to here. It may go back. `close` or a timer saves it."""

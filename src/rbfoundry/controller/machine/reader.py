@@ -47,11 +47,11 @@ class Readers:
         for id in (2 * context.number, 2 * context.number + 1):
             self.bounds[id] = self.seen(id)
 
-    def open(self, after: int | None, from_oldest: bool) -> "Reader":
+    def open(self, after: int | None, from_oldest: bool, bookmark: int | None) -> "Reader":
         log, positions, blind = self.log, self.positions, after is None
         doubt = Doubt(log.last if from_oldest else self.offered, lanes=not self._is_new)
         if after is None and doubt != Doubt():
-            done = 0 if from_oldest else self._handled
+            done = 0 if from_oldest else self._handled if bookmark is None else self.number_of(bookmark)
             after = done + positions.begin(done, log.last, doubt).offset
         position = after or 0
         run = positions.find(position)

@@ -1,0 +1,71 @@
+"""Several tasks of one program read without a position, and leave and reopen their loops."""
+
+import asyncio
+
+import pytest
+
+from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered
+
+
+async def read_up_to(node, last):
+    """It leaves its loop with `break`, which Python closes only later."""
+    payloads = []
+    async with asyncio.timeout(PATIENCE_SECONDS):
+        async for event in node.deliveries():
+            payloads.append(event.payload)
+            if event.payload == last:
+                break
+    return payloads
+
+
+@pytest.mark.parametrize("returns_as_a_new_task", [False, True])
+async def test_a_reader_that_reopens_its_loop_makes_no_other_skip(tmp_path, returns_as_a_new_task):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        node, commands = rig.nodes["a"], numbered(6)
+
+        async def keep_history():
+            await read_up_to(node, commands[3])
+            await read_up_to(node, commands[5])
+
+        historian = asyncio.create_task(keep_history())
+        sending = asyncio.create_task(rig.send("b", commands[:1]))
+        await read_up_to(node, commands[0])
+        await sending
+        await rig.send("b", commands[1:])
+        await historian
+        again = read_up_to(node, commands[5])
+        assert await (asyncio.create_task(again) if returns_as_a_new_task else again) == commands
+
+
+async def test_a_reader_that_never_returns_makes_no_other_get_repeats(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        node, commands = rig.nodes["a"], numbered(6)
+        once = asyncio.create_task(read_up_to(node, commands[0]))
+        sending = asyncio.create_task(rig.send("b", commands))
+        await read_up_to(node, commands[3])
+        await asyncio.gather(once, sending)
+        assert await read_up_to(node, commands[5]) == commands[3:]
+
+
+async def test_a_reader_that_comes_in_a_pause_makes_no_other_skip(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await read_up_to(rig.nodes["a"], commands[1])
+        await asyncio.create_task(read_up_to(rig.nodes["a"], commands[5]))
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[1:]
+
+
+async def test_tasks_that_read_one_after_another_go_on_from_each_other_and_after_a_restart(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await read_up_to(rig.nodes["a"], commands[1])
+        for at in 1, 2, 3:
+            got = await asyncio.create_task(read_up_to(rig.nodes["a"], commands[at + 1]))
+            assert got == commands[at : at + 2]
+        await rig.stop("a")
+        await rig.start("a", read=False)
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[4:]
