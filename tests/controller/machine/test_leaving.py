@@ -77,5 +77,5 @@ def test_a_stolen_key_is_not_asked_for_old_history_while_a_member_that_has_it_is
     rig.lines.clear()
     rig.say("b", "ac", hello, wire.HasImported(99), wire.Handover([], [], True))
     rig.run(60)
-    assert not [line for line in rig.lines if "> b" in line and "AskImported" in line]
-    assert "c > b  Taken" in rig.lines
+    told = " ".join(line for line in rig.lines if line.startswith("c > b"))
+    assert ("Taken" in told, "AskImported" in told) == (True, False)

@@ -202,8 +202,9 @@ class Rules:
             self._admit(link)
 
     def _admit(self, link: Link) -> None:
-        link.is_former = link.peer.key not in self.roster
-        if link.is_former and (self.leaving or link.peer.key not in self.context.former()):
+        context, link.is_former = self.context, link.peer.key not in self.roster
+        closed_before = (context.epoch.certificate if context.epoch else context.chain.latest).closed_before
+        if link.is_former and (self.leaving or context.chain.last_with(link.peer.key).number < closed_before):
             link.closing = True
             link.wake()
 
