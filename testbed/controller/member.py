@@ -51,6 +51,7 @@ class Member:
     @clock_error.setter
     def clock_error(self, seconds):
         self.program.facts.clock_went_back |= seconds < self._clock_error
+        self.program.facts.clock_ran_ahead |= seconds > 0
         self._clock_error = seconds
 
     @property
@@ -69,8 +70,8 @@ class Member:
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
         incarnation.empty = self._is_empty
-        world.record.has_short_history |= self.limits.history_bytes < Limits().history_bytes
-        world.record.is_cramped |= world.record.has_short_history
+        self.program.facts.has_short_history |= self.limits.history_bytes < Limits().history_bytes
+        world.record.is_cramped |= self.program.facts.has_short_history
         self._listens, self._greeted, self._spoken = first_start, {}, {}
         self._kept_until, self._wake_at, self._syncing, self._words = None, inf, False, []
         self.program.attach(self.machine, incarnation, gives_position)
@@ -191,6 +192,7 @@ class Member:
                 self._words.append((peer.label, message.urgent))
             elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
                 self._spoken[peer.label] = self.machine.epoch
+                self.program.facts.incarnations[-1].heard.setdefault(peer.label, self._timeline.now)
             elif type(message) is wire.Hello:
                 self._greeted[peer.label] = message.certificate, message.round
                 if peer.label not in self._world.liars:

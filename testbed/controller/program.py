@@ -63,6 +63,7 @@ class Program:
             self._accepted[answer] = sent
         else:
             sent.refused, sent.refused_as_removed = True, "has been removed" in str(answer)
+            sent.refused_at = self._world.now
 
     def take_answers(self, effects):
         now = self._world.now

@@ -9,8 +9,8 @@ CHECKS = (*safety.CHECKS, *totality.CHECKS, *wire.CHECKS, *health.CHECKS, *confi
 CHECKS_AT_REST = (
     *totality.CHECKS_AT_REST,
     *answers.CHECKS_AT_REST,
-    *health.CHECKS_AT_REST,
     *confirmed.CHECKS_AT_REST,
+    *health.CHECKS_AT_REST,
 )
 
 

@@ -1,24 +1,20 @@
 """Once the group is at rest, each line has had its answers, or waits for members that are away."""
 
-from testbed.controller.judge.record import MISSED, Violation
+from testbed.controller.judge.record import Violation
+
+
+def _absent(record, correct):
+    """A liar may be silent, so it is absent. So is a removed member that was stopped before it could leave."""
+    newest = record.certificates[max(record.certificates)]
+    dead = {member for member, program in record.programs.items() if program.is_down}
+    return {*newest.roster, *dead} - set(correct)
 
 
 def _awaited(record, member, correct):
-    """The absent members that may alone know this member's past. A liar may be silent, so it is absent."""
-    newest = record.certificates[max(record.certificates)]
-    absent = set(newest.roster) - set(correct)
+    """The absent members that may alone know this member's past."""
+    newest, absent = record.certificates[max(record.certificates)], _absent(record, correct)
     passed = record.certificates_from(max(newest.closed_before, record.joined(member)))
     return absent if any(terms.faults.may_hide(terms.roster, absent) for terms in passed) else set()
-
-
-def _is_unrecovered(record, member, at):
-    """Whether it had lost a folder by then, and the whole group had not come to rest since."""
-    whole = max((each for each in record.reunions if each <= at), default=-1)
-    program = record.programs[member]
-    blank = any(
-        each.empty and not each.first_start and whole <= each.at <= at for each in program.incarnations
-    )
-    return blank or program.lost_between(whole, at)
 
 
 def confirmation_awaits(record, member, correct):
@@ -44,7 +40,7 @@ def _uninformed(record, member, correct):
 
 def is_held_back(record, member, correct):
     """Whether it has lost a folder, and absent members may alone know what it had signed and voted for."""
-    return _is_unrecovered(record, member, record.now) and bool(_awaited(record, member, correct))
+    return record.is_unrecovered(member, record.now) and bool(_awaited(record, member, correct))
 
 
 def _unconfirmed(record, correct):
@@ -55,33 +51,29 @@ def _unconfirmed(record, correct):
 
 
 def _may_fail(record, member, sent):
-    """Whether a line was signed before its origin could know its past, or a fault let too few get it in time.
+    """Whether `confirmed` could be untrue of the line, however long its origin waited.
 
-    That time ends when the history does, or when its epoch is closed.
+    Before a start knows its past, it may sign beside a lost batch, where a member may skip the line, or
+    below one if the clock went back. A fault may also hold a confirmation up until the origin's history is
+    full, and it can no longer serve the line. Otherwise too few members must ever have got the line before
+    it grew old or its epoch was closed.
     """
-    batch = record.batches[sent.line.batch]
-    followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
-    if _is_unrecovered(record, member, batch.at):
-        return True
-    if followed >= record.share and record.is_troubled(batch.at, sent.failed_at):
-        return True
-    for terms in record.certificates.values():
-        if batch.place[0] < terms.closed_before:
-            holders = {
-                each for each, event, _ in record.lines() if event.line == sent.line and event.at <= terms.at
-            }
-            return not terms.faults.is_lasting(terms.roster, holders)
-    return False
-
-
-def _is_lost_at_an_old_place(record, member, sent):
     program, batch = record.programs[member], record.batches[sent.line.batch]
-    told = any(each.kind == MISSED and each.origin in (program.name, None) for each in program.events)
-    if not told or not program.losses() or any(each.line == sent.line for each in program.events):
-        return False
-    lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
-    closings = (terms.closed_before for terms in record.certificates.values() if terms.at <= batch.at)
-    return batch.place < record.old_before(lost).get(batch.lane, ()) or batch.place[0] < max(closings)
+    if record.is_unrecovered(member, batch.at):
+        lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
+        if record.has_lost_time(member) or any(each.place >= batch.place for each in lost):
+            return True
+    followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
+    has_aged = followed >= record.share and record.is_troubled(batch.at, sent.failed_at)
+    if has_aged and program.has_short_history:
+        return True
+    holders = {
+        each
+        for each, event, _ in record.lines()
+        if event.line == sent.line and record.programs[each].still_has(event.at)
+    }
+    terms = record.certificates[max(number for at, number in program.ran if at <= sent.failed_at)]
+    return (has_aged or record.is_closed(batch)) and not terms.faults.is_lasting(terms.roster, holders)
 
 
 def all_are_answered(record, correct):
@@ -96,17 +88,8 @@ def all_are_answered(record, correct):
         elif each.failed_at is not None:
             if not _may_fail(record, member, each):
                 raise Violation("answered", f"{member} has needlessly given up {each.payload[:30]}")
-        elif not (
-            confirmation_awaits(record, member, correct) or _is_lost_at_an_old_place(record, member, each)
-        ):
-            raise Violation("answered", f"{member} has not confirmed {each.payload[:30]}")
-
-
-def failures_are_told(record, correct):
-    """A `missed` is no answer: the writer of a line that will never be confirmed is told so."""
-    for member, each in _unconfirmed(record, correct):
-        if each.line and each.failed_at is None and not confirmation_awaits(record, member, correct):
-            raise Violation("untold", f"{member} neither confirms nor gives up {each.payload[:30]}")
+        elif not confirmation_awaits(record, member, correct):
+            raise Violation("answered", f"{member} neither confirms nor gives up {each.payload[:30]}")
 
 
 def waits_are_named(record, correct):
@@ -117,4 +100,4 @@ def waits_are_named(record, correct):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 
 
-CHECKS_AT_REST = (all_are_answered, failures_are_told, waits_are_named)
+CHECKS_AT_REST = (all_are_answered, waits_are_named)

@@ -18,13 +18,13 @@ def _confirmed(record):
 def _outranked(record):
     """Each pair of an origin's lines of which the one that it read later has the lower version."""
     versions = {event.line: event.version for _, event, _ in record.lines()}
-    for _, program in record.honest():
+    for member, program in record.honest():
         sent = [each for each in program.sent if each.line in versions]
         if sent != sorted(sent, key=lambda each: versions[each.line]):
             for earlier, later in combinations(sent, 2):
                 if versions[later.line] < versions[earlier.line]:
                     between = program.incarnations[earlier.incarnation + 1 : later.incarnation + 1]
-                    yield program, earlier, later, [each for each in between if each.kept_until is not None]
+                    yield member, earlier, later, [each for each in between if each.kept_until is not None]
 
 
 def _older_wins(record, earlier, later, where):
@@ -44,97 +44,106 @@ def order_on_one_folder(record):
 def order_across_folders(record):
     """So they do across a lost folder, unless the clock went back too, and one of the lines was a risk.
 
-    The later one is a risk if it is never confirmed and could not wait: an alarm, or a line on an old image,
-    which looks like a sound folder. The earlier one is if it was never confirmed, and a quorum may all fail.
+    The later one is a risk if it is never confirmed and could not wait. That is an alarm, or a line from a
+    start that looks like one which must send: an old image like a sound folder, or an empty one like a new
+    member's. The earlier one is a risk if it was never confirmed, and a quorum may all fail.
     """
-    for program, earlier, later, losses in _outranked(record):
+    for member, earlier, later, losses in _outranked(record):
         if not losses:
             continue
-        passed = record.certificates_from(
-            min(record.batches[x.line.batch].place[0] for x in (earlier, later))
+        first = min(record.batches[each.line.batch].place[0] for each in (earlier, later))
+        hurried = later.confirmed_at is None and (
+            later.urgent or not losses[-1].empty or _looks_new(record, member, losses[-1], later)
         )
-        hurried = later.confirmed_at is None and (later.urgent or not losses[-1].empty)
         traceless = earlier.confirmed_at is None and not all(
-            terms.faults.quorums_survive(terms.roster) for terms in passed
+            terms.faults.quorums_survive(terms.roster) for terms in record.certificates_from(first)
         )
-        removed = _removed_unawares(record, losses[-1].at, later.accepted_at)
-        unknowable = hurried or traceless or not _within_the_models(record, passed, earlier.at, removed)
-        if not (program.clock_went_back and unknowable):
+        unknowable = hurried or traceless or not _within_the_models(record, first, earlier.at)
+        if not (record.has_lost_time(member) and unknowable):
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
-def _removed_unawares(record, lost_at, until):
-    """Those removed since the group was last whole. Nobody asks them, so what they alone knew is lost."""
-    whole = max((at for at in record.reunions if at <= lost_at), default=-1)
-    removals = {member: record.removal(member) for member in record.programs}
-    return [member for member, terms in removals.items() if terms and whole <= terms.at <= until]
+def _looks_new(record, member, start, sent):
+    """Whether those that have its earlier lines could all be dead, and none had spoken to it since."""
+    knowers = {
+        peer
+        for peer, event, batch in record.lines()
+        if batch.origin == member != peer
+        and event.at < start.at
+        and record.programs[peer].still_has(event.at)
+    }
+    batch, runs = record.batches[sent.line.batch], record.programs[member].incarnations
+    heard = {peer for each in runs for peer, at in each.heard.items() if start.at <= at < batch.at}
+    terms = record.certificates[batch.place[0]]
+    return heard.isdisjoint(knowers) and terms.faults.allow(crashers=knowers & set(terms.roster))
 
 
-def _is_out_of_touch(record, member, correct):
-    """Whether it runs on in an earlier group, of which nobody is left to tell it of its removal."""
-    removal, program = record.removal(member), record.programs[member]
-    if not (record.is_overdue and removal and program.incarnations[-1].ended_at is None):
-        return False
-    return set(record.certificates[program.ran[-1][1] or 1].roster).isdisjoint(correct)
-
-
-def _within_the_models(record, passed, since, down=()):
-    """Whether each of these certificates allows the faults that its members have had since then.
+def _within_the_models(record, number, since, down=()):
+    """Whether each certificate from this one on allows the faults that its members have had since then.
 
     A run keeps within the newest model by itself. It does not ask whether an earlier group could bear what
-    befalls its members later, when they may not yet have passed on what they hold.
+    befalls its members later, when they may not yet have passed on what they hold. They have done so once
+    the next group has been whole and at rest, unless they were `down`. A removal is no fault.
     """
-    newest = passed[-1]
-    lost = {member for member, each in record.programs.items() if each.lost_between(since, record.now)}
-    for terms in passed:
-        roster = set(terms.roster)
-        alike = (roster, terms.faults) == (set(newest.roster), newest.faults)
-        if not terms.faults.allow(record.liars & roster, () if alike else {*lost, *down} & roster):
+    passed = record.certificates_from(number)
+    for terms, following in zip(passed, [*passed[1:], None], strict=True):
+        roster, newest = set(terms.roster), passed[-1]
+        if (roster, terms.faults) == (set(newest.roster), newest.faults):
+            faulty = set()
+        else:
+            until = min((at for at in record.reunions if at > max(following.at, since)), default=record.now)
+            lost = (member for member in roster if record.programs[member].lost_between(since, until))
+            faulty = {*lost, *down} & roster
+        if not terms.faults.allow(record.liars & roster, faulty):
             return False
     return True
+
+
+def _is_gone(record, member, batch):
+    """Whether it is down, or is a removed member that the batch's closing has rightly given up.
+
+    A closing is the operator's word that the removed members have stopped. If one has not, the others must
+    still see that they need it. They cannot if a holder runs on an old image, which looks like a restart.
+    """
+    program, removal, closed_at = record.programs[member], record.removal(member), record.closed_at(batch)
+    if program.is_down or not (removal and removal.at <= closed_at <= record.now):
+        return program.is_down
+    losses = (loss for peer, each in record.honest() if record.has_had(peer, batch) for loss in each.losses())
+    return program.was_down(closed_at) or any(batch.at <= x.at <= closed_at and not x.empty for x in losses)
 
 
 def _lacking(record, correct):
     """Each confirmed line that a correct member lacks, although the faults have left a holder."""
     got = {member: {event.line for event in record.programs[member].events} for member in correct}
-    down = [member for member, program in record.programs.items() if program.is_down]
     for origin, sent, batch in _confirmed(record):
         members = [
             member
             for member in correct
-            if sent.line not in got[member] and not record.awaits_a_holder(member, batch.lane, correct)
+            if sent.line not in got[member] and not record.awaits_a_holder(member, batch, correct)
         ]
         if not members:
             continue
-        holders = {member for member, event, _ in record.lines() if event.line == sent.line}
-        if any(_is_out_of_touch(record, holder, correct) for holder in holders):
-            continue
-        losses = [each.at for one in holders for each in record.programs[one].losses() if each.at >= batch.at]
-        removed = [member for at in losses for member in _removed_unawares(record, at, at)]
-        shut_out = removed if record.is_closed(batch) else []
-        if _within_the_models(record, record.certificates_from(batch.place[0]), batch.at, down + shut_out):
+        down = [member for member in record.programs if _is_gone(record, member, batch)]
+        if _within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
 
 def confirmed_arrives(record, correct):
-    """A confirmed line reaches every correct member, unless half a share was signed after it in its lane.
+    """A confirmed line reaches every correct member, unless a share was signed after it in its lane.
 
-    A removed key keeps no share once its epochs are closed, so a full history may drop its lines before a
-    new folder or a slow program gets them.
+    A removed key keeps no share once its epochs are closed, or a disk would grow with every removal. So a
+    full history may drop its lines before a new folder or a slow program gets them.
     """
     for member, batch, lack in _lacking(record, correct):
-        closings = [
-            terms.at for terms in record.certificates.values() if batch.place[0] < terms.closed_before
-        ]
-        if closings and record.is_cramped and record.removal(batch.origin):
+        if record.is_cramped and record.removal(batch.origin):
             program = record.programs[member]
             overtaken = (each for each in program.events if each.kind == MISSED and each.origin is None)
-            if max(each.at for each in (program.incarnations[0], *program.losses(), *overtaken)) >= min(
-                closings
-            ):
+            began = max(each.at for each in (program.incarnations[0], *program.losses(), *overtaken))
+            if began >= record.closed_at(batch):
                 continue
-        if 2 * sum(each.size for each in record.lane(batch.lane) if each.at > batch.at) < record.share:
+        later = (each for each in record.lane(batch.lane) if (each.at, each.place) > (batch.at, batch.place))
+        if sum(each.size for each in later) < record.share:
             raise Violation(f"confirmed and lost{' in a closed epoch' * record.is_closed(batch)}", lack)
 
 
@@ -170,10 +179,8 @@ def confirmed_comes_once(record):
         seen[member, event.line] = event
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
-            removed = [one for each in since for one in _removed_unawares(record, each.at, event.at)]
-            passed = record.certificates_from(batch.place[0])
             could_know = all(sent.confirmed_at < each.at for each in since)
-            if could_know and _within_the_models(record, passed, batch.at, removed):
+            if could_know and _within_the_models(record, batch.place[0], batch.at):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"
                 )

@@ -43,20 +43,33 @@ def up_means_level(record):
 
 def _awaits_a_holder(record, member, correct):
     lanes = {batch.lane for batch in record.batches.values()}
-    return any(record.awaits_a_holder(member, lane, correct) for lane in lanes)
+    return any(record.awaited_place(member, lane, correct) for lane in lanes)
+
+
+def _awaits_a_removed_member(record, member):
+    """Whether it names one that is down, and whose group has had more faults than it could bear."""
+    faulty = {peer for peer, each in record.programs.items() if each.is_down or each.losses()}
+    awaited = {peer for peer, each in record.programs.items() if each.is_down and record.removal(peer)}
+    return any(
+        record.names_any(member, awaited & set(terms.roster))
+        and not terms.faults.allow(crashers=faulty & set(terms.roster))
+        for terms in record.certificates_from(record.certificates[max(record.certificates)].closed_before)
+    )
 
 
 def all_is_well(record, correct):
-    """At rest, correct members are `up` and have nothing unconfirmed, and stopped ones are not `up`."""
+    """At rest, correct members are `up` and have nothing unconfirmed, and stopped ones are not `up`.
+
+    `up` tells the operator that a member holds everything, so one that rightly waits need not show as that.
+    """
     for member in correct:
         health = record.last_health(member)
         for peer, state in health.states.items():
-            if state == "recovering" and peer in correct and is_held_back(record, peer, correct):
-                continue
-            if (
-                state in ("behind", "recovering")
-                and peer in correct
-                and _awaits_a_holder(record, peer, correct)
+            is_recovering = state == "recovering" and record.is_unrecovered(peer, record.now)
+            if peer in correct and (
+                (is_recovering and is_held_back(record, peer, correct))
+                or ((is_recovering or state == "behind") and _awaits_a_holder(record, peer, correct))
+                or (state == "behind" and _awaits_a_removed_member(record, peer))
             ):
                 continue
             if peer not in record.liars and (state == UP) != (peer in correct):
@@ -65,5 +78,15 @@ def all_is_well(record, correct):
             raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
 
 
+def removed_members_leave(record, correct):
+    """With every member there and able to take what they hold, none of them runs on."""
+    if set(correct) != set(record.certificates[max(record.certificates)].roster):
+        return
+    for member, program in record.honest():
+        runs_on = record.removal(member) and any(each.ended_at is None for each in program.incarnations[-1:])
+        if runs_on and not any(_awaits_a_holder(record, each, correct) for each in correct):
+            raise Violation("removal", f"{member} runs on, though it was removed")
+
+
 CHECKS = (nobody_is_slandered, up_means_level)
-CHECKS_AT_REST = (all_is_well,)
+CHECKS_AT_REST = (all_is_well, removed_members_leave)

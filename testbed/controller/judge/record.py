@@ -5,6 +5,7 @@ It is plain data, and knows nothing of the machine. A member is one key, labelle
 """
 
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
 DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
@@ -67,6 +68,7 @@ class Sent:
     number: int  # of the certificate that the origin ran then
     refused: bool = False
     refused_as_removed: bool = False
+    refused_at: float | None = None  # if it had waited
     line: Line | None = None  # set by `accepted`
     accepted_at: float | None = None
     confirmed_at: float | None = None
@@ -106,6 +108,7 @@ class Incarnation:
         default_factory=dict
     )  # by lane: the highest place that peers showed at once
     met: dict[tuple, float] = field(default_factory=dict)  # by lane: when it had its origin's word on disk
+    heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
 
 
 @dataclass
@@ -117,12 +120,17 @@ class Program:
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
     ran: list[tuple[float, int]] = field(default_factory=list)  # certificates, each with since when
     clock_went_back: bool = False
+    clock_ran_ahead: bool = False
+    has_short_history: bool = False  # it has run with less than the usual history
 
     @property
     def is_down(self):
-        """Whether it has never started, or was last stopped by force."""
-        last = self.incarnations[-1] if self.incarnations else None
-        return last is None or (last.ended_at is not None and not last.left)
+        return self.was_down(inf)
+
+    def was_down(self, at):
+        """Whether it had never started, or had last been stopped by force."""
+        last = next((each for each in reversed(self.incarnations) if each.at <= at), None)
+        return last is None or (last.ended_at is not None and last.ended_at <= at and not last.left)
 
     def sent_by_this_run(self):
         return [each for each in self.sent if each.incarnation == len(self.incarnations) - 1]
@@ -172,7 +180,6 @@ class Record:
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
     is_cramped: bool = False  # some history may be full, or some link has been slow
-    has_short_history: bool = False  # some member has run with less than the usual history
     troubles: list[float] = field(default_factory=list)  # times at which some fault was in force
     is_overdue: bool = False  # the group has had time to rest, so a lane that waits will go on waiting
 
@@ -248,34 +255,55 @@ class Record:
         words = {word.strip(",.:;") for text in self.last_health(member).warnings for word in text.split()}
         return any(self.programs[each].name in words for each in others)
 
-    def awaits_a_holder(self, waiter, lane, correct):
-        """Whether an old batch of the lane may be left only at absent members.
+    def last_reunion(self, at):
+        return max((each for each in self.reunions if each <= at), default=-1)
 
-        To go on would be to skip that batch for good, so the lane must wait for them.
-        Health must name one that has had the batch.
+    def is_unrecovered(self, member, at):
+        """Whether it had lost a folder by then, and the whole group had not come to rest since."""
+        return self.programs[member].lost_between(self.last_reunion(at), at)
+
+    def has_lost_time(self, member):
+        """Whether its clock went back, or peers that cannot all be taken for liars showed it a later time."""
+        ahead = {peer for peer, each in self.programs.items() if each.clock_ran_ahead} - {member} | self.liars
+        return self.programs[member].clock_went_back or any(
+            member in terms.roster and not terms.faults.allow(ahead & set(terms.roster))
+            for terms in self.certificates.values()
+        )
+
+    def awaited_place(self, waiter, lane, correct):
+        """The first place at which the lane may wait, since an old batch may be left only at absent members.
+
+        A lane is delivered in order, so to go on would be to skip that batch for good, on no evidence but
+        silence. There is evidence, and so no wait, if the batch's origin is correct and has had it, or if
+        correct members that cannot all be taken for liars are past it. Health must name a possible holder.
         """
         passed = self.certificates_from(self.certificates[max(self.certificates)].closed_before)
         absent = [member for member, program in self.programs.items() if program.is_down]
-        if not (self.is_overdue and any(terms.faults.may_hide(terms.roster, absent) for terms in passed)):
-            return False
         hiding = {
             each for terms in passed if terms.faults.may_hide(terms.roster, absent) for each in terms.roster
         }
         awaited = [each for each in absent if each in hiding and self.names_any(waiter, [each])]
-        holders = {}
+        if not (self.is_overdue and awaited):
+            return None
+        has = {member: set() for member in correct}
         for member, event, batch in self.lines():
-            if member in correct and self.programs[member].still_has(event.at):
-                holders.setdefault(batch.hash, set()).add(member)
+            if batch.lane == lane and member in correct and self.programs[member].still_has(event.at):
+                has[member].add(batch)
         old_before = self.old_before(self.lane(lane)).get(lane, ())
-        # Those that have pruned it are believed only if they cannot all be liars.
-        return any(
-            each.hash not in holders
-            or (self.has_short_history and passed[-1].faults.allow(holders[each.hash]))
-            for each in self.lane(lane)
-            if each.place < old_before
-            and waiter not in holders.get(each.hash, ())
-            and any(self.has_had(member, each) for member in awaited)
-        )
+        for batch in sorted(self.lane(lane), key=lambda each: each.place):
+            past = {member for member in correct if any(each.place >= batch.place for each in has[member])}
+            is_kept = any(
+                batch in has[member] and not self.programs[member].has_short_history for member in past
+            )
+            is_decided = is_kept or lane[0] in past or not passed[-1].faults.allow(past)
+            is_lacking = batch.place < old_before and batch not in has[waiter]
+            if is_lacking and not is_decided and any(self.has_had(member, batch) for member in awaited):
+                return batch.place
+        return None
+
+    def awaits_a_holder(self, waiter, batch, correct):
+        place = self.awaited_place(waiter, batch.lane, correct)
+        return place is not None and place <= batch.place
 
     def has_had(self, member, batch):
         """Whether it has signed, acknowledged or delivered the batch. Its peers cannot see a later loss."""
@@ -287,12 +315,16 @@ class Record:
 
     def is_troubled(self, first, last):
         """Whether there was a fault between these times, or one that the group had not yet got over."""
-        calm = max((each for each in self.reunions if each <= first), default=-1)
+        calm = self.last_reunion(first)
         restarts = (each.at for program in self.programs.values() for each in program.incarnations[1:])
         return any(calm <= at <= last for at in (*self.troubles, *restarts))
 
     def is_closed(self, batch):
         return any(batch.place[0] < terms.closed_before for terms in self.certificates.values())
+
+    def closed_at(self, batch):
+        closings = (terms.at for terms in self.certificates.values() if batch.place[0] < terms.closed_before)
+        return min(closings, default=inf)
 
     def is_overrun(self, terms):
         """Whether it has more liars than it allows. One that turns later can still lie in its name."""

@@ -197,19 +197,29 @@ def prefixes(record):
             raise Violation("prefixes", f"{member} got {event.payload[:30]} from {batch.origin}")
     for member, program in record.honest():
         for each in program.sent:
-            possible = [terms for terms in record.certificates.values() if terms.number >= each.number]
-            if each.refused_as_removed and member not in possible[-1].roster:
-                continue
-            if each.refused and all(each.payload.startswith(t.prefixes.get(member, b"")) for t in possible):
-                _must_have_been_overtaken(member, program, each)
+            if each.refused and not _may_be_refused(record, member, each):
+                raise Violation("prefixes", f"{member} refused {each.payload[:30]}")
 
 
-def _must_have_been_overtaken(member, program, sent):
-    """After a lost folder and a clock set back, no version may be left below that of a later line."""
+def _may_be_refused(record, member, sent):
+    """Only for what had come about by then: a narrower prefix, a removal that has begun, or a lost folder.
+
+    An alarm cannot wait for a start to learn its past. If the clock went back, it may so rank below the lost
+    folder's lines. No version is then left for a line that it has passed, which must lie between the two.
+    """
+    program, at = record.programs[member], sent.refused_at or sent.at
+    if sent.refused_as_removed:
+        removal = record.removal(member)
+        begun = (number for each in record.programs.values() for since, number in each.ran if since <= at)
+        return bool(removal) and max(begun) >= removal.number
+    possible = (terms for terms in record.certificates_from(sent.number) if terms.at <= at)
+    if not all(sent.payload.startswith(terms.prefixes.get(member, b"")) for terms in possible):
+        return True
     later = program.sent[program.sent.index(sent) + 1 :]
-    overtaken = any(each.line and each.incarnation == sent.incarnation for each in later)
-    if not (overtaken and program.losses() and program.clock_went_back):
-        raise Violation("prefixes", f"{member} refused {sent.payload[:30]}")
+    is_passed = any(each.urgent and each.incarnation == sent.incarnation and each.at <= at for each in later)
+    return (
+        is_passed and record.has_lost_time(member) and record.is_unrecovered(member, at) and not sent.urgent
+    )
 
 
 def positions(record):

@@ -90,7 +90,7 @@ def all_arrive(record, correct):
         for line, reason in lines.items():
             if line not in account.got:
                 batch = record.batches[line.batch]
-                if record.awaits_a_holder(member, batch.lane, correct):
+                if record.awaits_a_holder(member, batch, correct):
                     continue
                 lack = f"{member} lacks {record.tell(line)}, which {reason}"
                 if not account.reports(batch.origin):

@@ -29,7 +29,7 @@ class Story:
     """Three members run a majority vote under a uniform model. A share is two batches."""
 
     def __init__(self):
-        self.record = Record(share=1024, is_cramped=True, has_short_history=True, is_overdue=True)
+        self.record = Record(share=1024, is_cramped=True, is_overdue=True)
         self.correct = "abc"
         self.states = dict.fromkeys("abc", "up")
         self.certify("abc")
@@ -48,7 +48,7 @@ class Story:
         )
         for member in roster:
             program = self.record.programs.setdefault(
-                member, Program(member, [Incarnation(now, first_start=True)])
+                member, Program(member, [Incarnation(now, first_start=True)], has_short_history=True)
             )
             program.entered[number, 0] = now
             program.ran.append((now, number))

@@ -399,7 +399,7 @@ def a_line_is_never_confirmed(s):
     s.a.sent[0].confirmed_at = None
 
 
-@ends_in("untold")
+@ends_in("answered")
 def a_lost_folder_signs_at_an_old_place(s):
     s.give("bc", *(lost := s.chain("a", 4)))
     s.restart("a", kept_until=-1)
