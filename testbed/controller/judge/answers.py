@@ -4,7 +4,7 @@ from testbed.controller.judge.record import Violation
 
 
 def _absent(record, correct):
-    """A liar may be silent, so it is absent. So is a removed member that was stopped before it could leave."""
+    """A liar may be silent, so it is absent. So is a removed member that stopped before it could leave."""
     newest = record.certificates[max(record.certificates)]
     dead = {member for member, program in record.programs.items() if program.is_down}
     return {*newest.roster, *dead} - set(correct)

@@ -451,8 +451,8 @@ def a_skip_though_every_history_has_room(s):
 
 def an_older_line_wins(s, **restart):
     first = s.sign("a")
-    s.restart("a", **restart)
     s.give("abc", first)
+    s.restart("a", **restart)
     s.give("abc", s.sign("a", voters="a"), version="v1-0")
     s.a.clock_went_back = True
 
