@@ -41,7 +41,7 @@ class World:
         self.limits = limits or Limits()
         self.timeline = Timeline(transcript)
         self.note = self.timeline.note
-        self.record = Record(share, self.limits.timing.overdue)
+        self.record = Record(share, self.limits.timing.overdue, most_waiting=32 * self.limits.window)
         self.tap = Tap(self.timeline, self.record)
         self.latencies = (0.001,)
         self.network = Network(

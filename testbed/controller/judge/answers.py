@@ -54,18 +54,18 @@ def _may_fail(record, member, sent):
     """Whether `confirmed` could be untrue of the line, however long its origin waited.
 
     Before a start knows its past, it may sign beside a lost batch, where a member may skip the line, or
-    below one if the clock went back. A fault may also hold a confirmation up until the origin's history is
-    full, and it can no longer serve the line. Otherwise too few members must ever have got the line before
-    it grew old or its epoch was closed.
+    below one if the clock went back. A fault may also hold a confirmation up until the origin's history or
+    its memory is full. Otherwise too few members must ever have got the line before it grew old or its
+    epoch was closed.
     """
     program, batch = record.programs[member], record.batches[sent.line.batch]
     if record.is_unrecovered(member, batch.at):
         lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
         if record.has_lost_time(member) or any(each.place >= batch.place for each in lost):
             return True
-    followed = sum(each.size for each in record.lane(batch.lane) if each.at > batch.at)
-    has_aged = followed >= record.share and record.is_troubled(batch.at, sent.failed_at)
-    if has_aged and program.has_short_history:
+    sizes = [each.size for each in record.lane(batch.lane) if batch.at < each.at <= sent.failed_at]
+    has_aged = sum(sizes) >= record.share and record.is_troubled(batch.at, sent.failed_at)
+    if has_aged and (program.has_short_history or len(sizes) >= record.most_waiting):
         return True
     holders = {
         each

@@ -168,6 +168,7 @@ class Health(NamedTuple):
 class Record:
     share: int
     stuck_seconds: float = 10
+    most_waiting: int = 65_536  # batches of one lane that an origin keeps waiting for `confirmed`
     now: float = 0
     certificates: dict[int, Terms] = field(default_factory=dict)
     programs: dict[str, Program] = field(default_factory=dict)
