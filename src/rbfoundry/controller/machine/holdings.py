@@ -56,6 +56,11 @@ class Holdings:
         self._heard: dict[Link, Holding] = {}
         self._quorums: dict[int, Quorums] = {}
         self._attested = False
+        self._mark_taken()
+
+    def _mark_taken(self) -> None:
+        for peer in self._context.peers.values():
+            peer.is_taken = peer.number in self._own.taken
 
     def _change(self, **changes: object) -> None:
         context = self._context
@@ -122,9 +127,6 @@ class Holdings:
 
     # Removed members.
 
-    def has_taken(self, peer: Peer) -> bool:
-        return peer.number in self._own.taken
-
     def on_taken(self, leaver: Link) -> None:
         """With it comes all that it had taken from members that were removed before it."""
         context = self._context
@@ -142,6 +144,7 @@ class Holdings:
         former = {context.peers[key].number for key in context.former()}
         taken = former & {*self._own.taken, *(context.peers[key].number for key in keys)}
         self._change(taken=tuple(sorted(taken)[-MAX_HEADERS:]))
+        self._mark_taken()
         context.levels_changed = True
 
     def attest(self) -> None:
@@ -159,7 +162,7 @@ class Holdings:
             return set()
         earlier = _earlier(context, self._whole_among(context.common_links()))
         unsure = {key for each in earlier for key in each.keys if key in former}
-        return {key for key in unsure if not self.has_taken(context.peers[key])}
+        return {key for key in unsure if not context.peers[key].is_taken}
 
     def awaited(self, for_others: bool = False) -> list[Peer]:
         """The removed members without which this one is not level, or else some member is not."""

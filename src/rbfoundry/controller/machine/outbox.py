@@ -43,6 +43,7 @@ class Peer:
         self.slow_at = -math.inf  # when it last failed to make progress as a source
         self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.bequest: list[tuple[int, Ref]] = []  # the lanes and heads that it named after its removal
+        self.is_taken = False  # it has been removed, and some member has got all that it held
         self.bequeathed_at = self.away_since = now
         self.traffic = Traffic()
 

@@ -35,7 +35,8 @@ def is_outpaced(context: Context, lane: Lane) -> bool:
 def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> bool:
     """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can."""
     past, running = _past(denials), context.running
-    if any(peer.key == lane.key for peer in past) or running.quorums.is_honest(sum(p.bit for p in past)):
+    by_origin = any(peer.key == lane.key and answer is Answer.GONE for peer, answer in denials.items())
+    if by_origin or running.quorums.is_honest(sum(peer.bit for peer in past)):
         return True
     first = max(ref.certificate, running.certificate.closed_before)
     passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])
@@ -54,7 +55,8 @@ def may_bequeath(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Ans
     """The removed members that there is reason to wait for. The others may have stopped long ago."""
     if _past(denials):  # they may then have handed it over, and stopped
         return []
-    removed = [context.peers[key] for key in context.former()]
+    former = (context.peers[key] for key in context.former())
+    removed = [peer for peer in former if not (peer.is_taken or peer.liar)]
     likely = [
         peer
         for peer in removed
