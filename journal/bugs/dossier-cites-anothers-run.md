@@ -1,6 +1,6 @@
 # After an upgrade, a dossier gives a group the live run of another group's network
 
-Status: Open
+Status: fixed
 
 Rank 1. Found by the testing of answers and live runs.
 
@@ -9,5 +9,9 @@ Rank 1. Found by the testing of answers and live runs.
 **Promise.** A dossier has each group's live run (docs/dossier.md), and a run of plans is of their own nodes and links (docs/networks.md).
 
 **Cause.** `dossier._with_a_current_run` replaces an outdated run by `deployed.latest_run(show(key))`. A plan's key names no link or node, so that is the last listed run of any request that had this key.
+
+**Fix.** A run of plans lists each plan that it ran, with its ranks and its network, and is cited only for those. If the key's report lists no such run, the dossier has a gap.
+
+**Test.** `test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network` in `tests/fleet/test_statements.py`.
 
 **Script.** `journal/bugs/scripts/answers/dossier_cites_anothers_run.py`.

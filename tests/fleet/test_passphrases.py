@@ -1,12 +1,18 @@
 """Signing keys with a passphrase. Each command is a process, since one asks for a passphrase only once."""
 
+import base64
 import os
 import subprocess
 import sys
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
+from cryptography.hazmat.primitives.serialization import (
+    BestAvailableEncryption,
+    Encoding,
+    PrivateFormat,
+    load_ssh_private_key,
+)
 
 from rbfoundry.controller.signing_keys import PASSPHRASE, signing_key
 from rbfoundry.core.errors import InputError
@@ -20,7 +26,8 @@ def test_a_key_keeps_its_passphrase_in_every_copy_until_it_is_changed(tmp_path):
     assert run("keys", "one", "a=127.0.0.1:1", "b=127.0.0.1:2", "--fault", "crash:1", secret="old") == 0
     after = ("keys", "two", "--after", "one/group.json")
     assert [run(*after, secret=secret) for secret in ("", "wrong", "old")] == [2, 2, 0]
-    assert "ENCRYPTED" in (tmp_path / "two/operator.key").read_text()
+    with pytest.raises(TypeError, match="password"):
+        load_ssh_private_key((tmp_path / "two/operator.key").read_bytes(), None)
     change = ("passphrase", "two/operator.key")
     assert [run(*change, secret="old", typed=typed) for typed in ("\n", "neü\n")] == [2, 0]
     assert [run(*change, "--remove", secret=secret) for secret in ("old", "neü")] == [2, 0]
@@ -35,6 +42,12 @@ def test_a_passphrase_opens_its_key_however_it_was_spelled(tmp_path, monkeypatch
     (path := tmp_path / "key").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, lock))
     monkeypatch.setenv(PASSPHRASE, typed)
     assert signing_key(path).public_key() == key.public_key()
+
+
+def test_a_guess_at_a_passphrase_takes_many_rounds_of_bcrypt(tmp_path):
+    signing_key(tmp_path / "key", "six random words")
+    data = base64.b64decode("".join((tmp_path / "key").read_text().splitlines()[1:-1]))
+    assert int.from_bytes(data.partition(b"bcrypt")[2][24:28]) == 64  # after two lengths and the salt
 
 
 def test_a_passphrase_that_is_too_long(tmp_path):

@@ -1,5 +1,6 @@
 """Requests as they stand, their answers, and the atlas."""
 
+from hashlib import sha256
 from operator import add, sub
 from typing import Any, Literal
 
@@ -7,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from rbfoundry.api.questions import Question
+from rbfoundry.core.problem import Problem
 
 Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
@@ -42,6 +44,12 @@ class LiveRun(Struct, frozen=True):
     def is_outdated(self) -> bool:
         """Up to release 0.6.0, a run could be confirmed with too few drills or faults."""
         return self.outcome == "confirmed" and "ledger_format" not in self.report
+
+    @staticmethod
+    def plan_name(ranked: Problem, source: str) -> str:
+        """How a report lists a plan that it ran. A key would not do, since it names no node or link."""
+        named = ranked.from_origin(ranked.ranks[0]).id, *ranked.ranks, source
+        return sha256("\n".join(named).encode()).hexdigest()[:16]
 
 
 class Proof(Struct, frozen=True):

@@ -15,7 +15,7 @@ from rbfoundry.controller.signing_keys import read_public_key
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
 from rbfoundry.fleet.differences import Provers
-from rbfoundry.fleet.dossier import Finding, examine, prove_again, read_page
+from rbfoundry.fleet.dossier import Finding, compare_page, examine, prove_again, read_page
 from rbfoundry.fleet.proposal import Refused
 
 MAX_DOSSIER_BYTES = 512 << 20
@@ -43,13 +43,15 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
     trusted, findings = read_public_key(key_file), list[Finding]()
     provers = Provers(cache(partial(prove_text, seconds=seconds)), partial(prove_plans, seconds=seconds))
     try:
-        dossier = read_page(read_bytes(file, "a dossier", MAX_DOSSIER_BYTES), trusted)
+        dossier = read_page(data := read_bytes(file, "a dossier", MAX_DOSSIER_BYTES), trusted)
         with status_line() as show:
             for found in examine(dossier, trusted):
                 findings.append(found)
                 show(f"checking group {len(findings):,} of {len(dossier.entries):,}")
-                if prove:
-                    _prove(found, provers)
+            is_compared = compare_page(data, dossier, findings, trusted)
+            for number, found in enumerate(findings if prove else (), 1):
+                show(f"proving group {number:,} of {len(findings):,}")
+                _prove(found, provers)
     except Refused as refusal:
         refuse("do not rely on this dossier.", refusal, as_json)
     lines = [
@@ -59,8 +61,13 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
         if prove
         else "The proofs were taken on the signer's word. Add --prove to run them again.",
     ]
+    if not is_compared:
+        lines.append(
+            f"Only its facts were checked. Release {dossier.release[:20]} wrote it, so this one cannot "
+            "compare them with the page that a browser shows."
+        )
     fields = {"key": trusted.hex(), "by": dossier.by, "inventory_sha256": dossier.inventory_sha256}
-    conclude(findings, lines, fields | {"proved": prove}, as_json)
+    conclude(findings, lines, fields | {"proved": prove, "page_compared": is_compared}, as_json)
 
 
 def _prove(found: Finding, provers: Provers) -> None:

@@ -3,16 +3,17 @@
 from pathlib import Path
 
 import click
-from msgspec.structs import asdict, replace
+from msgspec import to_builtins
+from msgspec.structs import replace
 
 from rbfoundry.cli.options import FOLDER, json_option
-from rbfoundry.cli.terminal import heading, print_json, table
+from rbfoundry.cli.terminal import heading, paragraph, print_json, table
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain.answers import moment
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.epochs import groups_in
-from rbfoundry.fleet.records import read_log
+from rbfoundry.fleet.epochs import groups_in, signers_of
+from rbfoundry.fleet.records import edited_runs, read_log
 
 
 @click.command()
@@ -21,7 +22,9 @@ from rbfoundry.fleet.records import read_log
 @json_option
 def command(folder: Path, group: str | None, as_json: bool) -> None:
     """Show who changed a rollout, when, and how, newest first."""
-    log, names = dict(reversed(read_log(folder).items())), groups_in(folder)
+    log, names = read_log(folder), groups_in(folder)
+    keys = {bytes.fromhex(key) for key in signers_of(folder) if key}
+    log, edited = dict(reversed(log.items())), edited_runs(log, keys) if keys else []
     if not (log or names):
         raise InputError(f"{folder} holds no rollout: expected the folder that was given to --rollout")
     if group and ((name := file_name(group)) != "all" or name in names):
@@ -33,11 +36,16 @@ def command(folder: Path, group: str | None, as_json: bool) -> None:
         if not (log or name in names):
             raise InputError(f"--group {group}: {folder} has no such group")
     if as_json:
-        print_json({"entries": [{"number": number} | asdict(entry) for number, entry in log.items()]})
+        entries = [{"number": number} | to_builtins(entry) for number, entry in log.items()]
+        print_json({"entries": entries, "edited": edited})
         return
     last = next((one.by for one in log.values()), None)
     latest = f" The latest was by {last.user}, at {moment(last.at)}." if last else ""
     heading(f"The log has {counted(len(log), 'run')}.{latest}")
+    for number in edited:
+        paragraph(
+            f"run {number} is not as the rollout's key signed it, so it was edited or damaged", "warning: "
+        )
     if group and log:
         table(
             ("Run", "When", "Who", "Group", "Epoch", "Finished", "Protocol", "Why"),

@@ -11,6 +11,7 @@ from unicodedata import normalize
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat
 
 from rbfoundry.controller.files import read_text, write_new
 from rbfoundry.controller.keys import key_from_hex, public_key
@@ -18,6 +19,7 @@ from rbfoundry.core.errors import InputError
 
 PASSPHRASE = "RBFOUNDRY_PASSPHRASE"
 _LONGEST_PASSPHRASE = 1023
+_ROUNDS = 64  # of bcrypt, so that a guess takes a few tenths of a second
 
 _unlocked: dict[bytes, Ed25519PrivateKey] = {}
 """By their encrypted files, so that a command asks for a passphrase once, and copies no key without it."""
@@ -54,19 +56,22 @@ def to_pem(key: Ed25519PrivateKey, passphrase: str | None = None) -> bytes:
     password = _spellings(passphrase)[0] if passphrase else b""
     if passphrase and not 0 < len(password) <= _LONGEST_PASSPHRASE:
         raise InputError(f"a passphrase has 1 to {_LONGEST_PASSPHRASE:,} bytes")
-    lock = serialization.BestAvailableEncryption(password) if password else None
-    encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    return key.private_bytes(encoding, layout, lock or serialization.NoEncryption())
+    if not password:
+        return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, serialization.NoEncryption())
+    lock = PrivateFormat.OpenSSH.encryption_builder().kdf_rounds(_ROUNDS).build(password)
+    return key.private_bytes(Encoding.PEM, PrivateFormat.OpenSSH, lock)
 
 
 def read_signing_key(path: Path) -> Ed25519PrivateKey:
     pem = read_text(path, "a signing key").encode()
     if pem in _unlocked:
         return _unlocked[pem]
-    is_locked, key = b"ENCRYPTED PRIVATE KEY" in pem, None
+    is_ssh = b"OPENSSH PRIVATE KEY" in pem  # Up to 0.6.0 a locked key was PKCS #8 too.
+    is_locked, key = is_ssh or b"ENCRYPTED PRIVATE KEY" in pem, None
+    load = serialization.load_ssh_private_key if is_ssh else serialization.load_pem_private_key
     for password in _spellings(_passphrase_of(path)) if is_locked else (None,):
         with suppress(ValueError, TypeError, UnsupportedAlgorithm):
-            key = key or serialization.load_pem_private_key(pem, password)
+            key = key or load(pem, password)
     if is_locked and key is None:
         raise InputError(f"{path}: the passphrase is wrong, or the file is damaged")
     if not isinstance(key, Ed25519PrivateKey):

@@ -21,11 +21,11 @@ from rbfoundry.explain.answers import question_in_words
 from rbfoundry.explain.words import counted
 from rbfoundry.fleet import epochs, installed
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.differences import Provers, Trust, differences, in_the_roster, over_limits
+from rbfoundry.fleet.differences import Provers, Trust, cautions, differences, in_the_roster, over_limits
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Earlier, Orders
-from rbfoundry.fleet.present import how_to_copy_back, require_unsigned, standing_orders
+from rbfoundry.fleet.present import has_retired, how_to_copy_back, require_unsigned, standing_orders
 from rbfoundry.fleet.records import EpochRecord, Provenance, record_of
 from rbfoundry.fleet.results import Result
 
@@ -68,13 +68,22 @@ class Decider:
     """`trust` asks the ledger about a key, as it stands now."""
 
     def __init__(
-        self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust], monitor: bytes
+        self, folder: Path, signer: Signer, provers: Provers, trust: Callable[[str], Trust], status_key: Keys
     ) -> None:
-        self._monitor = monitor
         self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
         self.roster_of = cache(epochs.roster_of)
         self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
         self.signed_after = cache(lambda epoch: epochs.continued(self.roster_of(epoch), signer))
+        self.status_key = Keys.generate(status_key.member) if self._is_retired(status_key) else status_key
+
+    def _is_retired(self, status_key: Keys) -> bool:
+        """A key that was replaced may have been stolen, so a restored folder does not bring it back."""
+        for name in epochs.groups_in(self._folder):
+            with suppress(InputError):  # That group will be blocked.
+                roster = self.signed_after(epochs.epochs_of(self._folder, name)[-1])
+                if isinstance(roster, Certified) and has_retired(roster.chain, status_key.public):
+                    return True
+        return False
 
     def trusts(self, bundle: Bundle) -> set[Trust]:
         return set(map(self._trust, {proof.key for proof in bundle.proofs}))
@@ -118,7 +127,7 @@ class Decider:
         is_renewing &= not (record.keys_due and running[1:])
         needs_all_up = orders.needs_all_up(is_renewing and bool(record.keys_due))
         others = [f"this key has signed its epoch {before.epoch}, which the folder lacks"] * is_behind
-        if isinstance(before, Certified) and before.certificate.monitor != self._monitor:
+        if isinstance(before, Certified) and before.certificate.monitor != self.status_key.public:
             others.append("the rollout has a new status key")
             if needs_all_up:
                 others.append("only that key can show that all are up, so give the option again afterwards")
@@ -143,6 +152,10 @@ class Decider:
             epoch = self._next(group, before, choice, orders, reasons)
         if isinstance(before, Certified) and not is_behind:
             _require_continuity(running, before, epoch.roster)
+        if isinstance(before, Certified):
+            reported = None if is_behind else before.chain.get(epochs.number_of(running[0]))
+            notes = cautions(reported or before.certificate, before.certificate, epoch.roster.certificate)
+            epoch = epoch._replace(why=joined([epoch.why, *notes]))
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
         progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
         return epoch._replace(
@@ -160,6 +173,7 @@ class Decider:
         group, winner, request = result.group, result.winner, result.request
         if result.live != "confirmed" or request is None:
             lack = _LIVE_RUNS[result.live] if result.proofs else "it has no protocol"
+            lack += " that would serve instead" * bool(why and not result.proofs)
             raise InputError(f"{why}, but {lack}" if why else lack)
         if any(proof.live and proof.live.is_outdated for proof in result.proofs):
             raise InputError("its protocol's live run is from an earlier release; ask again")
@@ -281,7 +295,7 @@ class Decider:
                 new_keys=new_keys,
                 close=orders.close,
                 operator=self._signer.key,
-                monitor=self._monitor,
+                monitor=self.status_key.public,
                 follows=key_sets(before),
             )
         except UnsafeChange as error:
@@ -383,7 +397,7 @@ def _hints(
     elif winner and winner.messages < proofs[0].messages:
         yield f"--renew-protocol would move it to {winner.messages} messages"
     elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
-        yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}"
+        yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}, as none is cheaper"
     if not isinstance(before, Certified):
         yield "its files are for rbfoundry 0.5.0 or earlier, until you pass --upgrade"
 

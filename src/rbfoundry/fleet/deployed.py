@@ -6,7 +6,7 @@ from rbfoundry import api
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
-from rbfoundry.fleet.installed import as_nodes
+from rbfoundry.fleet.installed import as_nodes, members_network
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
 from rbfoundry.proof.prove import prove, prove_plan
@@ -36,8 +36,29 @@ def as_plans(
     return tuple(plans[node] for node in problem.ranks)
 
 
-def latest_run(report: api.KeyReport | None) -> api.LiveRun | None:
-    return next((run for run in reversed(report.live if report else ()) if not run.is_outdated), None)
+def latest_run(report: api.KeyReport | None, source: str, under: Model | Problem) -> api.LiveRun | None:
+    runs = [run for run in (report.live if report else ()) if not run.is_outdated]
+    if isinstance(under, Problem):
+        runs = [run for run in runs if run.plan_name(under, source) in run.report.get("plans", ())]
+    return next(reversed(runs), None)
+
+
+def latest_runs(
+    bundle: Bundle, problem: Problem | None, show: Callable[[str], api.KeyReport | None]
+) -> dict[str, api.LiveRun | None]:
+    """By key. Plans that share one have a run only if each has had its own."""
+    subjects: list[tuple[str, Model | Problem]]
+    if not bundle.origins:
+        subjects = [(bundle.source, Model.parse(bundle.n, proof.fault)) for proof in bundle.proofs]
+    elif problem and set(bundle.origins[0].ranks) == set(members_network(problem).nodes):
+        subjects = [(plan.source, problem.ranked(plan.ranks)) for plan in as_nodes(bundle, problem)]
+    else:
+        return {}
+    runs: dict[str, api.LiveRun | None] = {}
+    for subject, proof in zip(subjects, bundle.proofs, strict=True):
+        if runs.get(proof.key, True):
+            runs[proof.key] = latest_run(show(proof.key), *subject)
+    return runs
 
 
 def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.KeyReport | None) -> api.Proof:
@@ -52,5 +73,5 @@ def _evidence(source: str, under: Model | Problem, proof: Proof, report: api.Key
     else:
         verdict = prove(source, under) if isinstance(under, Model) else prove_plan(source, under).verdict
         rechecker = verdict.recheck_build or ""
-    live = latest_run(report)
+    live = latest_run(report, source, under)
     return api.Proof(proof.fault, proof.key, proof.steps or 0, verdict.states, verdict.build, rechecker, live)

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from rbfoundry.api import KeyReport
 from rbfoundry.controller.bundle import Bundle
+from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.group import Group as Certified
 from rbfoundry.controller.group import Member
 from rbfoundry.controller.upgrade.groups import EarlierMember
@@ -62,6 +63,19 @@ def roster_changes(before: Sequence[Member | EarlierMember], after: Sequence[Mem
     ):
         if names:
             yield f"{what} {', '.join(sorted(names))}"
+
+
+def cautions(reported: Certificate, latest: Certificate, coming: Certificate) -> Iterator[str]:
+    """What the operator would not expect of a controller that is added. The devices run `reported`."""
+    leaving = [one for one in latest.members if one.name not in coming.names]
+    for new in (one for one in coming.members if one.name not in latest.names):
+        if new.name in reported.names:
+            yield f"{new.name} got a new key, and must be restarted with it"
+        for old in leaving:
+            if old.address == new.address:
+                yield f"{new.name} has the address of {old.name}, so empty that device's data folder first"
+            if old.prefixes is not None:
+                yield f"{new.name} may broadcast anything, though {old.name} was limited"
 
 
 def in_the_roster(group: Group, before: Roster) -> Iterator[str]:

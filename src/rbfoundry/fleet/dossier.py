@@ -33,14 +33,14 @@ from rbfoundry.explain import claims
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.deployed import as_found, as_plans, latest_run
+from rbfoundry.fleet.deployed import as_found, as_plans, latest_runs
 from rbfoundry.fleet.differences import DOUBTED, Provers, in_the_inventory, trust_in
 from rbfoundry.fleet.epochs import BUNDLE, Roster, Signer
-from rbfoundry.fleet.installed import as_nodes
+from rbfoundry.fleet.installed import as_nodes, charges_of
 from rbfoundry.fleet.inventory import Group, Inventory
 from rbfoundry.fleet.proposal import Refused
-from rbfoundry.fleet.records import Applied, Provenance, Stamp, is_logged_in, read_log, record_of
-from rbfoundry.fleet.seal import sealed, unsealed
+from rbfoundry.fleet.records import Applied, Provenance, Stamp, edited_runs, is_logged_in, read_log, record_of
+from rbfoundry.fleet.seal import differing, sealed, unsealed
 from rbfoundry.language.canonical import KeyTooHard, key_of
 from rbfoundry.language.parse import parse
 
@@ -134,7 +134,9 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
         unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
         doubts.append(DOUBTED if "doubted" in trusts else unknown)
     proofs, request = (request.proofs, replace(request, proofs=())) if request else ((), None)
-    proofs = tuple(_with_a_current_run(one, show) for one in proofs)
+    if any(one.live and one.live.is_outdated for one in proofs):
+        runs = latest_runs(bundle, network, show)
+        proofs = tuple(replace(one, live=runs.get(one.key)) for one in proofs)
     fallen = [one for one in proofs if trusts == {"verified"} and not _stands(one, show(one.key))]
     if fallen or not request:  # An earlier release kept no record.
         if bundle.origins:
@@ -144,12 +146,6 @@ def _with_epoch(entry: Entry, folder: Path, signer: Signer, dossier: Dossier, sh
         proofs = tuple(_proved_again(proofs, fallen, standing)) if request else standing
     dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
-
-
-def _with_a_current_run(proof: api.Proof, show: Show) -> api.Proof:
-    return (
-        replace(proof, live=latest_run(show(proof.key))) if proof.live and proof.live.is_outdated else proof
-    )
 
 
 def _stands(proof: api.Proof, report: api.KeyReport | None) -> bool:
@@ -174,7 +170,7 @@ def _proved_again(
 
 def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
     """Reads each group's files as a controller would."""
-    is_logged = is_logged_in(dossier.log)
+    is_logged, edited = is_logged_in(dossier.log), edited_runs(dossier.log, {trusted})
     with tempfile.TemporaryDirectory() as epoch:
         (home := Path(epoch, "controller")).mkdir()
         for entry in dossier.entries:
@@ -193,6 +189,11 @@ def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
                         f"the log lacks its epoch {one.number}"
                         for one in (roster.chain if isinstance(roster, Certified) else ())
                         if one.foundry == trusted and not is_logged(one)
+                    )
+                    found.gaps.extend(
+                        f"run {number} of the log is not as this key signed it"
+                        for number in edited
+                        if any(file_name(step.group) == roster.name for step in dossier.log[number].steps)
                     )
             except InputError as error:
                 found.gaps.append(str(error).replace(f"{home}/", ""))
@@ -246,6 +247,19 @@ def prove_again(found: Finding, provers: Provers) -> None:
 
 
 def write_page(dossier: Dossier, findings: list[Finding], key: Ed25519PrivateKey) -> bytes:
+    return sealed(_page(dossier, findings, public_key(key)), key)
+
+
+def compare_page(data: bytes, dossier: Dossier, findings: list[Finding], trusted: bytes) -> bool:
+    """Raises `Refused` unless the page shows just its facts. Only the release that wrote it can tell."""
+    if dossier.release != version("rbfoundry"):
+        return False
+    if names := differing(unsealed(data, trusted), _page(dossier, findings, trusted)):
+        raise Refused(*(f'its part "{name}" does not show what its facts say' for name in names))
+    return True
+
+
+def _page(dossier: Dossier, findings: list[Finding], key: bytes) -> bytes:
     history = defaultdict(list)
     for number, run in dossier.log.items():
         for step in run.steps:
@@ -257,16 +271,17 @@ def write_page(dossier: Dossier, findings: list[Finding], key: Ed25519PrivateKey
             dossier=dossier,
             findings=findings,
             history=history,
-            key=public_key(key).hex(),
+            key=key.hex(),
             facts=msgspec.json.encode(dossier).decode().replace("<", "\\u003c"),
             stylesheet=stylesheet(),
             claims=claims,
             file_name=file_name,
             Found=api.Found,
             DOUBTED=DOUBTED,
+            charges_of=charges_of,
         )
     )
-    return sealed(page.encode(errors="replace") + b"\n", key)
+    return page.encode(errors="replace") + b"\n"
 
 
 def read_page(data: bytes, trusted: bytes) -> Dossier:

@@ -57,7 +57,7 @@ def expected_key(folder: Path, key_file: Path | None) -> str | None:
     path = key_path(folder, key_file)
     if path.exists():
         return _require_signer(folder, path, public_half(path).hex())
-    return next((public for public, _ in Counter(_signers(folder)).most_common()), None)
+    return next((public for public, _ in Counter(signers_of(folder)).most_common()), None)
 
 
 def stand_in(folder: Path, key_file: Path | None, public: str | None) -> Signer:
@@ -82,7 +82,7 @@ def opened(folder: Path, key_file: Path | None) -> Iterator[Signer]:
 def _key_for(folder: Path, key_file: Path | None) -> Signer:
     path = key_path(folder, key_file)
     if not path.exists():
-        if groups_in(folder):
+        if _own_groups(folder):
             raise InputError(f"{path} does not exist: name the key that signed {folder} with --key")
         if key_file is None:  # An earlier release's run may have left this half, which no group trusts.
             public_path(path).unlink(missing_ok=True)
@@ -91,14 +91,19 @@ def _key_for(folder: Path, key_file: Path | None) -> Signer:
     return signer
 
 
-def _signers(folder: Path) -> Iterator[str | None]:
-    for name in groups_in(folder):
+def _own_groups(folder: Path) -> list[str]:
+    """A group that has come from another rollout says nothing of this one's key."""
+    return [name for name in groups_in(folder) if not (folder / name / OPERATOR_KEY).exists()]
+
+
+def signers_of(folder: Path) -> Iterator[str | None]:
+    for name in _own_groups(folder):
         with suppress(InputError):  # That group will be blocked.
             yield roster_of(epochs_of(folder, name)[-1]).foundry
 
 
 def _require_signer(folder: Path, path: Path, public: str) -> str:
-    if public not in _signers(folder) and any(_signers(folder)):
+    if public not in signers_of(folder) and any(signers_of(folder)):
         raise InputError(f"{folder} was signed with another key than {path}: name that one with --key")
     return public
 

@@ -4,6 +4,7 @@ A rollout names each controller as it does its folder, which need not be how the
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from itertools import combinations
 
@@ -16,7 +17,7 @@ from rbfoundry.core.network import Network
 from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.language.parse import parse
-from rbfoundry.language.tariff import Limits, charges, undelayed
+from rbfoundry.language.tariff import Charges, Limits, charges, undelayed
 
 ProvePlans = Callable[[Sequence[OriginPlan], Problem], Bundle]
 
@@ -58,29 +59,38 @@ def misfits(problem: Problem, signed: Certificate) -> Iterator[str]:
         yield "its links or their cheapest routes have changed"
 
 
-def too_slow(problem: Problem, bundle: Bundle, max_delay: int) -> Iterator[str]:
+def charges_of(problem: Problem, bundle: Bundle) -> Iterator[tuple[str, Charges]]:
+    """By origin, at today's figures. A plan that needs a link which is gone has none."""
     for plan in as_nodes(bundle, problem):
-        ranked = problem.ranked(plan.ranks)
-        try:
-            charged = charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network)
-        except InputError:  # A link is gone, which has been said.
-            continue
+        with suppress(InputError):
+            ranked = problem.ranked(plan.ranks)
+            yield (
+                plan.ranks[0],
+                charges(parse(plan.source, ranked.adversary), ranked.adversary, ranked.network),
+            )
+
+
+def too_slow(problem: Problem, bundle: Bundle, max_delay: int) -> Iterator[str]:
+    for origin, charged in charges_of(problem, bundle):
         if not Limits(max_delay=max_delay).admit(charged):
-            yield f"the plan from {plan.ranks[0]} takes more than {max_delay} ms"
+            yield f"the plan from {origin} takes more than {max_delay} ms"
             return
 
 
 def gains(plans: Sequence[api.Plan], problem: Problem, bundle: Bundle) -> Iterator[str]:
     """Only for installed plans that still fit. The cluster keeps each unless another is 5% cheaper."""
     cheaper = {plan.origin: plan.price for plan in plans if not plan.kept}
-    origins = [
-        plan.ranks[0]
+    prices = {
+        plan.ranks[0]: price
         for plan in as_nodes(bundle, problem)
         if plan.ranks[0] in cheaper
         for price in [
             undelayed(parse(plan.source, problem.adversary), problem.network.ranked(plan.ranks)).price
         ]
         if cheaper[plan.ranks[0]] <= 0.95 * price
-    ]
-    if origins:
-        yield f"there are plans from {', '.join(origins)} that are at least 5% cheaper"
+    }
+    if prices:
+        yield (
+            f"there are plans from {', '.join(prices)} that are at least 5% cheaper "
+            f"({sum(map(cheaper.__getitem__, prices)):,} together, against {sum(prices.values()):,})"
+        )

@@ -7,11 +7,14 @@ import os
 import pwd
 import socket
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
+from itertools import dropwhile
 from pathlib import Path
 from typing import Literal
 
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -19,11 +22,13 @@ from rbfoundry import api
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.files import pretty, read_json
 from rbfoundry.controller.group import Group
+from rbfoundry.controller.keys import sign, verify
 from rbfoundry.fleet.addresses import file_name
 from rbfoundry.fleet.epochs import Roster
 from rbfoundry.system.durable import write_file
 
 LOG = "applied.log"  # No group's folder has a dot in its name.
+_PURPOSE = b"log"
 
 State = Literal["new", "changed", "unchanged", "blocked", "unlisted"]
 
@@ -113,6 +118,20 @@ class Applied(Struct, frozen=True):
     proposed_by: Stamp | None = None
     steps: tuple[Step, ...] = ()
     finished: float | None = None
+    signature: bytes = b""  # by `key`, of all the rest. Runs up to 0.6.0 have none.
+
+    @property
+    def _signed_bytes(self) -> bytes:
+        return msgspec.json.encode(replace(self, signature=b""))
+
+    def signed(self, key: Ed25519PrivateKey) -> "Applied":
+        return replace(self, signature=sign(key, _PURPOSE, self._signed_bytes))
+
+    @property
+    def is_signed(self) -> bool:
+        with suppress(ValueError):
+            return verify(bytes.fromhex(self.key), _PURPOSE, self._signed_bytes, self.signature)
+        return False
 
     @property
     def what(self) -> str:
@@ -126,18 +145,24 @@ def _entries(folder: Path) -> list[Path]:
 
 
 @contextmanager
-def logged(folder: Path, entry: Applied) -> Iterator[None]:
+def logged(folder: Path, entry: Applied, key: Ed25519PrivateKey) -> Iterator[None]:
     """The entry is on disk before any of its epochs, so there is no epoch that the log does not name."""
     number = max((int(path.stem) for path in _entries(folder)), default=0) + 1
     path = folder / LOG / f"{number:06}.json"
-    write_file(path, pretty(entry))
+    write_file(path, pretty(entry.signed(key)))
     yield
-    write_file(path, pretty(replace(entry, finished=time.time())))
+    write_file(path, pretty(replace(entry, finished=time.time()).signed(key)))
 
 
 def read_log(folder: Path) -> dict[int, Applied]:
     """Oldest first."""
     return {int(path.stem): read_json(path, Applied, "an entry of the log") for path in _entries(folder)}
+
+
+def edited_runs(log: dict[int, Applied], trusted: Collection[bytes]) -> list[int]:
+    """Those that lack a trusted signature, from the first that has any."""
+    runs, keys = dropwhile(lambda number: not log[number].signature, log), {key.hex() for key in trusted}
+    return [number for number in runs if not (log[number].key in keys and log[number].is_signed)]
 
 
 def is_logged_in(log: dict[int, Applied]) -> Callable[[Certificate], bool]:

@@ -16,7 +16,6 @@ import msgspec
 
 from rbfoundry.controller.bundle import Bundle
 from rbfoundry.controller.group import Group as Certified
-from rbfoundry.controller.group import Keys
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet import epochs
 from rbfoundry.fleet.addresses import file_name
@@ -25,10 +24,9 @@ from rbfoundry.fleet.differences import DOUBTED, Provers, Trust
 from rbfoundry.fleet.epochs import Roster, Signer
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.orders import Orders
-from rbfoundry.fleet.present import has_retired
 from rbfoundry.fleet.records import Applied, State, Step, logged, write_record
 from rbfoundry.fleet.results import Result
-from rbfoundry.fleet.status.credential import key_for, write_credential
+from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Ask, Heard, against_first, against_next, staleness
 
 
@@ -64,9 +62,8 @@ class Rollout:
         self.folder, self.signer = folder, signer
         self._ask, self._on_progress = ask, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
-        self._status_key = _status_key(folder, signer)
-        self._decider = Decider(folder, signer, provers, self._trust, self._status_key.public)
-        self._roster_of = self._decider.roster_of
+        self._decider = Decider(folder, signer, provers, self._trust, key_for(folder))
+        self._status_key, self._roster_of = self._decider.status_key, self._decider.roster_of
         self._told: list[Path] = []
 
     def decide(
@@ -130,12 +127,12 @@ class Rollout:
             if isinstance(roster, Certified):
                 with self.signer.record.adding(roster.chain):
                     pass
-        if decision.epochs or self._told:  # The key is saved before any certificate that names it.
-            write_credential(self.folder, self._status_key)
+        if decision.epochs or self._told or (self.folder / STATUS_KEY).exists():
+            write_credential(self.folder, self._status_key)  # before any certificate that names the key
         if not (decision.epochs or entry.proposal):
             return
         steps = tuple(step for step in decision.steps if step.bundle)
-        with logged(self.folder, msgspec.structs.replace(entry, steps=steps)):
+        with logged(self.folder, msgspec.structs.replace(entry, steps=steps), self.signer.key):
             for number, epoch in enumerate(decision.epochs, 1):
                 self._on_progress(f"writing group {number:,} of {len(decision.epochs):,}")
                 write_record(self.folder, epoch.roster, epoch.record(entry.proposal))
@@ -301,17 +298,6 @@ class Rollout:
                     own = {member.address for member in self._roster_of(epoch).members}
         for address in (member.address for member in roster.members if member.address not in own):
             yield from ((address, name) for name in sorted(users.get(address, set()) - {roster.name}))
-
-
-def _status_key(folder: Path, signer: Signer) -> Keys:
-    """A key that was replaced may have been stolen, so a restored folder does not bring it back."""
-    key = key_for(folder)
-    for name in epochs.groups_in(folder):
-        with suppress(InputError):  # That group will be blocked.
-            roster = epochs.continued(epochs.roster_of(epochs.epochs_of(folder, name)[-1]), signer)
-            if isinstance(roster, Certified) and has_retired(roster.chain, key.public):
-                return Keys.generate(key.member)
-    return key
 
 
 def _as_listed(roster: Certified, group: Group) -> Certified:

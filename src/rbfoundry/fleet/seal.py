@@ -5,6 +5,7 @@ The seal has a digest of each section, so that a refusal can say where the page 
 
 import re
 from hashlib import sha256
+from itertools import zip_longest
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,6 +14,7 @@ from rbfoundry.controller.keys import public_key, sign, verify
 from rbfoundry.fleet.proposal import Refused
 
 _PURPOSE = b"dossier"
+_MOST_NAMED = 10
 _START = b"<!-- rbfoundry seal "
 _SEAL = re.compile(rb"([0-9a-f]{64}) ([0-9a-f]{128}) (\S+) -->")
 _SECTION = re.compile(rb'(?=<section id=")')
@@ -22,6 +24,12 @@ def _digests(page: bytes) -> list[tuple[str, str]]:
     head, *sections = _SECTION.split(page)
     named = [("heading", head), *((one.split(b'"')[1].decode(errors="replace"), one) for one in sections)]
     return [(name, sha256(part).hexdigest()) for name, part in named]
+
+
+def differing(page: bytes, other: bytes) -> list[str]:
+    """The names of the first parts that differ."""
+    pairs = zip_longest(_digests(page), _digests(other))
+    return [(one or two)[0][:80] for one, two in pairs if one != two][:_MOST_NAMED]
 
 
 def sealed(page: bytes, key: Ed25519PrivateKey) -> bytes:

@@ -225,6 +225,8 @@ async def _run_live(job: AnyLiveJob, nice: int, session: Session, offload: Offlo
         await offload.on_thread(prune)
         raise Unable(f"the run did not finish: {report['reason']}")
     report["ledger_format"] = FORMAT_VERSION  # The catalog counts no confirmation by an earlier release.
+    if not isinstance(job, LiveJob):
+        report["plans"] = [api.LiveRun.plan_name(job.problem.ranked(one.ranks), one.source) for one in given]
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))

@@ -70,7 +70,7 @@ def assess(survey: Survey) -> GroupStatus:
 def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
     latest = survey.chain.latest
     quorums, reports, names = Quorums(certificate), _reports(survey, certificate), certificate.names
-    well = mask(at for at, report in reports.items() if report.members.get(names[at]) == "up")
+    well = _well(reports, certificate)
     disputes = {
         (one, other)
         for one in ranks(well)
@@ -156,13 +156,24 @@ def possible_epochs(survey: Survey) -> list[Certificate]:
 
 
 def _is_over(survey: Survey, certificate: Certificate) -> bool:
-    """By its own model, since a later one may allow fewer liars."""
+    """Whether a correct member has gone past it. A later model alone cannot say: it may allow fewer liars."""
     past = (
         certificate.names.index(name)
         for name, answer in survey.answers.items()
         if answer.report and answer.report.epoch > certificate.number and name in certificate.names
     )
-    return Quorums(certificate).is_honest(mask(past))
+    liars = [one.liars for one in certificate.models] + [
+        one.liars.bit_count() for one in certificate.placements
+    ]
+    return Quorums(certificate).is_honest(mask(past)) or any(
+        well.bit_count() > max(liars) and Quorums(later).is_honest(well)
+        for later in survey.chain.after(certificate.number)
+        for well in [_well(_reports(survey, later), later)]
+    )
+
+
+def _well(reports: dict[int, Report], certificate: Certificate) -> int:
+    return mask(at for at, report in reports.items() if report.members.get(certificate.names[at]) == "up")
 
 
 def _with_liars(margin: Margin, well: int, disputes: Disputes, charges: list[int]) -> tuple[Margin, int]:

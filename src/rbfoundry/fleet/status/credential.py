@@ -53,10 +53,11 @@ def read_credential(path: Path) -> Credential:
     if not path.is_dir():
         file = read_json(path, _File, _WHAT)
         credential = Credential(file.key, file.groups)
-    elif (path / STATUS_KEY).exists():
-        credential = Credential(key_for(path), _groups_in(path))
     else:
-        raise InputError(f"{path} has no {STATUS_KEY}: expected a folder that a rollout was written to")
+        credential = Credential(key_for(path), groups := _groups_in(path))
+        needs_key = not groups or any(isinstance(one, Group) for one in groups.values())
+        if needs_key and not (path / STATUS_KEY).exists():
+            raise InputError(f"{path} has no {STATUS_KEY}: expected a folder that a rollout was written to")
     if not credential.groups:
         raise InputError(f"{path} has no groups yet: expected a rollout with at least one")
     return credential
