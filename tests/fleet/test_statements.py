@@ -3,14 +3,17 @@
 
 import re
 import shutil
+import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.controller.keys import public_key
+from rbfoundry.controller.keys import Keys, public_key
 from rbfoundry.controller.signing_keys import signing_key
+from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.differences import cautions
 from rbfoundry.fleet.seal import sealed, unsealed
 from rbfoundry.fleet.status.credential import read_credential
@@ -18,6 +21,7 @@ from testbed.certificates import Operator
 from tests.fleet.desk import HEADER, NORTH, certificate, desk, edit  # noqa: F401
 from tests.fleet.test_assessment import answer, judged
 from tests.fleet.test_dossier import check, write
+from tests.fleet.test_proposals import FIXTURES
 
 
 @pytest.mark.parametrize("is_its_own", [False, True])
@@ -113,3 +117,24 @@ def test_a_step_names_a_limit_that_a_replacement_loses():
     )
     first = replace(first, members=(*first.members[:3], replace(first.members[3], prefixes=())))
     assert "e may broadcast anything, though d was limited" in cautions(first, first, second)
+
+
+def test_a_full_disk_is_not_blamed_on_the_keys_record(desk, monkeypatch):
+    desk.propose()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "write_bytes", Mock(side_effect=OSError(28, "No space left on device")))
+        said = desk.apply(code=2)
+    assert "foundry.key" not in said and "again" in said
+    desk.apply()
+
+
+def test_a_rollout_of_an_earlier_release_lists_its_groups_without_a_status_key(tmp_path):
+    with tarfile.open(FIXTURES / "0.5.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    assert "0.5.0 or earlier" in read_credential(tmp_path / "rollout").groups["north"]
+
+
+def test_the_status_key_is_not_taken_for_a_members_old_key_file(desk):
+    desk.roll()
+    with pytest.raises(InputError, match="status key"):
+        Keys.load(Path("out/status.key"))

@@ -44,6 +44,7 @@ def read_json(path: Path, kind: type[Content], what: str) -> Content:
 
 class _Versioned(msgspec.Struct):
     format: int
+    groups: object = None  # Only a rollout's status key has them.
 
 
 def format_of(path: Path, what: str) -> int:
@@ -53,6 +54,8 @@ def format_of(path: Path, what: str) -> int:
 def read_current(path: Path, kind: type[Content], what: str, current: int) -> Content:
     """Read a group file or a key file, whose format 1 no node can run any more."""
     version = format_of(path, what)
+    if version == 1 and read_json(path, _Versioned, what).groups is not None:
+        raise InputError(f"{path} is a rollout's status key: expected {what}")
     if version == 1:
         raise InputError(
             f"{path} is from rbfoundry 0.5.0 or earlier: expected {what} of this release. "

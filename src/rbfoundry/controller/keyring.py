@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -60,14 +60,21 @@ class Record:
 
         Raises `AlreadySigned` first if it contradicts the record, unless told to `discard` what that says.
         """
-        try:
-            make_folder(self.folder)
-            with locked(self.folder):
+        with ExitStack() as lock:
+            with self._writing():
+                make_folder(self.folder)
+                lock.enter_context(locked(self.folder))
                 signed = None if discard else self.chain_of(chain.latest)
-                is_news = signed is None or _check_extends(chain, signed)
-                yield
-                if is_news:
+            is_news = signed is None or _check_extends(chain, signed)
+            yield
+            if is_news:
+                with self._writing():
                     write_file(self.folder / _file_name(chain.latest), msgspec.json.encode(tuple(chain)))
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            yield
         except BlockingIOError:
             raise InputError(
                 f"another run is writing {self.folder}: try again when it has finished"
