@@ -411,6 +411,13 @@ def test_the_operator_ends_the_wait_for_a_removed_member_that_is_dead(word):
     world.run_until(world.all_are_up)
 
 
+def test_a_removed_member_that_returns_after_the_closing_stops():
+    world, _ = b_is_replaced_while_it_is_cut_off("pair", loses=False)
+    world.change(close=True)
+    world.mend()
+    world.run_until(lambda: not world["b"].is_running)
+
+
 @pytest.mark.parametrize(("design", "roster"), [("pair", "ae"), ("liar-4", "abce")])
 def test_a_removed_member_hands_over_closed_epochs(design, roster):
     """Among four, the new member needs a's word as well as the removed one's."""

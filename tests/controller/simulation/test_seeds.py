@@ -40,18 +40,9 @@ USEFUL = {
 # No seed has a converted folder. tests/controller/machine/test_imported.py has.
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (hardship.simulate, 40203): "all are up, and close, while a removed sole holder is cut off",
-    (simulate, 7103528): "a removed member does not hand over closed epochs",
     (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
     (hardship.simulate, 31513): "a closing gives up a line that all have delivered",
     (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
-    (simulate, 4727): "a removed member leaves while new members lack closed epochs",
-    (simulate, 4997): "a lane waits for a removed member that has handed over and left",
-    (hardship.simulate, 3912): "the same, after several changes",
-    (simulate, 849): "a wait for a removed liar keeps a delivered line from a member",
-    (simulate, 1842): "a lane waits for the dead, though a correct member has the line",
-    (simulate, 5030): "a lane waits for the dead, though its removed origin runs",
-    (hardship.simulate, 3828): "an origin's own lane waits, though a removed holder runs",
     (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
     (hardship.simulate, 4345): "a confirmed line is a second delivery after a fork",
@@ -86,7 +77,7 @@ def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [10149, 10357, 14362, 22507, 40218, 40445, 42042])
+@pytest.mark.parametrize("seed", [3828, 3912, 10149, 10357, 14362, 22507, 40203, 40218, 40445, 42042])
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 
@@ -99,6 +90,11 @@ def test_every_promise_holds_through_further_hardship(first):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a removed member did not hand over closed epochs": 7103528,
+    "it left while new members lacked them": 4727,
+    "a lane waited for a removed member that had handed over": 4997,
+    "a lane waited for a removed member that was known to lie": 1842,
+    "a lane waited for the dead, though its removed origin had pruned": 5030,
     "a batch that never settled kept a lane busy": 114670,
     "a member that had no room for a tip never asked about a lower slot": 124221,
     "a head before a skip was named after its hash was dropped": 113373,

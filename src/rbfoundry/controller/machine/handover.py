@@ -478,7 +478,7 @@ class Handovers:
         return all(
             vouch.settled
             or not self._lacks(lane, ref)
-            or (self._is_closed(ref) and self._chains.is_head(lane, ref))
+            or (self._is_closed(ref) and not self._context.running.quorums.is_honest(vouch.vouchers))
             for lane in self._context.lanes.values()
             for ref, vouch in self._list(lane, limit=_NEAR)
         )

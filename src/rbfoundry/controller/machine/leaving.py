@@ -69,7 +69,8 @@ class Leaving:
         quorums = Quorums(certificate)
         answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
         takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
-        if not quorums.may_all_fail(takers) or quorums.is_honest(assurers):
+        is_closed = self._last.number < certificate.closed_before
+        if is_closed or not quorums.may_all_fail(takers) or quorums.is_honest(assurers):
             return 0
         return self._in_reach(certificate) & ~takers
 
