@@ -1,6 +1,6 @@
 # Replacing devices loses the history from before an upgrade
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the testing of the controller's fixes, in the part on hand-overs, upgrades and clients.
 
@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** A member does not tell a peer that it is level while it reads that peer's old history, so the peer shows it as `behind`. The cost is that all are `up` later.
 
-**Still open.** A removed member does not serve that history. If the holders that stay fail before a new member is `up`, it lacks the history, with no `missed`. No fix for that was tried.
+A removed member [now hands that history over](leaver-keeps-closed-epochs.md) too.
 
-**Tests.** `test_a_new_member_is_up_only_once_it_has_the_history_from_before_an_upgrade`, in `tests/controller/machine/test_leaving.py`. The last test there is expected to fail.
+**Tests.** `test_a_new_member_is_up_only_once_it_has_the_history_from_before_an_upgrade`, in `tests/controller/machine/test_leaving.py`.

@@ -65,29 +65,25 @@ class Leaving:
         link.say(Handover(self._headers, [], True))
 
     def _awaited(self, certificate: Certificate) -> int:
-        """All must be with members that cannot all fail, or with all that this member can reach."""
-        quorums = Quorums(certificate)
-        answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
-        takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
-        is_closed = self._last.number < certificate.closed_before
-        if is_closed or not quorums.may_all_fail(takers) or quorums.is_honest(assurers):
-            return 0
-        return self._in_reach(certificate) & ~takers
+        """All must be with members that cannot all fail, or with all but this member's successor.
 
-    def _in_reach(self, certificate: Certificate) -> int:
-        """Nobody relays for a removed key, and its successor waits for its address."""
-        last = self._last
+        Nobody relays for a removed key, so on a network it takes its neighbours' word for that.
+        """
+        last, quorums = self._last, Quorums(certificate)
         me = last.index[self._context.keys.public]
-        linked = (
-            [last.keys[at] for at in ranks(last.network.neighbours(me))] if last.layout else certificate.keys
-        )
-        return mask(
+        heirs = mask(  # a successor waits for its address
             at
             for at, member in enumerate(certificate.members)
-            if member.key in linked
-            and member.name != last.names[me]
-            and member.address != last.members[me].address
+            if member.name != last.names[me] and member.address != last.members[me].address
         )
+        linked = [last.keys[at] for at in ranks(last.network.neighbours(me))] if last.layout else None
+        near = heirs & mask(at for key, at in certificate.index.items() if linked is None or key in linked)
+        answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
+        takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
+        is_safe = not quorums.may_all_fail(takers) or quorums.is_honest(assurers) or not near & ~assurers
+        if is_safe or last.number < certificate.closed_before:
+            return 0
+        return (near if quorums.may_all_fail(heirs) else heirs) & ~takers
 
 
 def has_left(context: Context) -> bool:
