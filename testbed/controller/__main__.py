@@ -10,7 +10,7 @@ from multiprocessing import get_context
 
 import click
 
-from testbed.controller import fate, hardship
+from testbed.controller import fate, hardship, outages
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import MUTANTS, planted
 
@@ -57,9 +57,10 @@ def run(simulate, seeds, processes):
 @click.option("--show", type=int, metavar="SEED", help="Print this seed's transcript.")
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), metavar="NAME", help="Plant this first.")
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
-@click.option("--hard", is_flag=True, help="Add the troubles of hardship.py, which tell other stories.")
-def main(first, seeds, processes, show, mutant, frames, hard):
-    simulate = (hardship if hard else fate).simulate
+@click.option("--hard", "kind", flag_value="hard", help="Add the troubles of hardship.py.")
+@click.option("--outages", "kind", flag_value="outages", help="Add those of outages.py too.")
+def main(first, seeds, processes, show, mutant, frames, kind):
+    simulate = {"hard": hardship, "outages": outages}.get(kind, fate).simulate
     if mutant:
         click.get_current_context().with_resource(planted(mutant))
     if show is None:

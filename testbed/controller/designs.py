@@ -144,6 +144,7 @@ DESIGNS = {
     "liar-6": _thresholds(6, "byzantine:1", COMMITTEE, ECHOES, source("imbs-raynal"), weight=1),
     "mixed-6": _thresholds(6, "byzantine:1,crash:1", mixed(6, 1, 1), weight=3),
     "two-liars-7": _thresholds(7, "byzantine:2", BRACHA, weight=2),
+    "three-crashes-7": _thresholds(7, "crash:3", RING, EAGER, weight=0),
     "uniform-7": _thresholds(7, "crash:3,uniform", weight=0.5),
     "two-liars-8": _thresholds(8, "byzantine:2", weight=0.2),
     "mixed-9": _thresholds(9, "byzantine:1,crash:1", weight=0.2),

@@ -77,10 +77,10 @@ class Fate(Changes):
 
     def run(self):
         world, random = self.world, self.random
-        design = self._draw(DESIGNS, lambda name: DESIGNS[name].weight)
+        design = self._first_design()
         self._certify(design, ascii_lowercase[: DESIGNS[design].n])
         self._senders = set(random.sample(ascii_lowercase[: DESIGNS[design].n], min(DESIGNS[design].n, 2)))
-        world.start(world.roster)
+        self._install()
         world.run(random.choice((0, 0.6, 0.6, 0.6)))
         if Fate.lie in self._troubles:
             self.corrupt()
@@ -92,6 +92,12 @@ class Fate(Changes):
             self._go_on()
         self._await_counts()
         return reached(world)
+
+    def _first_design(self):
+        return self._draw(DESIGNS, lambda name: DESIGNS[name].weight)
+
+    def _install(self):
+        self.world.start(self.world.roster)
 
     def _await_counts(self):
         """The `missed` that counts a fork comes a while after the one that reports the skip."""

@@ -213,6 +213,8 @@ def _twisted(value, random):
         return random.choice((value + 1, max(0, value - 1), *EDGES))
     if isinstance(value, bytes):
         return random.choice((random.randbytes(len(value)), value[:-1], bytes(len(value))))
+    if isinstance(value, str):
+        return random.choice(("", value * 2))
     if isinstance(value, list | tuple):
         parts = list(value)
         if parts and (isinstance(value, tuple) or random.random() < 0.7):

@@ -4,8 +4,10 @@ from math import inf
 from typing import NamedTuple
 
 from rbfoundry.controller.config import Limits
+from rbfoundry.controller.events import Delivery
 from rbfoundry.controller.machine import wire
 from rbfoundry.controller.machine.effects import Surroundings
+from rbfoundry.controller.machine.log import Import
 from rbfoundry.controller.machine.member import Machine
 from rbfoundry.controller.machine.store import MemoryStore
 from testbed.controller.judge import record as facts
@@ -18,6 +20,7 @@ TRUE_TIME = 1_800_000_000  # when a run begins, in seconds since 1970
 class Backup(NamedTuple):
     at: float
     store: MemoryStore
+    fingerprint: str = ""
 
 
 class Member:
@@ -32,7 +35,7 @@ class Member:
         self.crash_in = None  # commits, of which the last is cut short
         self.alarms = []
         self._world, self._timeline, self._network = world, world.timeline, world.network
-        self._kept_until = None
+        self._kept_until, self._fingerprint = None, ""
         self._uptime_offset = 0
         self._wake_at, self._syncing = inf, False
         self._signed, self._met = [], []  # of the commit that is being synced
@@ -63,7 +66,11 @@ class Member:
         world.note(f"{self.label} starts{' anew' * first_start}{' with no position' * (not gives_position)}")
         offset = self._uptime_offset = world.random.choice((0, 1000)) - int(timeline.now)
         surroundings = Surroundings(
-            lambda: timeline.now + offset, lambda: self.clock() * 1000, world.machine_random.randbytes, verify
+            lambda: timeline.now + offset,
+            lambda: self.clock() * 1000,
+            world.machine_random.randbytes,
+            verify,
+            self._fingerprint,
         )
         self.machine = Machine(
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
@@ -107,7 +114,7 @@ class Member:
 
     def backup(self):
         self._world.note(f"{self.label}'s folder is copied")
-        return Backup(self._timeline.now, self.store.copy())
+        return Backup(self._timeline.now, self.store.copy(), self._fingerprint)
 
     def lose_folder(self, backup=None):
         if self.is_running:
@@ -116,10 +123,31 @@ class Member:
             f"{self.label}'s folder is " + (f"put back to {backup.at:.3f}" if backup else "lost")
         )
         self.store = backup.store.copy() if backup else MemoryStore()
-        self._is_empty = backup is None
+        self._is_empty = backup is None or self._world.restores_copies
+        if backup:
+            self._fingerprint = f"{backup.fingerprint} copy" if self._is_empty else backup.fingerprint
         self._kept_until = min(
             backup.at if backup else -1, inf if self._kept_until is None else self._kept_until
         )
+
+    def convert(self, count):
+        self._world.note(f"{self.label}'s folder has {count} broadcasts of an earlier release")
+        log = Import(self.store)
+        for position in range(1, count + 1):
+            log.add(
+                Delivery(position, facts.EARLIER, f"{position:048x}", b"%d" % position, False, "0", 0), False
+            )
+        log.finish(0)
+        self.store.commit()
+        self.store.sync()
+        self._is_empty, self.program.facts.converted = False, count
+
+    def take_folder_of(self, earlier):
+        """With the program, which goes on from its position."""
+        self._world.note(f"{self.label} takes the folder of {earlier.label}")
+        self.store, self._fingerprint, self._is_empty = earlier.store.copy(), earlier._fingerprint, False
+        self.program.position = earlier.program.position
+        self.program.facts.succeed(earlier.program.facts)
 
     def give_files(self, files):
         self._world.note(f"{self.label} is given certificate {files[0].latest.number}")

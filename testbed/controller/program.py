@@ -27,11 +27,12 @@ class Program:
         self.paused = False
         self._label, self._world, self._clock = label, world, clock
         self.sending = self._machine = self._reader = self._read_in = None
+        self._further = []  # readers, each with its events
         self._writers, self._accepted = defaultdict(lambda: partial(self._on_answer)), {}
 
     def attach(self, machine, incarnation, gives_position):
         self.facts.incarnations.append(incarnation)
-        self._machine, self._read_in = machine, None
+        self._machine, self._read_in, self._further = machine, None, []
         self.sending = Sending(machine)
         incarnation.after = self.position if gives_position and not incarnation.first_start else None
         try:
@@ -40,6 +41,13 @@ class Program:
             self._world.note(f"{self._label} refuses position {incarnation.after}")
             incarnation.after, incarnation.refused, self.position = None, True, None
             self._reader = machine.open_reader(None)
+
+    def add_reader(self, from_oldest):
+        self._world.note(f"{self._label} gets a further reader")
+        after, program = None if from_oldest else self._reader.position, self.facts
+        program.further.append(facts.Reading(len(program.incarnations) - 1, len(program.events), []))
+        reader = self._machine.open_reader(after, from_oldest=from_oldest)
+        self._further.append((reader, program.further[-1].events))
 
     def send(self, payload, urgent, lifetime, confirm, writer):
         clock, sent = self._clock(), self.facts.sent
@@ -86,9 +94,13 @@ class Program:
         while taken := self._reader.read():
             is_open = True
             for event in taken:
-                self.facts.events.append(self._fact(event))
+                told = self.facts.imported if event.origin == facts.EARLIER else self.facts.events
+                told.append(self._fact(event))
             self.position = taken[-1].position
             self._machine.handled(self.position)
+        for reader, told in self._further:
+            while taken := reader.read():
+                told += map(self._fact, taken)
         if number and is_open:
             self._read_in = number
 
@@ -99,6 +111,8 @@ class Program:
         if isinstance(event, events.Missed):
             world.note(f"{self._label}: missed {event.count} of {event.origin}")
             return facts.Event(*seen, facts.MISSED, *place, count=event.count)
+        if event.origin == facts.EARLIER:
+            return facts.Event(*seen, _KINDS[type(event)], *place, payload=event.payload)
         kind, line = _KINDS[type(event)], line_of(event.id)
         if world.timeline.transcript:
             world.note(f"{self._label}: {kind} {event.payload[:16]} of {world.tap.name(line.batch)}")

@@ -37,6 +37,9 @@ def reached(world):
             "an epoch slept through": any(
                 epochs[0] < each < epochs[-1] for each in everyones - set(epochs) if epochs
             ),
+            "a converted folder": program.converted,
+            "a new key on an old folder": program.inherited,
+            "a further reader": any(reading.events for reading in program.further),
             "a new member": record.joined(member) > 1,
             "a second key for a name": len(member) > 1,
             "a liar shown in health": any("liar" in each.states.values() for each in record.healths),

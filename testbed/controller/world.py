@@ -54,6 +54,8 @@ class World:
         self.bundles = {}  # by certificate
         self.unrecovered = set()  # those that have lost a folder, until all show them as `up`
         self.level = set()  # those that are known to have all of the closed epochs
+        self.gives_first_start = True
+        self.restores_copies = False  # and not images, which look like the folder that they were made of
         self._payloads = 0
 
     @classmethod
@@ -204,7 +206,14 @@ class World:
 
     def start(self, labels, gives_position=True):
         for label in labels:
-            self[label].start(gives_position, first_start=not self[label].program.facts.incarnations)
+            facts = self[label].program.facts
+            is_new = not (facts.incarnations or facts.converted)
+            self[label].start(gives_position, first_start=is_new and self.gives_first_start)
+
+    def convert(self, counts):
+        """These members begin with a folder of an earlier release, which has so many of its broadcasts."""
+        for label, count in counts.items():
+            self[label].convert(count)
 
     def crash(self, labels):
         for label in labels:

@@ -3,13 +3,14 @@
 The checkers are written from the design, and import nothing of the controller. Each raises `Violation`.
 """
 
-from testbed.controller.judge import answers, confirmed, health, safety, totality, wire
+from testbed.controller.judge import answers, confirmed, health, readers, safety, totality, wire
 
-CHECKS = (*safety.CHECKS, *totality.CHECKS, *wire.CHECKS, *health.CHECKS, *confirmed.CHECKS)
+CHECKS = (*safety.CHECKS, *totality.CHECKS, *wire.CHECKS, *health.CHECKS, *confirmed.CHECKS, *readers.CHECKS)
 CHECKS_AT_REST = (
     *totality.CHECKS_AT_REST,
     *answers.CHECKS_AT_REST,
     *confirmed.CHECKS_AT_REST,
+    *readers.CHECKS_AT_REST,
     *health.CHECKS_AT_REST,
 )
 

@@ -43,6 +43,13 @@ def is_held_back(record, member, correct):
     return record.is_unrecovered(member, record.now) and bool(_awaited(record, member, correct))
 
 
+def may_doubt_its_past(record, member, correct):
+    """The same, or it began on an empty folder without `--first-start`, and so cannot rule that out."""
+    since, program = record.last_reunion(record.now), record.programs[member]
+    is_blank = any(each.empty and not each.first_start and each.at >= since for each in program.incarnations)
+    return (is_blank or record.is_unrecovered(member, record.now)) and bool(_awaited(record, member, correct))
+
+
 def _unconfirmed(record, correct):
     for member in correct:
         for each in record.programs[member].sent_by_this_run():

@@ -58,7 +58,7 @@ def order_across_folders(record):
         traceless = earlier.confirmed_at is None and not all(
             terms.faults.quorums_survive(terms.roster) for terms in record.certificates_from(first)
         )
-        unknowable = hurried or traceless or not _within_the_models(record, first, earlier.at)
+        unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
         if not (record.has_lost_time(member) and unknowable):
             raise _older_wins(record, earlier, later, "across a lost folder")
 
@@ -78,7 +78,7 @@ def _looks_new(record, member, start, sent):
     return heard.isdisjoint(knowers) and terms.faults.allow(crashers=knowers & set(terms.roster))
 
 
-def _within_the_models(record, number, since, down=()):
+def within_the_models(record, number, since, down=()):
     """Whether each certificate from this one on allows the faults that its members have had since then.
 
     A run keeps within the newest model by itself. It does not ask whether an earlier group could bear what
@@ -124,7 +124,7 @@ def _lacking(record, correct):
         if not members:
             continue
         down = [member for member in record.programs if _is_gone(record, member, batch)]
-        if _within_the_models(record, batch.place[0], batch.at, down):
+        if within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"
 
@@ -180,7 +180,7 @@ def confirmed_comes_once(record):
         if earlier and sent and event.kind == DELIVERY:
             since = record.programs[member].incarnations[earlier.incarnation + 1 : event.incarnation + 1]
             could_know = all(sent.confirmed_at < each.at for each in since)
-            if could_know and _within_the_models(record, batch.place[0], batch.at):
+            if could_know and within_the_models(record, batch.place[0], batch.at):
                 raise Violation(
                     "confirmed twice", f"{record.tell(event.line)} is a second delivery at {member}"
                 )

@@ -1,6 +1,6 @@
 """The promises about what health shows."""
 
-from testbed.controller.judge.answers import confirmation_awaits, is_held_back
+from testbed.controller.judge.answers import confirmation_awaits, may_doubt_its_past
 from testbed.controller.judge.record import MISSED, Violation
 
 UP, LIAR = "up", "liar"
@@ -67,7 +67,7 @@ def all_is_well(record, correct):
         for peer, state in health.states.items():
             is_recovering = state == "recovering" and record.is_unrecovered(peer, record.now)
             if peer in correct and (
-                (is_recovering and is_held_back(record, peer, correct))
+                (state == "recovering" and may_doubt_its_past(record, peer, correct))
                 or ((is_recovering or state == "behind") and _awaits_a_holder(record, peer, correct))
                 or (state == "behind" and _awaits_a_removed_member(record, peer))
             ):

@@ -9,6 +9,7 @@ from math import inf
 from typing import NamedTuple
 
 DELIVERY, REPLAYED, EXPIRED, MISSED = "delivery", "replayed", "expired", "missed"
+EARLIER = "earlier"  # the origin of every broadcast from before an upgrade. Their payloads count from 1
 
 
 class Violation(Exception):
@@ -92,6 +93,14 @@ class Event(NamedTuple):
     count: int = 0
 
 
+class Reading(NamedTuple):
+    """What a further reader got. It reads whenever the first does, until the member stops."""
+
+    incarnation: int
+    before: int  # how many events the first had got when it began
+    events: list[Event]
+
+
 @dataclass
 class Incarnation:
     """One start of a member."""
@@ -100,7 +109,7 @@ class Incarnation:
     after: int | None = None
     first_start: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
-    empty: bool = False  # it began on an empty folder
+    empty: bool = False  # it began on an empty folder, or on a copy, which it can tell as well
     left: bool = False  # it ended by itself, since it had been removed
     refused: bool = False  # its `after` was refused, and it went on without
     ended_at: float | None = None
@@ -122,6 +131,15 @@ class Program:
     clock_went_back: bool = False
     clock_ran_ahead: bool = False
     has_short_history: bool = False  # it has run with less than the usual history
+    converted: int = 0  # how many broadcasts of an earlier release its first folder had
+    imported: list[Event] = field(default_factory=list)  # the events about those
+    inherited: int = 0  # how many of `events` came under an earlier key, on the same folder
+    further: list[Reading] = field(default_factory=list)
+
+    def succeed(self, earlier):
+        self.incarnations, self.events = [*earlier.incarnations], [*earlier.events]
+        self.imported, self.inherited = [*earlier.imported], len(earlier.events)
+        self.has_short_history = earlier.has_short_history
 
     @property
     def is_down(self):
@@ -197,7 +215,7 @@ class Record:
     def lines(self):
         """Every event about a line at an honest member, with the member and the batch."""
         for member, program in self.honest():
-            for event in program.events:
+            for event in program.events[program.inherited :]:
                 if event.kind != MISSED:
                     yield member, event, self.batches[event.line.batch]
 

@@ -226,7 +226,8 @@ def positions(record):
     """Positions rise, each names one event, and a folder refuses none that it gave out."""
     for member, program in record.honest():
         for index, incarnation in enumerate(program.incarnations):
-            giver = next((event for event in reversed(program.events) if event.incarnation < index), None)
+            given = (event for event in program.imported + program.events if event.incarnation < index)
+            giver = max(given, key=lambda event: event.at, default=None)
             if incarnation.refused and not (giver and program.lost_between(giver.at, incarnation.at)):
                 raise Violation("positions", f"{member} refused a position that its own folder gave out")
         named, incarnation, last = {}, None, None

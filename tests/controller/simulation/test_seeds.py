@@ -6,7 +6,7 @@ from typing import get_args
 import pytest
 
 from rbfoundry.controller.machine import wire
-from testbed.controller import hardship
+from testbed.controller import hardship, outages
 from testbed.controller.fate import simulate
 from testbed.controller.judge.record import Violation
 
@@ -37,7 +37,6 @@ USEFUL = {
     "a change of model",
     "plans that differ",
 }
-# No seed has a converted folder. tests/controller/machine/test_imported.py has.
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
     (hardship.simulate, 40203): "all are up, and close, while a removed sole holder is cut off",
@@ -57,6 +56,12 @@ STILL_FAIL = {
     (hardship.simulate, 4345): "a confirmed line is a second delivery after a fork",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
+    (outages.simulate, 14): "a new group that is installed in part accepts no ordinary line",
+    (outages.simulate, 30): "its members do not vote, so it delivers no alarm",
+    (outages.simulate, 60): "all are up, and close, before the removed holders have handed over",
+    (outages.simulate, 124): "old history is not fetched once a change has made its holder an honest set",
+    (outages.simulate, 349): "a removed member leaves with the history of an earlier release",
+    (outages.simulate, 382): "the same, after a change of key beside a liar",
 }
 
 
@@ -95,6 +100,16 @@ def test_a_hard_seed_that_once_failed(seed):
 def test_every_promise_holds_through_further_hardship(first):
     reached = reach(hardship.simulate, first)
     assert {"an empty folder", "an old folder", "a new member", "a closed epoch"} <= set(reached)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Violation, reason="a new group that is installed in part does not deliver"
+)
+@pytest.mark.parametrize("first", [0, 150])
+def test_every_promise_holds_through_the_worst_outages(first):
+    reached = reach(outages.simulate, first, 150)
+    assert {"a converted folder", "a new key on an old folder", "a further reader"} <= set(reached)
+    assert {f"`{kind.__name__}` sent" for kind in AFTER_AN_UPGRADE} <= set(reached)
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
