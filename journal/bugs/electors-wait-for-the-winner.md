@@ -13,7 +13,8 @@ Rank 2. Found by a second reading of [an earlier fix](twin-across-a-cold-start.m
 **Evidence.** The model holds with three campaigns and one restart (34 million states) or one outage of all five (46 million), and fails without the condition on the log. The simulator does not miss that condition in 500 seeds, since a recovered candidate that knows of the cold start has such a log anyway.
 It does catch an early vote by a later incarnation. `testbed/ledger/cold_starts.py` cuts off each winner, with and without twins. All of 9,700 seeds passed: 5,000 of that kind, with 71,000 early votes sent, and 4,700 of the others. Of them, 3,000 had two replicas with twins.
 
-One seed showed a gap in the simulator's judge. A twin whose vote had won a cold start saved an entry as the third disk, and the judge looked only at its dead replacement's. That disk now counts as old from such a cold start on.
+One seed showed a gap in the simulator's judge. A twin whose vote had won a cold start saved an entry as the third disk, and the judge looked only at its dead replacement's. That disk now counts among the two bad ones from such a cold start on, but excuses nothing: it or the twin's must hold each saved entry.
+The simulator of 0.6.0, unchanged, passes 6,300 runs with twins against the new rules.
 
 **Cost.** Five more numbers in each message between replicas.
 

@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors, a limit for a reboot, open for a restart of the process
+Status: fixed for disk errors, open for a reboot or a restart of the process, where no safe fix exists
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 
@@ -81,3 +81,13 @@ The code is in `benchmarks/alternatives/handover.patch`. `test_with_two_machines
 
 A later reader found that "the first cannot be mended" claims too much. It holds if the two machines are lost while the replica is stopped. If they are lost first, the stopping process knows which two are left.
 Its note could name their incarnations, and the next process could recover from just those two, with a new claim, if neither knows a later one. A replayed note would then be refused. That design is neither built nor modelled, so the bug stays open.
+
+## Why that design fails too
+
+It was tried in the simulator, in its most cautious form: the disk is exactly as the stopping process left it, and the same two incarnations still run and know no later claim. Take two runs, in which 1 and 2 are down and 3 is stopped on purpose.
+
+1. Replica 3 starts again.
+2. Replicas 4 and 5 are paused, taken for lost, and replaced. Then 1, 2 and 3 start, and all five save records. Later 3 comes back on an image made during its stop, and reaches only the old 4 and 5, which wake. After a move, that image even leads it to them.
+
+The three have the same disks, memories and messages in both, whatever note the stop left with any of them. If they go on in the first, they rewrite saved entries in the second, with one old disk. So this restart
+cannot be had together with the promises about old disks and replaced processes. `test_going_on_after_such_a_stop_would_lose_records_even_if_the_other_two_vouched_for_it` has the second run, with and without the rule.

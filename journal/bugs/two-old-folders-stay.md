@@ -11,6 +11,6 @@ acknowledged checks are not found, and new ones are saved there. Release 0.6.0 h
 **Cause.** A directory asks which ledger is its own only when a replica that it calls names another (`Directory.share`). The old moves lead it only
 to replicas of the old ledger.
 
-**Fix.** A replica asks the listed addresses again when another ledger's replica calls it, and probes them. Asking alone failed, since a replica that hears its old leader sent no probes. A client whose choice rests on fewer than three answers keeps asking the addresses that moves have left.
+**Fix.** A replica asks the listed addresses again when another ledger's replica calls it, and probes them. Asking alone failed, since a replica that hears its old leader sent no probes. The two are then refilled, and their clients follow. Having clients watch the addresses that moves had left [let a drill capture them](drill-captures-clients.md), and was undone.
 
 **Tests.** `test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_earlier_ledger` in `tests/ledger/test_old_machines.py`.

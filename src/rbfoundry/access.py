@@ -1,6 +1,7 @@
 """Where a cluster listens and how this user gets in: addresses, and the tokens remembered for them."""
 
 import contextlib
+import hashlib
 import ipaddress
 import os
 import re
@@ -89,7 +90,9 @@ def endpoints(addresses: str | Sequence[str]) -> list[Endpoint]:
 def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | None = None) -> None:
     """Save a token, readable by this user alone, so that any one of the addresses is enough from now on."""
     places = endpoints(addresses)
-    login = Login(tuple(map(str, places)), token, str(Path(ca_file).resolve()) if ca_file else None)
+    folder = _login_file(places[0]).parent
+    make_folder(folder, secret=True)
+    login = Login(tuple(map(str, places)), token, _keep_copy(Path(ca_file), folder) if ca_file else None)
     with contextlib.suppress(InputError):
         if replaced := recall(places):  # Its other addresses must not go on as the earlier engineer.
             kept = set(map(_login_file, places))
@@ -97,8 +100,13 @@ def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | N
                 if _login_file(place) not in kept and recall([place]) == replaced:
                     forget(str(place))
     for path in map(_login_file, places):
-        make_folder(path.parent, secret=True)
         write_file(path, msgspec.json.encode(login), secret=True)
+
+
+def _keep_copy(authority: Path, folder: Path) -> str:
+    content = authority.read_bytes()
+    write_file(copy := folder / f"{hashlib.sha256(content).hexdigest()[:16]}.pem", content, secret=True)
+    return str(copy.resolve())
 
 
 def forget(addresses: str | Sequence[str]) -> None:

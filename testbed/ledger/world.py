@@ -58,11 +58,28 @@ class Process:
         self.syncing = self.fetching = False
 
 
-class World:
-    def __init__(self, seed: int, *, upgraded: bool = False) -> None:
-        """If they were just `upgraded`, the disks' states have different bases."""
+class Events:
+    def __init__(self, seed: int) -> None:
         self.chance = random.Random(seed)
         self.now = 0.0
+        self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._serial = itertools.count(1)
+
+    def after(self, delay: float, action: Callable[..., None], *arguments: object) -> None:
+        heapq.heappush(self._events, (self.now + delay, next(self._serial), action, arguments))
+
+    def run(self, ticks: float) -> None:
+        end = self.now + ticks
+        while self._events and self._events[0][0] <= end:
+            self.now, _, action, arguments = heapq.heappop(self._events)
+            action(*arguments)
+        self.now = end
+
+
+class World(Events):
+    def __init__(self, seed: int, *, upgraded: bool = False) -> None:
+        """If they were just `upgraded`, the disks' states have different bases."""
+        super().__init__(seed)
         self.weather = Weather()
         self.promises = Promises()
         self.counts: Counter[str] = Counter()
@@ -82,26 +99,16 @@ class World:
         """For a link from one replica to another, the time until which it loses everything."""
         self.twins: dict[int, tuple[Process, set[int]]] = {}
         """A replica's earlier process that still runs, with the senders whose messages go to that one."""
+        self._usurpers: dict[int, MemoryDisk] = {}
+        """The disks of twins whose votes won a cold start, until their replacements have recovered again."""
         self.stopped: dict[int, Machine] = {}
         """The incarnations that a disk error has stopped, while their processes remember them."""
         self.on_send: Callable[[int, Message], None] = lambda receiver, message: None
         self.accepting = True
         self.open_calls = 0
-        self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
-        self._serial = itertools.count(1)
         self.processes = [self._boot(index) for index in range(REPLICAS)]
         for client in range(CLIENTS):
             self.after(self.chance.random(), self._next_call, client)
-
-    def after(self, delay: float, action: Callable[..., None], *arguments: object) -> None:
-        heapq.heappush(self._events, (self.now + delay, next(self._serial), action, arguments))
-
-    def run(self, ticks: float) -> None:
-        end = self.now + ticks
-        while self._events and self._events[0][0] <= end:
-            self.now, _, action, arguments = heapq.heappop(self._events)
-            action(*arguments)
-        self.now = end
 
     # Replicas
 
@@ -210,18 +217,26 @@ class World:
             self.promises.leads(machine)
             self.counts["turns of caretakers"] += machine.leadership.caretaker
         if machine.commit > process.checked:
-            self.promises.commits(machine, process.checked, self.disks, self.bad)
+            self.promises.commits(machine, process.checked, *self._holders())
             process.checked = machine.commit
         current = process is self.processes[machine.index] and machine.disk.meta.identity == self.identity
         if current and machine.status is Status.RECOVERED:
-            self.bad.discard(machine.index)
+            self.bad.discard(machine.index), self._usurpers.pop(machine.index, None)
 
     def _note_electors(self, winner: Machine) -> None:
         """If a twin's vote won a cold start, it is the replica again, and its replacement's disk is old."""
-        if (known := winner._register).cold_start == winner.view:
-            self.bad |= {
-                i for i, (twin, _) in self.twins.items() if twin.machine.incarnation in known.electors
-            }
+        known = winner._register
+        for index, (twin, _) in self.twins.items():
+            if known.cold_start == winner.view and twin.machine.incarnation in known.electors:
+                self._usurpers |= {} if index in self.bad else {index: twin.disk}
+                self.bad.add(index)
+
+    def _holders(self) -> tuple[list[MemoryDisk], set[int]]:
+        """The disks that must hold a saved entry, and those that are excused. A twin is no excuse."""
+        disks = list(self.disks)
+        for index, twins in self._usurpers.items():
+            disks[index] = max(disks[index], twins, key=lambda disk: disk.log.last)
+        return disks, self.bad - self._usurpers.keys()
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
         table, identity = MemoryTable(source.table.pairs), source.disk.meta.identity
@@ -236,7 +251,7 @@ class World:
                 process.machine.release_log()
                 self.fail_disk(index)
                 self.disks[index] = MemoryDisk(process.disk.meta)
-                self.promises.still_held(self.disks, self.bad)
+                self.promises.still_held(*self._holders())
                 self.restart(index)
             elif identity and process.machine.accepts_snapshot(identity, position.op, applied, basis(table)):
                 self.counts["changed bases"] += basis(table) != process.machine.basis

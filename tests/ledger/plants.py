@@ -2,6 +2,9 @@
 
 from rbfoundry.ledger import election, leadership, machine, service, state
 from rbfoundry.ledger.messages import Header, Status
+from rbfoundry.net.address_book import AddressBook
+from rbfoundry.net.ledger_wire import Testimony
+from rbfoundry.replica import moves
 
 
 def acknowledge_at_two(patch):
@@ -44,12 +47,12 @@ def recover_from_two(patch):
 
 
 def start_cold_with_three(patch):
-    def any_three(own, reports, _):
+    def any_three(own, reports):
         doubtful = [r for r in reports if r.header.status is Status.DOUBTFUL and r.last <= own.last]
         return own.header.status is Status.DOUBTFUL and not own.blank and len(doubtful) >= 2
 
-    start_cold = election.should_start_cold
-    patch.setattr(election, "should_start_cold", lambda *known: any_three(*known) or start_cold(*known))
+    turn = election.cold_start_turn
+    patch.setattr(election, "cold_start_turn", lambda *known: 0 if any_three(*known) else turn(*known))
     patch.setattr(election.Campaign, "_enough", lambda self, votes: len(votes) >= 2)
 
 
@@ -91,6 +94,45 @@ def any_incarnation_is_an_elector(patch):
     patch.setattr(Header, "is_elector", True)
 
 
+def moves_name_no_ledger(patch):
+    patch.setattr(AddressBook, "hear", lambda self, told: self.learn(told.moves))
+
+
+def claims_name_no_ledger(patch):
+    receive = machine.Machine.receive
+
+    def merging(self, message):
+        if self.is_foreign(message.header) and message.header.sender != self.index:
+            self._note_claims(message)
+        receive(self, message)
+
+    patch.setattr(machine.Machine, "receive", merging)
+
+
+def claim_after_one_answer(patch):
+    patch.setattr(machine.Machine, "_answered_by", lambda self: frozenset(range(5)))
+
+
+def move_without_witnesses(patch):
+    patch.setattr(moves, "require_witnesses", lambda witnesses: None)
+
+
+def vote_for_one_that_missed_a_move(patch):
+    patch.setattr(election, "has_missed_a_move", lambda *_: False)
+
+
+def follow_any_younger_ledger(patch):
+    patch.setattr(Testimony, "names", lambda *_: True)
+
+
+AROUND_OLD_MACHINES = [
+    moves_name_no_ledger,
+    claims_name_no_ledger,
+    claim_after_one_answer,
+    move_without_witnesses,
+    vote_for_one_that_missed_a_move,
+    follow_any_younger_ledger,
+]
 PLANTS = [
     acknowledge_at_two,
     skip_fsync,

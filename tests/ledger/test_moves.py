@@ -2,24 +2,24 @@
 
 import asyncio
 import itertools
-import math
 import random
+import shutil
 import signal
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager, closing
 from unittest.mock import patch
 
 import pytest
 
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
+from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import format_ledger
-from rbfoundry.net.credentials import Credentials, Role
+from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.ledger_wire import ShareMoves, Whereabouts
-from rbfoundry.replica import process
-from rbfoundry.replica.moves import MOVES_FILE, load_moves, save_moves
+from rbfoundry.replica.moves import MOVES_FILE, load_moves, require_reachable, save_moves
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,
@@ -49,6 +49,17 @@ async def move(rig, number: int, address: Address, *options: str):
     with closing(LedgerClient([address] * 5, Credentials(rig.credentials, Role.OPERATOR))) as direct:
         await until(direct, lambda health: any(replica.running for replica in health.replicas))
     return await command("move", number, address, *rig.options, *options)
+
+
+async def move_unasked(rig, number: int, address: Address, heard_by) -> None:
+    """The command refuses it, since too few would hear."""
+    assert "must hear of a move" in (await command("move", number, address, *rig.options)).output
+    with closing(rig.client(Role.OPERATOR)) as operator:
+        await operator.directory.identify(operator.credentials)
+        operator.directory.learn([operator.directory.draft(number - 1, address)])
+        await until(
+            operator, lambda health: all(str(address) in health.replicas[n - 1].peers for n in heard_by)
+        )
 
 
 async def replace_machine(rig, number: int, *options: str) -> Address:
@@ -195,7 +206,9 @@ async def test_an_old_disk_at_a_new_address_cannot_outvote_saved_writes(rig, cli
     saved = await fill(client, "saved")
     rig.kill(1, 2, 3), rig.put_back_old_disk(3), rig.start(4, 5)
     await until(client, lambda health: health.replicas[3].running and health.replicas[4].running)
-    assert (await move(rig, 3, start_elsewhere(rig, 3))).exit_code == 0
+    address = start_elsewhere(rig, 3)
+    assert (await move(rig, 3, address)).exit_code == 2
+    await move_unasked(rig, 3, address, heard_by=(4, 5))
     await assert_silent(client)
     rig.start(1, 2)
     assert await read(client, saved) == saved
@@ -272,27 +285,63 @@ async def test_moves_that_could_not_be_saved_are_saved_once_the_disk_works(rig, 
     await until(client, lambda _: load_moves(rig.folders[0]).moves)
 
 
-async def start_three_retired_folders_and_lose_the_other_two(rig, client) -> dict[bytes, bytes]:
-    """The three were moved while stopped, so they know of no move. The moved ones run on as 11 to 13."""
+@pytest.mark.parametrize("is_list_new", [False, True])
+def test_three_replicas_are_not_moved_at_once(rig, is_list_new):
+    """Their old folders would know of no move."""
+
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL)
+        rig.kill(1, 2, 3)
+        listed, new = rig.addresses, [*(rig.new_address() for _ in range(3)), *rig.addresses[3:]]
+        rig.addresses = new
+        rig.start(1, 2, 3)
+        with closing(rig.client()) as told:
+            await until(told, lambda health: all(replica.running for replica in health.replicas))
+        rig.addresses = new if is_list_new else listed
+        for number in 1, 2, 3:
+            result = await move(rig, number, new[number - 1])
+            assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
+        assert not list(rig.data.rglob(MOVES_FILE))
+        await assert_silent(client)
+
+    trial(body)(rig)
+
+
+def tell_no_moves() -> None:
+    """Moves travel on connections of their own, which may be the slower ones."""
+
+    async def never(*_, **__):
+        await asyncio.Event().wait()
+
+    Directory.tell = Directory.follow = never
+
+
+@trial
+async def test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_empty_ones(rig, client):
     await start_settled(rig, client, *ALL)
-    rig.kill(1, 2, 3)
+    rig.kill(*ALL), rig.copy_disk(1), rig.copy_disk(2), rig.start(3, 4, 5)
+    await until(client, lambda health: all(replica.running for replica in health.replicas[2:]))
+    moved = {}
     for number in 1, 2, 3:
-        rig.copy_disk(number)
-    for number in 1, 2, 3:
-        await move(rig, number, start_elsewhere(rig, number))
-    assert await client.settle(PATIENCE)
+        if number == 2:  # So one folder knows of one move, and all three have the same log.
+            rig.kill(3), rig.copy_disk(3)
+        moved[number] = start_elsewhere(rig, number)
+        assert (result := await move(rig, number, moved[number])).exit_code == 0, result.output
     saved = await fill(client, "saved", 20)
     assert await client.settle(PATIENCE)
-    rig.kill(4, 5), rig.wipe(4, 5)
-    for number in 1, 2, 3:
-        rig.processes[10 + number] = rig.processes.pop(number)
-        rig.folders[number - 1] = rig.data / f"old-{number}"
-    rig.start(1, 2, 3)
-    return saved
 
-
-def stay_new() -> None:
-    process.BLANK_SECONDS = math.inf
+    rig.kill(*ALL), rig.wipe(4, 5)
+    current, rig.folders[:3] = rig.folders[:3], [rig.data / f"old-{number}" for number in moved]
+    rig.start(3, prepare=tell_no_moves), rig.start(1, 2, 4, 5)
+    with closing(rig.client()) as with_the_old_list:
+        await until(with_the_old_list, lambda health: all(replica.identity for replica in health.replicas))
+        await assert_silent(with_the_old_list)
+        rig.kill(1, 2, 3)
+        rig.folders[:3] = current
+        for number, address in moved.items():
+            start_elsewhere(rig, number, address)
+        assert await read(with_the_old_list, saved) == saved
+    assert not list(rig.data.glob("replica-*/set-aside-*"))
 
 
 async def test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger():
@@ -300,38 +349,53 @@ async def test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_kn
     offer = Whereabouts("ledger", [blank.draft(0, Address("new", 1))])
     telling = asyncio.create_task(blank.tell(ShareMoves(offer, 3600), is_trusted=True))
     await asyncio.sleep(0)
-    blank.keep_to("ledger")
+    blank.lineage.keep_to("ledger")
     await asyncio.sleep(0)
     assert blank.known == offer
     telling.cancel()
 
 
-@trial
-async def test_two_empty_replacements_hear_of_moves_before_they_join_three_retired_folders(rig, client):
-    saved = await start_three_retired_folders_and_lose_the_other_two(rig, client)
-    for number in 11, 12, 13:
-        rig.send_signal(number, signal.SIGSTOP)
-    rig.start(4, 5, prepare=stay_new)
-    with closing(rig.client()) as with_the_old_list, pytest.raises(LedgerUnavailable):
-        await until(with_the_old_list, lambda health: all(replica.identity for replica in health.replicas))
-        await read(with_the_old_list, saved, timeout=3)
-    rig.kill(1, 2, 3)
-    for number in 11, 12, 13:
-        rig.send_signal(number, signal.SIGCONT)
-    await until(client, lambda _: all(len(load_moves(folder).moves) == 3 for folder in rig.folders[3:]))
-    rig.kill(4, 5), rig.start(4, 5)
-    assert await read(client, saved) == saved
-    assert not list(rig.data.glob("replica-*/set-aside-*"))
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.1", "::1", "0.0.0.0"])
+def test_no_replica_is_moved_to_an_address_that_leads_each_machine_to_itself(host):
+    require_reachable(Address(host, 1), [Address("127.0.0.1", 2)] * 4)
+    with pytest.raises(InputError, match="every machine to itself"):
+        require_reachable(Address(host, 1), [Address("ledger", 1)] * 4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of the five knows of the moves")
 @trial
-async def test_nor_do_they_join_them_while_the_three_that_moved_are_out_of_reach(rig, client):
-    saved = await start_three_retired_folders_and_lose_the_other_two(rig, client)
-    rig.kill(11, 12, 13)
-    rig.start(4, 5)
-    with closing(rig.client()) as with_the_old_list, suppress(LedgerUnavailable):
-        assert await read(with_the_old_list, saved, timeout=PATIENCE) == saved
+async def test_a_move_to_the_address_of_another_replica_is_corrected_by_the_next(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(4)
+    with closing(rig.client(Role.OPERATOR)) as operator:
+        await operator.directory.identify(operator.credentials)
+        operator.directory.learn([operator.directory.draft(3, rig.addresses[0])])
+        await until(operator, lambda _: all(load_moves(rig.folders[n - 1]).moves for n in (1, 2, 3, 5)))
+    saved = await fill(client, "saved", 5)
+    assert (result := await move(rig, 4, start_elsewhere(rig, 4))).exit_code == 0, result.output
+    assert await client.settle(PATIENCE) and await read(client, saved) == saved
+
+
+@trial
+async def test_only_an_operator_moves_a_replica(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(4)
+    address = start_elsewhere(rig, 4)
+    for role in Role.REPLICA, Role.WORKER:
+        shutil.copy(rig.credentials / f"{role}.pem", rig.credentials / "operator.pem")
+        result = await move(rig, 4, address)
+        assert result.exit_code == 2 and f"is for the role {role}" in result.output, result.output
+
+
+@trial
+async def test_status_takes_no_replica_with_other_credentials_for_a_stopped_one(rig, client):
+    await start_settled(rig, client, *ALL)
+    ensure_credentials(renewed := rig.data / "renewed")
+    rig.credentials = renewed
+    rig.kill(1), rig.start(1)
+    with closing(rig.client()) as asking:
+        health = await until(asking, lambda health: health.replicas[0].running)
+    assert "certificate of replicas 2, 3, 4, 5" in health.summary
+    assert "empty folder" not in health.explanation and not health.recovery_command
 
 
 @pytest.mark.xfail(

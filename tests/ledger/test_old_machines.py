@@ -1,9 +1,11 @@
 """Machines of an earlier ledger, and replaced ones, that come back beside a running ledger."""
 
+import asyncio
 import itertools
 import math
 import signal
 from contextlib import closing
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -13,6 +15,7 @@ from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.ledger.messages import Status
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
@@ -107,6 +110,41 @@ async def test_two_earlier_folders_keep_neither_themselves_nor_a_client_in_the_e
         await assert_whole(rig, misled, saved)
 
 
+@pytest.mark.parametrize(("moved", "is_list_its_own"), [(ALL, True), (AWAY, True), (AWAY, False)])
+def test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody(rig, moved, is_list_its_own):
+    async def body(rig, client):
+        await start_settled(rig, client, *ALL)
+        rig.kill(1)
+        restore(rig.folders[0], rig.data / "drill", b"", origin := layout.new_origin(rig.folders[0]))
+        await start_settled(rig, client, 1)
+        with patch("rbfoundry.net.directory.MOVES_RETRY_SECONDS", 0.01), closing(rig.client()) as late:
+            for number in reversed(moved):
+                listed = ",".join(str(channel.address) for channel in client.channels)
+                await replace_machine(rig, number, "--replicas", listed)
+                assert await client.settle(PATIENCE)
+                if number == min(AWAY):
+                    saved = await fill(late, "saved", 5)
+            its_list = list(rig.addresses)
+            for number in set(ALL) - set(moved) if is_list_its_own else ():
+                its_list[number - 1] = rig.new_address()
+            folders = layout.replica_folders(rig.data / "drill")
+            start_old(rig, folders, its_list, *(ALL if is_list_its_own else moved))
+            for number in moved:
+                with closing(LedgerClient([its_list[number - 1]] * 5, client.credentials)) as direct:
+                    await until(direct, lambda health: any(replica.running for replica in health.replicas))
+            if is_list_its_own:
+                with closing(LedgerClient(its_list, client.credentials)) as trying:
+                    await fill(trying, "drill", 5)
+                    assert trying.directory.ledger == origin
+            await asyncio.sleep(2)
+            assert await read(late, saved) == saved
+        if moved != ALL:
+            await assert_whole(rig, client, saved)
+        assert await client.settle(PATIENCE) and not list(rig.data.rglob("set-aside-*"))
+
+    trial(body)(rig)
+
+
 @trial
 async def test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call(rig, client):
     await start_settled(rig, client, *ALL)
@@ -184,7 +222,8 @@ def test_a_list_stands_for_the_youngest_ledger_that_three_do_not_outvote(said, m
     listed = [Address("home", number) for number in ALL]
     moves = [Directory(listed).draft(number - 1, Address("away", number)) for number in AWAY]
     known = {
-        name: Whereabouts(origin, moves * (name == moved)) for name, origin in [("O", "1-b"), ("N", "2-a")]
+        name: wire.Testimony(origin, moves * (name == moved), True, tuple(listed))
+        for name, origin in [("O", "1-b"), ("N", "2-a")]
     }
     answers = {index: known[name] for index, name in enumerate(said) if name in known}
     assert choose(listed, answers, known.get(used)) == known.get(chosen, Whereabouts()).ledger

@@ -1,5 +1,6 @@
 """What the ledger does where its promises end, and one thing that it does not do yet. See journal/bugs/."""
 
+import contextlib
 import signal
 
 import pytest
@@ -57,6 +58,31 @@ async def test_with_two_machines_lost_the_process_of_a_third_may_restart(rig, cl
     rig.kill(3, signal_number=signal.SIGTERM)
     rig.start(3)
     assert await read(client, saved, timeout=3) == saved
+
+
+@pytest.mark.parametrize("is_trusted", [False, True])
+def test_going_on_after_such_a_stop_would_lose_records_even_if_the_other_two_vouched_for_it(is_trusted):
+    """The three see just what they would in the test above, but two were replaced and one disk is old."""
+    world, _, _ = started()
+    world.crash(0), world.crash(1)
+    assert goes_on(world)
+    world.crash(2)
+    stopped, image = world.processes[2].machine, world.disks[2].after_power_loss(world.chance)
+    misled: set[int] = set()
+    for index in 3, 4:
+        world.processes[index].paused_until = world.now + 252
+        world.replace_machine(index, misled)
+    for index in 0, 1, 2:
+        world.restart(index)
+    assert goes_on(world) and not world.bad
+
+    for index in range(REPLICAS):
+        world.crash(index)
+    world.run(1)
+    world.disks[2], world.bad, world.stopped = image, {2}, {2: stopped} if is_trusted else {}
+    misled.update((2, 3, 4)), world.restart(2)
+    with pytest.raises(Violation) if is_trusted else contextlib.nullcontext():
+        assert not goes_on(world)
 
 
 def on_an_old_image() -> tuple[World, int, list[int], list[int]]:

@@ -1,9 +1,11 @@
 """Which tokens open a cluster, and which ids name one."""
 
 import hmac
+from pathlib import Path
 
 import pytest
 
+from rbfoundry.access import endpoints, recall, remember
 from rbfoundry.api import Engineer, Unauthorized
 from rbfoundry.cli.commands.token import command
 from rbfoundry.core.errors import InputError
@@ -75,3 +77,11 @@ def test_a_revoked_token_that_names_no_ledger_opens_no_later_one(tmp_path):
     tokens = Tokens(tmp_path / "credentials")
     with pytest.raises(Unauthorized):
         tokens.holder(tokens.issue(Engineer("eve")), revoked=(), ledger="second")
+
+
+def test_a_login_outlasts_its_authoritys_file(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    (authority := tmp_path / "authority.pem").write_text("certificate")
+    remember("127.0.0.1:1", "token", authority)
+    authority.unlink()
+    assert Path(recall(endpoints("127.0.0.1:1")).ca_file).read_text() == "certificate"

@@ -1,5 +1,6 @@
 """A client whose coordinators are frozen, restarting or foreign, on a clock that the test keeps."""
 
+import filecmp
 import json
 import ssl
 from unittest.mock import Mock
@@ -154,7 +155,7 @@ def test_an_untrusted_address_ends_no_call_but_fails_a_login(secure):
 def test_logging_in_again_keeps_the_authority_and_mends_a_damaged_login(secure, tmp_path):
     named, _, authority = secure
     assert [login(named, "--ca", authority).exit_code, login(named).exit_code] == [0, 0]
-    assert recall(endpoints(named)).ca_file == authority
+    assert filecmp.cmp(recall(endpoints(named)).ca_file, authority, shallow=False)
     for file in (tmp_path / "config").rglob("*.json"):
         file.write_text("")
     assert login(named, "--ca", authority).exit_code == 0

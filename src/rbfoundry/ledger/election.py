@@ -4,10 +4,10 @@ Owns the counting of reports and votes. Sends nothing and touches no disk.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
-from rbfoundry.ledger.messages import Header, Report, Status, Vote
+from rbfoundry.ledger.messages import Elect, Header, Report, Status, Vote
 
 
 def leader_of(view: int) -> int:
@@ -82,25 +82,32 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 
 
-def should_start_cold(own: Report, reports: Collection[Report], defer: bool) -> bool:
-    """Whether all five are here, too few are recovered to elect anyone, and this one has the latest log.
+def cold_start_turn(own: Report, reports: Collection[Report]) -> int | None:
+    """None unless all five are here, too few are recovered to elect anyone, and this one has the latest log.
 
-    Without `defer`, it stands in for better placed ones that do not hear everyone, if its disk equals theirs.
+    The best placed has turn 0. In turn 1, an equal disk stands in for better ones that do not hear everyone.
     """
     everyone = [own, *reports]
+    better = [other for other in reports if _cold_rank(other) > _cold_rank(own)]
 
     def stands_in_for(other: Report) -> bool:
         is_equal = (other.last, other.blank, other.basis) == (own.last, own.blank, own.basis)
-        return not defer and is_equal and len(other.answered_by) < REPLICAS - 1
+        return is_equal and len(other.answered_by) < REPLICAS - 1
 
-    return (
+    may_stand = (
         len(everyone) == REPLICAS
         and all(report.leaderless for report in everyone)
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
         and sum(not report.blank for report in everyone) >= QUORUM
-        and all(_cold_rank(other) < _cold_rank(own) or stands_in_for(other) for other in reports)
+        and all(map(stands_in_for, better))
     )
+    return int(bool(better)) if may_stand else None
+
+
+def has_missed_a_move(elect: Elect, moves: Mapping[int, int]) -> bool:
+    """Such a candidate may be asking a folder that its replica has left behind."""
+    return any(elect.moves.get(index, 0) < version for index, version in moves.items())
 
 
 class Campaign:

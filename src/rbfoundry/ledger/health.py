@@ -92,6 +92,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The address at which it looks for each of the five."""
     strangers: tuple[int, ...] = ()
     """The numbers of another ledger's replicas that keep calling it."""
+    untrusted: bool = False
+    """It runs, but its certificate was refused."""
 
     @property
     def last(self) -> Position:
@@ -222,6 +224,12 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "") -> Health:
 
     if mixed and (leader is None or sum(r.format == leader.format for r in voters) < QUORUM):
         return unavailable(f"writes wait: {mixed}. Nothing is lost")
+    untrusted = [r for r in replicas if r.untrusted]
+    if len(voters) < QUORUM and untrusted:
+        return unavailable(
+            f"the ledger cannot be judged from here: the certificate of {named(untrusted)} is refused. "
+            f"Give all {REPLICAS} and this machine one valid set of credentials, and keep every folder"
+        )
     if len(voters) < QUORUM <= len(voters) + len(useless):
         return unavailable(f"writes wait: only {len(voters)} of {REPLICAS} replicas are current")
     if len(voters) < QUORUM:

@@ -32,6 +32,8 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   A voter that confirms its vote in a cold start is DOUBTFUL again, so no status outlasts one (`claims.py`).
   The five incarnations that win it are its *electors*. One that hears so, from anyone, is CATCHING_UP, and
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
+  A moved replica leaves a folder behind, so nobody votes for a candidate that has missed a move. Three others
+  hear of each move (`replica/moves.py`), so of any three such folders one knows that another was left.
 
 A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
 still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
@@ -110,6 +112,8 @@ class Machine:
         """The caller sets this to its state's basis. States with one basis agree at every op."""
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
+        self.moves: dict[int, int] = {}
+        """The version of each replica's latest move, by which the caller sends. It replaces this at each."""
 
         self._register = Register(index, born)
         self._outbox: list[tuple[int, Message]] = []
@@ -407,11 +411,11 @@ class Machine:
             defer = self._patience.overdue < DEFER_TICKS
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
-            elif not election.should_start_cold(own, reports, False):
+            elif (turn := election.cold_start_turn(own, reports)) is None:
                 self._cold_since = None
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since
-                if election.should_start_cold(own, reports, now - self._cold_since < PATIENCE_TICKS):
+                if now - self._cold_since >= turn * PATIENCE_TICKS:
                     self._stand(reports, cold=True)
 
     def _ask_again_once_identified(self) -> None:
@@ -439,7 +443,7 @@ class Machine:
         self._canvass(self._campaign)
 
     def _canvass(self, campaign: election.Campaign) -> None:
-        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round))
+        self._broadcast(Elect(self._header(), self.log.last, campaign.cold, campaign.round, self.moves))
 
     def _on_elect(self, elect: Elect) -> None:
         candidate = elect.header
@@ -450,6 +454,8 @@ class Machine:
             self._ask_again_once_identified()
             return
         if candidate.identity != self.disk.meta.identity:
+            return
+        if elect.cold and election.has_missed_a_move(elect, self.moves):
             return
         if candidate.view > self.view:
             self._enter(candidate.view)

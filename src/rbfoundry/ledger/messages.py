@@ -70,6 +70,8 @@ class Elect(_Message, frozen=True):
     last: Position
     cold: bool
     round: int
+    moves: dict[int, int] = {}
+    """The version of each replica's latest move that the candidate knows."""
 
 
 class Vote(_Message, frozen=True):

@@ -45,6 +45,8 @@ READ_SECONDS = 0.01
 """How long the leader goes on answering queries before heartbeats and commands get a turn."""
 MOVES_WAIT_SECONDS, MOVES_RETRY_SECONDS = 20.0, 1.0
 """How long a replica holds a call for news of moves, and the shortest pause after one that fails."""
+PEER_MOVES_RETRY_SECONDS = 0.25
+"""The same pause between replicas, which are few."""
 
 # Snapshots
 TRANSFER_SECONDS = 30.0
@@ -77,5 +79,3 @@ _RELATIONS = {
 }
 if _broken := [relation for relation, holds in _RELATIONS.items() if not holds]:
     raise ValueError(f"the ledger's timeouts no longer ensure that {_broken[0]}")
-PEER_MOVES_RETRY_SECONDS, BLANK_SECONDS = 0.25, 1.5
-"""Replicas offer each other their moves sooner. A blank disk gives them time to, before any cold start."""

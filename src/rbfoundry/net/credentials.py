@@ -27,8 +27,9 @@ VALID_FOR = datetime.timedelta(days=3650)
 WARNING_SECONDS = 90 * 24 * 3600
 CLOCK_ALLOWANCE = datetime.timedelta(days=30)
 _RENEWAL = (
-    "make new credentials with `rbfoundry credentials`; a local cluster makes its own once you delete their "
-    "folder. The ledger is not affected, but engineers will need new tokens"
+    "make new credentials with `rbfoundry credentials`; a local cluster makes its own if you run "
+    "`rbfoundry down` and then delete their folder. The ledger is not affected, but engineers will "
+    "need new tokens"
 )
 
 
@@ -68,6 +69,8 @@ class Credentials:
                     side.do_handshake()
         except ssl.SSLCertVerificationError as error:
             raise InputError(f"{self.certificate_file} cannot be used: {why_untrusted(error)}") from error
+        if (certificate := client.getpeercert()) and (role := role_of(certificate)) is not self.role:
+            raise InputError(f"{self.certificate_file} is for the role {role}: expected {self.role}")
 
     def expiry_warning(self) -> str | None:
         """Once the certificates run out, no role can open a connection."""

@@ -209,7 +209,7 @@ class LedgerClient:
                 answer = await self._attempt(index, call, ATTEMPT_SECONDS + wait)
                 if isinstance(answer, Outcome):
                     self._answers += 1
-                    self.directory.is_in_use |= call.ledger == self.directory.ledger != ""
+                    self.directory.lineage.note_service(call.ledger)
                     self.leader = index if self._cut_off is None else self._cut_off
                     return answer
                 if answer is not None and (named := answer.leader) is not None and named in lost:
@@ -374,7 +374,9 @@ class LedgerClient:
             if status.peers != tuple(str(one.address) for one in self.channels):
                 await self.directory.share(channel, timeout)
         except (Unreachable, Refused) as error:
-            status = ReplicaStatus(index + 1, "unreachable", problem=str(error))
+            status = ReplicaStatus(
+                index + 1, "unreachable", problem=str(error), untrusted=bool(channel.distrust)
+            )
         if status.incarnation:
             self._restarts[index].heard(status.incarnation)
         restarts = max(status.restarts, self._restarts[index].recent)

@@ -125,8 +125,22 @@ class Whereabouts(msgspec.Struct, frozen=True):
     moves: Annotated[list[Move], msgspec.Meta(max_length=REPLICAS)] = []
 
 
+class Testimony(Whereabouts, frozen=True):
+    """What a replica says of its ledger."""
+
+    is_of_a_disk: bool = False
+    """Its own disk belongs to that ledger."""
+    listed: tuple[Address, ...] = ()
+    """The list that it was started with, if its ledger has ever run."""
+
+    def names(self, index: int, address: Address) -> bool:
+        """Whether that replica of its ledger is at this address, or has been."""
+        moved = (one for move in self.moves if move.index == index for one in (move.address, *move.former))
+        return address in (*self.listed[index : index + 1], *moved)
+
+
 class ShareMoves(_Wire, frozen=True):
-    """Answered with the replica's Whereabouts, once they hold what is not `known` or it has waited that long.
+    """Answered with the replica's Testimony, once that holds what is not `known` or it has waited that long.
 
     The replica takes over the moves of its own ledger that another replica or an operator knows.
     """

@@ -1,17 +1,77 @@
 """Which ledger a list of addresses stands for, when the replicas on it name several.
 
 That happens after a restore, if machines of the ledger before it come back or a replica starts on its earlier
-folder. Pure: `directory.py` does the asking.
+folder, and when a backup is tried out on machines that replicas have left. Pure: `directory.py` asks.
 """
 
+import logging
 from collections.abc import Mapping, Sequence
 
 from rbfoundry.ledger.disk import QUORUM, birth_of
+from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_wire import Whereabouts
+from rbfoundry.net.ledger_wire import Testimony, Whereabouts
+
+_log = logging.getLogger(__name__)
 
 
-def choose(listed: Sequence[Address], said: Mapping[int, Whereabouts], used: Whereabouts | None) -> str:
+class Lineage:
+    """Decides whose moves an address book holds. A replica's are those of its disk's ledger."""
+
+    def __init__(self, book: AddressBook) -> None:
+        self._book = book
+        self._used: str | None = None
+        self._is_of_a_disk = self._has_run = False
+
+    @property
+    def is_in_use(self) -> bool:
+        """Whether the ledger has served this process, and so is more than the word of a stray replica."""
+        return self._used == self._book.ledger
+
+    @property
+    def testimony(self) -> Testimony:
+        book = self._book
+        return Testimony(book.ledger, book.moves, self._is_of_a_disk, book.listed if self._has_run else ())
+
+    def note_service(self, ledger: str | None) -> None:
+        if ledger and ledger == self._book.ledger:
+            self._used = ledger
+
+    def keep_to(self, ledger: str | None, *, has_run: bool = False) -> None:
+        """Name the ledger of a replica's disk, if it has one. Saved moves that name none are that one's."""
+        book = self._book
+        if ledger is not None and ledger != book.ledger:
+            book.begin_with(Whereabouts(ledger, [] if book.ledger else book.moves))
+        elif ledger is None and self._is_of_a_disk and book.is_suspended:
+            book.begin_with(Whereabouts())
+        self._used, self._is_of_a_disk, self._has_run = ledger, ledger is not None, has_run
+
+    def is_foreign(self, told: Whereabouts) -> bool:
+        return told.ledger not in ("", self._book.ledger)
+
+    def decide(self, answers: Sequence[Testimony], called: tuple[int, Whereabouts] | None = None) -> None:
+        """Weigh the listed addresses' answers. A replica may have been `called` under its index by a peer."""
+        book = self._book
+        said = {index: answer for index, answer in enumerate(answers) if answer.is_of_a_disk}
+        if called and not self._is_of_a_disk:
+            said[called[0]] = Testimony(called[1].ledger, called[1].moves)
+        # Blank disks only repeat what they were told, and would otherwise keep each other in an error.
+        said = said or {index: answer for index, answer in enumerate(answers) if answer.ledger}
+        chosen = choose(book.listed, said, book.known if self.is_in_use else None) or book.ledger
+        theirs = [answer for answer in said.values() if answer.ledger == chosen]
+        known = Whereabouts(chosen, [move for answer in theirs for move in answer.moves])
+        if self._is_of_a_disk:
+            # Its own ledger's moves must not keep a foreign disk from meeting the three that set it aside.
+            book.suspend(chosen != book.ledger and len(theirs) >= QUORUM)
+        elif chosen != book.ledger:
+            if self.is_in_use:
+                _log.warning("ledger %s has taken the place of ledger %s", chosen, book.ledger)
+            self._used = None
+            book.begin_with(known)
+        book.hear(known)
+
+
+def choose(listed: Sequence[Address], said: Mapping[int, Testimony], used: Whereabouts | None) -> str:
     """The youngest ledger that has not lost three of its addresses to others. Empty if there is none.
 
     `said` has the answers from the listed addresses. The ledger that a process has `used` so far yields only
@@ -22,11 +82,21 @@ def choose(listed: Sequence[Address], said: Mapping[int, Whereabouts], used: Whe
     def answering(ledger: str) -> set[int]:
         return {index for index, one in said.items() if one.ledger == ledger}
 
-    def accounted(ledger: str) -> set[int]:
+    def vacated(ledger: str) -> set[int]:
         moves = (move for one in known if one.ledger == ledger for move in one.moves)
-        return answering(ledger) | {m.index for m in moves if m.leads(listed[m.index]) != listed[m.index]}
+        return {m.index for m in moves if m.leads(listed[m.index]) != listed[m.index]}
+
+    def accounted(ledger: str) -> set[int]:
+        return answering(ledger) | vacated(ledger)
+
+    def is_lodger(ledger: str, host: str) -> bool:
+        """It has only addresses that `host` has left, and has never run where `host` still answers."""
+        own = answering(ledger)
+        strange = (not any(said[at].names(index, listed[index]) for at in own) for index in answering(host))
+        return ledger != host and bool(own) and own <= vacated(host) and any(strange)
 
     left = {one.ledger for one in known if len(said.keys() - accounted(one.ledger)) < QUORUM}
+    left = {ledger for ledger in left if not any(is_lodger(ledger, host) for host in left)} or left
     own = used.ledger if used else None
     if own in left:
         left = {ledger for ledger in left if ledger == own or len(accounted(ledger)) >= QUORUM}

@@ -262,7 +262,8 @@ class Channel:
         self._calls: dict[int, asyncio.Future[_Frame | str]] = {}
         """Each gets its reply, or why there will be none."""
         self._numbers = itertools.count(1)
-        self._distrust = ""
+        self.distrust = ""
+        """What was wrong with the server's certificate at the last attempt to connect, if anything."""
 
     async def call(self, request: object, reply_type: type[Reply] | Any, timeout: float) -> Reply:
         """Send a request once and return its reply. Raises Unreachable or Refused."""
@@ -323,6 +324,7 @@ class Channel:
                 self.close(problem)
 
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        logged, self.distrust = self.distrust, ""
         try:
             async with asyncio.timeout(seconds := self._connect_seconds):
                 reader, writer = await names.connect(
@@ -333,9 +335,9 @@ class Channel:
             self._connect_seconds = min(seconds + 1, timeouts.LONGEST_CONNECT)
             raise Unreachable(f"no connection in {seconds:g} s") from None
         except ssl.SSLCertVerificationError as error:
-            if (problem := why_untrusted(error)) != self._distrust:  # Callers retry in silence, and in vain.
+            if (problem := why_untrusted(error)) != logged:  # Callers retry in silence, and in vain.
                 _log.error("%s is not trusted: %s", self.address, problem)
-            self._distrust = problem
+            self.distrust = problem
             raise Unreachable(problem) from None
         except ConnectionRefusedError:
             raise Unreachable("the connection was refused, so nothing listens there") from None

@@ -72,14 +72,14 @@ class Incarnation:
     ) -> None:
         """`stopped` is the machine of the incarnation before, if a disk error or making room ended that."""
         self._loop = asyncio.get_running_loop()
-        self._volume = volume
+        self.volume = volume
         self._credentials = credentials
         self._application = application
         self._channels = directory.channels(credentials)
         state = State(volume.table, application)
         commit = max(state.applied.op, volume.floor)
         self.machine = Machine(index, secrets.randbits(63), volume, commit, time.time_ns() // 1000)
-        self.machine.basis = basis(volume.table)
+        self.machine.basis, self.machine.moves = basis(volume.table), directory.versions
         if stopped is not None:
             self.machine.resume(stopped)
         self._service = Service(self.machine, state, time.monotonic)
@@ -187,13 +187,13 @@ class Incarnation:
         is_full = False
         try:
             # A flush that failed would end this incarnation, which can still serve queries.
-            if not (is_full := not self._ended and not self._volume.has_room_to_copy()):
+            if not (is_full := not self._ended and not self.volume.has_room_to_copy()):
                 await self._flush()
             elif not borrow.or_rows:
                 raise Refused(f"the disk of replica {self.machine.index + 1} is too full to make a snapshot")
         except (OSError, DiskUnusable) as error:
             self.fail(error)
-        identity, applied = self._volume.meta.identity, self._service.state.applied
+        identity, applied = self.volume.meta.identity, self._service.state.applied
         if identity is not None and applied.op >= borrow.through and not self._ended:
             with self._step():
                 return self.lender.lend(identity, applied, is_full)
@@ -205,7 +205,7 @@ class Incarnation:
         return self.machine.is_current and time.monotonic() - self._ticked_at < GIVE_UP_TICKS * TICK_SECONDS
 
     def status(self) -> ReplicaStatus:
-        machine, meta, leading = self.machine, self._volume.meta, self.machine.leadership
+        machine, meta, leading = self.machine, self.volume.meta, self.machine.leadership
         return ReplicaStatus(
             machine.index + 1,
             self._state_name(),
@@ -230,8 +230,8 @@ class Incarnation:
             and leading.has_support(PATIENCE_TICKS),
             useless=tuple(i + 1 for i in leading.useless()) if leading else (),
             oldest_era=meta.oldest_era_at(machine.log.last),
-            copied=self._volume.copied,
-            settled=self._volume.settled,
+            copied=self.volume.copied,
+            settled=self.volume.settled,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 
@@ -279,18 +279,18 @@ class Incarnation:
             messages = machine.flush()
             if self._settle_due and machine.status is Status.RECOVERED:
                 self._settle_due = False
-                self._volume.settle()
-            self._volume.note_synced()
+                self.volume.settle()
+            self.volume.note_synced()
             for receiver, message in messages:
                 self._channels[receiver].send(message)
             if not self._syncing and machine.log.synced < machine.log.last.op:
                 self._syncing = True
-                job = self._volume.log.begin_sync()
+                job = self.volume.log.begin_sync()
                 self._syncer.start(job.run, partial(self._synced, job))
             if not self._fetching and machine.snapshot_source is not None:
                 self._fetching = True
                 self._spawn(self._fetch_snapshot(machine.snapshot_source))
-            self._volume.note_commit(machine.commit)
+            self.volume.note_commit(machine.commit)
             # Applying is the slow part, so it waits until the messages and the sync are on their way.
             if messages:
                 self._loop.call_soon(self._apply)
@@ -341,7 +341,7 @@ class Incarnation:
             self.fail(error)
             return
         self._syncing = False
-        self._volume.log.end_sync(job)
+        self.volume.log.end_sync(job)
         self._turn()
 
     async def _tick(self) -> None:
@@ -363,33 +363,33 @@ class Incarnation:
     async def _scrub(self) -> None:
         due = time.monotonic() + SCRUB_SECONDS
         while not self._ended:
-            await asyncio.sleep(TICK_SECONDS / 4 if self._volume.scrub() else 5 * TICK_SECONDS)
+            await asyncio.sleep(TICK_SECONDS / 4 if self.volume.scrub() else 5 * TICK_SECONDS)
             if time.monotonic() > due and self.machine.room is Room.BULK:
                 await self._flush()
                 if not self._ended:
-                    self._volume.begin_scrub()
+                    self.volume.begin_scrub()
                 due = time.monotonic() + SCRUB_SECONDS
 
     async def _flush(self) -> None:
         """Copying the table stops this loop until it is flushed, so most of that is done beforehand."""
         if not self._ended:
-            self._volume.table.flush(wait=False)
-        while not self._ended and self._volume.table.flushing:
+            self.volume.table.flush(wait=False)
+        while not self._ended and self.volume.table.flushing:
             await asyncio.sleep(TICK_SECONDS / 5)
 
     def _lag(self) -> Lag:
-        log = self._volume.log
+        log = self.volume.log
         backlog = log.bytes_after(self._service.state.applied.op) - log.bytes_after(self.machine.commit)
         if backlog < LAG_BYTES[Lag.MUCH]:
             return Lag.LITTLE if backlog < LAG_BYTES[Lag.SOME] else Lag.SOME
-        size = self._volume.table.size_bytes
+        size = self.volume.table.size_bytes
         has_room = self._free_bytes > 2 * (size + backlog)
         return Lag.HOPELESS if has_room and backlog > max(size // 4, LAG_BYTES[Lag.HOPELESS]) else Lag.MUCH
 
     def _measure_space(self) -> None:
-        disk = shutil.disk_usage(self._volume.folder)
+        disk = shutil.disk_usage(self.volume.folder)
         self._free_bytes = disk.free
-        self._bulk_reserve = bulk_reserve(disk.total, self._volume.table.size_bytes)
+        self._bulk_reserve = bulk_reserve(disk.total, self.volume.table.size_bytes)
         self.machine.room = Room.left(disk.free, self._bulk_reserve)
 
     def _checkpoint(self) -> None:
@@ -399,7 +399,7 @@ class Incarnation:
         needed = applied = self._service.state.applied.op
         if self.machine.leadership is not None:
             needed = self.machine.leadership.oldest_needed(PATIENCE_TICKS)
-        self._volume.checkpoint(applied, self.lender.oldest_needed(needed))
+        self.volume.checkpoint(applied, self.lender.oldest_needed(needed))
 
     async def _fetch_snapshot(self, source: int) -> None:
         """A leader may be unable to lend, so the others take turns with it. Any applied state is saved."""
@@ -413,9 +413,9 @@ class Incarnation:
         try:
             diverged = self.machine.diverged
             loan = await borrower.borrow(self._service.state.applied.op + (not diverged), or_rows=diverged)
-            if loan.identity != self._volume.meta.identity:
+            if loan.identity != self.volume.meta.identity:
                 raise Refused("its disk is not one of this ledger's")
-            folder = self._volume.incoming_folder()
+            folder = self.volume.incoming_folder()
             await self._wait_for_room(loan)
             self._downloading = True
             try:
@@ -454,7 +454,7 @@ class Incarnation:
             "Free some space, for example by moving a set-aside folder to another disk"
         )
         while self._free_bytes < needed and self.machine.snapshot_source is not None and not self._ended:
-            if self._free_bytes + self._volume.bytes_held() >= needed + COPY_BYTES:
+            if self._free_bytes + self.volume.bytes_held() >= needed + COPY_BYTES:
                 if self.machine.is_outdone_by(loan.identity, loan.position):
                     self._short_of_room = None  # It needs no operator.
                     raise NeedsOwnRoom
@@ -469,7 +469,7 @@ class Incarnation:
 
     def _install(self, table: RocksTable) -> None:
         with self._step():
-            position = self._volume.install(table)
+            position = self.volume.install(table)
             self._service.state = State(table, self._application)
             self.machine.restored(position.op, basis(table))
             _log.info("replica %d installed a snapshot at entry %d", self.machine.index + 1, position.op)

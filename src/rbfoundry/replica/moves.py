@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import socket
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
+from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.disk import QUORUM
 from rbfoundry.ledger.health import ReplicaStatus, main_identity, named
 from rbfoundry.ledger.storage.folder import checked, with_checksum
 from rbfoundry.ledger.timing import INSPECT_SECONDS
@@ -59,6 +63,7 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
     Returns the replicas that are out of reach. They hear of it from the others.
     """
     index = number - 1
+    client.credentials.check()
     new = await _inspect_new(client, number, address)
     await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
     replicas = (await client.health()).replicas
@@ -70,18 +75,26 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
     if not (present := [replica for replica in others if replica.state != "unreachable"]):
         raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
 
-    async def found_by(replica: ReplicaStatus) -> ReplicaStatus:
+    async def found_by(replica: ReplicaStatus, sought: int = number) -> ReplicaStatus:
         channel = client.channels[replica.number - 1]
         try:
-            return await channel.call(wire.Inspect(index), ReplicaStatus, 2 * INSPECT_SECONDS)
+            return await channel.call(wire.Inspect(sought - 1), ReplicaStatus, 2 * INSPECT_SECONDS)
         except (Unreachable, Refused) as error:
-            return ReplicaStatus(number, "unreachable", problem=str(error))
+            return ReplicaStatus(sought, "unreachable", problem=str(error))
 
+    async def is_in_place(one: ReplicaStatus) -> bool:
+        """The operator's list may name a new process that the others know nothing of."""
+        unsure = [r for r in present if r is not one and one.address not in r.peers[one.number - 1 :][:1]]
+        found = await asyncio.gather(*(found_by(replica, one.number) for replica in unsure))
+        return all(other.started == one.started for other in found)
+
+    require_reachable(address, [Address.parse(replica.address) for replica in others])
     found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
     if any(
         one.state != "unreachable" and one.number == number and one.started != new.started for one in found
     ):
         raise InputError(f"replica {number} still runs at its old address: stop it there first")
+    require_witnesses(list(itertools.compress(present, await asyncio.gather(*map(is_in_place, present)))))
 
     # The operator's own list may have the new address already.
     former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
@@ -99,6 +112,28 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
             f"({'; '.join(problems)}). Check their links, and run this again"
         )
     return [replica for replica in others if replica not in present]
+
+
+def require_reachable(address: Address, others: Sequence[Address]) -> None:
+    def is_local(one: Address) -> bool:
+        return is_loopback(one.host) or one.host.lower() in ("localhost", "0.0.0.0", "::")
+
+    if is_local(address) and not any(map(is_local, others)):
+        raise InputError(
+            f"{address} would lead every machine to itself: expected the address at which the others reach it"
+        )
+
+
+def require_witnesses(witnesses: Sequence[ReplicaStatus]) -> None:
+    """Three folders that were left behind, and know of no move, would start a ledger with two empty ones."""
+    if len(witnesses) < QUORUM:
+        who = f"only {named(witnesses)}" if witnesses else "none"
+        raise InputError(
+            f"nothing was moved: {QUORUM} other replicas must hear of a move at their present addresses, "
+            f"and {who} would. Start the others where they were, and move at most two at a time. If that "
+            "cannot be done, delete the folders at the old addresses, and restart every role with "
+            "the new list"
+        )
 
 
 async def _inspect_new(client: LedgerClient, number: int, address: Address) -> ReplicaStatus:

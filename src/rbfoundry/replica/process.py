@@ -29,10 +29,10 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.machine import Machine
-from rbfoundry.ledger.messages import Append, Elect, Status
+from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
-from rbfoundry.ledger.timing import BLANK_SECONDS, PEER_MOVES_RETRY_SECONDS
+from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
@@ -70,15 +70,15 @@ class _Replica:
         self._folder = folder
         self.intake = Intake(application)
         self._has_unsaved_moves = False
-        self._directory = Directory(addresses, self._save_moves)
+        self._incarnation: Incarnation | None = None
+        self._directory = Directory(addresses, self._note_moves)
         self._directory.begin_with(load_moves(folder))
         self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
         self._ballast = Ballast(folder)
         self._surroundings = self._directory, credentials, application
-        self._incarnation: Incarnation | None = None
         self._problem: str | None = None
-        self._problem_at = self._opened_at = 0.0
+        self._problem_at = 0.0
         self._superseded: str | None = None
         self._replaced: str | None = None
         self._stopped: Machine | None = None
@@ -102,7 +102,7 @@ class _Replica:
                     done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
                     damage = self._before_fault = self._stopped = None
-                    self._directory.keep_to(None)
+                    self._directory.lineage.keep_to(None)
                     self._strangers.clear()
                     self._views_seen, self._saved_seen = [0] * REPLICAS, 0
                     await asyncio.sleep(0 if aside else RETRY_SECONDS)
@@ -130,11 +130,11 @@ class _Replica:
             held.callback(os.close, self._lock())
             self.starts.note()
             volume = held.enter_context(closing(Volume(self._folder)))
-            self._directory.keep_to(volume.meta.origin)
+            self._keep_to(volume)
             incarnation = self._incarnation = Incarnation(
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
-            self._stopped, self._opened_at = None, time.monotonic()
+            self._stopped = None
             try:
                 while not incarnation.failure.done():
                     self._ballast.take()
@@ -172,7 +172,15 @@ class _Replica:
 
     async def follow_moves(self) -> None:
         others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
-        await self._directory.follow(others, PEER_MOVES_RETRY_SECONDS)
+        await asyncio.gather(
+            self._directory.follow(others, PEER_MOVES_RETRY_SECONDS),
+            self._directory.heed_callers(self._number - 1, others[0].credentials),
+        )
+
+    def _note_moves(self) -> None:
+        if self._incarnation is not None:
+            self._incarnation.machine.moves = self._directory.versions
+        self._save_moves()
 
     def _save_moves(self) -> None:
         try:
@@ -324,14 +332,12 @@ class _Replica:
                 self._views_seen[header.sender] = header.view
                 if isinstance(request, Append):
                     self._saved_seen = max(self._saved_seen, request.commit)
-            if not (isinstance(request, Elect) and request.cold and self._is_new(incarnation)):
-                incarnation.receive(request)
-            self._directory.keep_to(incarnation.machine.disk.meta.origin)  # A blank disk may have got one.
+            incarnation.receive(request)
+            self._keep_to(incarnation.volume)  # A blank disk may have got a ledger.
         return None
 
-    def _is_new(self, incarnation: Incarnation) -> bool:
-        """It may not have heard of moves yet, and would help retired folders to start a rival ledger."""
-        return incarnation.machine.disk.meta.blank and time.monotonic() < self._opened_at + BLANK_SECONDS
+    def _keep_to(self, volume: Volume) -> None:
+        self._directory.lineage.keep_to(volume.meta.origin, has_run=volume.settled)
 
     def disconnected(self, peer: Peer) -> None:
         sender = self._senders.pop(peer, None)
@@ -370,7 +376,7 @@ def run_replica(
             server = Server(credentials, wire.Request, replica.handle, replica.disconnected)
             await servers.enter_context(closing(server)).start(one)
         living = asyncio.create_task(replica.live())
-        watches = [asyncio.create_task(watch) for watch in (replica.watch_place(), replica.follow_moves())]
+        tasks = [living, *map(asyncio.create_task, (replica.watch_place(), replica.follow_moves()))]
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, living.cancel)
         with (
@@ -379,9 +385,9 @@ def run_replica(
             servers,
             contextlib.suppress(asyncio.CancelledError),
         ):
-            await living
-        for watch in watches:
-            watch.cancel()
+            await asyncio.gather(*tasks)  # An error in any ends the process.
+        for task in tasks:
+            task.cancel()
         replica.starts.close()
 
     allow_many_files()
