@@ -399,7 +399,7 @@ def a_line_is_never_confirmed(s):
     s.a.sent[0].confirmed_at = None
 
 
-@ends_in("untold")
+@ends_in("answered")
 def a_lost_folder_signs_at_an_old_place(s):
     s.give("bc", *(lost := s.chain("a", 4)))
     s.restart("a", kept_until=-1)
@@ -451,8 +451,8 @@ def a_skip_though_every_history_has_room(s):
 
 def an_older_line_wins(s, **restart):
     first = s.sign("a")
-    s.restart("a", **restart)
     s.give("abc", first)
+    s.restart("a", **restart)
     s.give("abc", s.sign("a", voters="a"), version="v1-0")
     s.a.clock_went_back = True
 
