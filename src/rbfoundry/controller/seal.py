@@ -1,5 +1,6 @@
-"""Tells a data folder from a copy of its files. A disk image, or a copy in place with its times, passes."""
+"""Tells a data folder from a copy of its files. A disk image passes."""
 
+import secrets
 from pathlib import Path
 
 from rbfoundry.controller.disk import DATABASE
@@ -8,10 +9,21 @@ from rbfoundry.system.durable import sync_path
 
 
 def fingerprint(folder: Path) -> str:
-    """A new file has a new time of birth. A copy into the same files shows in the seal, left unwritten."""
-    seal, database = folder / "seal", folder / DATABASE
-    if not seal.exists():
+    """For a start. A new file has a new time of birth, and a change of owner or mode changes nothing.
+
+    The seal is never written, and gets a new name at each start. So a backup that is copied over the same
+    files, even with its times, puts a second seal beside it.
+    """
+    seal, database = folder / f"seal-{secrets.token_hex(8)}", folder / DATABASE
+    found = list(folder.glob("seal*"))
+    if len(found) == 1:
+        found.pop().rename(seal)
+    else:
         seal.touch(0o600)
         sync_path(seal)
-        sync_path(folder)
-    return f"{database.stat().st_ino} {born_ns(database)} {seal.stat().st_mtime_ns}"
+    sync_path(folder)
+    for other in found:
+        other.unlink()
+    return " ".join(
+        map(str, (database.stat().st_ino, born_ns(database), born_ns(seal), seal.stat().st_mtime_ns))
+    )

@@ -9,15 +9,27 @@ from rbfoundry.controller.disk import DATABASE
 from rbfoundry.controller.seal import fingerprint
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place-is-trusted.md")
-def test_a_restore_that_keeps_times_changes_the_fingerprint(tmp_path):
-    folder, backup = tmp_path / "data", tmp_path / "backup"
-    folder.mkdir()
+@pytest.fixture
+def folder(tmp_path):
+    (folder := tmp_path / "data").mkdir()
     (folder / DATABASE).write_text("old")
+    return folder
+
+
+def test_a_restore_that_keeps_times_changes_the_fingerprint(folder, tmp_path):
+    seen = {fingerprint(folder)}
+    shutil.copytree(folder, tmp_path / "backup")
+    for _ in range(2):
+        assert fingerprint(folder) in seen  # the start of the run that is lost
+        (folder / DATABASE).write_text("new")
+        shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+        assert (restored := fingerprint(folder)) not in seen
+        seen.add(restored)
+
+
+def test_setting_the_owner_and_mode_keeps_the_fingerprint(folder):
     before = fingerprint(folder)
-    sealed = os.stat(folder / "seal").st_ctime_ns
-    shutil.copytree(folder, backup)
-    (folder / DATABASE).write_text("new")
-    while os.stat(folder / "seal").st_ctime_ns == sealed:  # the file system's clock is coarse
-        shutil.copytree(backup, folder, dirs_exist_ok=True)
-    assert fingerprint(folder) != before
+    for path in folder.iterdir():
+        os.chown(path, os.getuid(), os.getgid())
+        path.chmod(0o700)
+    assert fingerprint(folder) == before

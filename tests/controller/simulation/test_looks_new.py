@@ -1,21 +1,76 @@
-"""A lost folder must not pass for a new member's."""
+"""A new group must send, although a lost folder beside members that never met it looks just the same."""
 
 import pytest
 
 from testbed.controller.designs import DESIGNS, EAGER, Design
 from testbed.controller.world import World
+from tests.controller.simulation.test_starts import by_version, fate, restart
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lost-folder-looks-new.md")
-def test_a_peer_that_lost_its_folder_cannot_show_that_a_key_is_new(monkeypatch):
-    monkeypatch.setitem(DESIGNS, "2-of-5", Design(5, (EAGER,), ("crash:2",)))
+@pytest.fixture(autouse=True)
+def larger_groups(monkeypatch):
+    for n, f in (5, 2), (7, 3):
+        monkeypatch.setitem(DESIGNS, f"{f}-of-{n}", Design(n, (EAGER,), (f"crash:{f}",)))
+
+
+@pytest.mark.parametrize("restart_after", [None, 1, 10])
+@pytest.mark.parametrize(("design", "running"), [("3-of-7", "abcd"), ("two-liars-7", "abcde")])
+def test_a_bare_quorum_of_a_new_group_delivers_without_first_start(design, running, restart_after):
+    world = World()
+    world.certify(design, "abcdefg")
+    for label in running:
+        world[label].start(gives_position=False)
+    if restart_after:
+        world.run(restart_after)
+        restart(world, "ab")
+    lines = world.send("a", gap=5)
+    assert all(world.got(label) == lines for label in running)
+
+
+def test_a_lost_folder_that_passes_for_new_outranks_its_past_though_its_clock_went_back():
     world = World()
     world.certify("2-of-5", "abcde")
     world.start("abc")
-    world.send("a", gap=10, confirm=True)
+    lines = world.send("a", gap=10, confirm=True)
     world.cut("c")
     for label in "ab":
         world.lose_folder(label)
+    world["a"].clock_error = -3600
     world.start("bdea")
-    world.send("a", gap=30)
-    assert world.got("d") == []
+    lines += world.send("a", gap=30)
+    world.rest()
+    assert all(by_version(world, label) == lines for label in "abcde")
+
+
+def test_a_lost_folder_does_not_pass_for_new_beside_a_peer_that_has_met_it():
+    world = World.running("crash-3")
+    world.cut("b")
+    world.lose_folder("a")
+    for _ in range(3):  # these claims take the place of the lost folder's
+        world.hold("c", "a")
+        world.start("a")
+        world.run(1)
+        world.crash("a")
+    world.mend("c", "a")
+    world.start("a")
+    assert fate(world, *world.send("a", gap=30)) == "waits"
+
+
+@pytest.mark.parametrize("set_back", ["a", "ab"])
+def test_a_false_first_start_that_has_met_nobody_confirms_nothing_below_its_past(set_back):
+    world = World.running("pair")
+    world.cut("a")
+    lines = world.send("a")
+    disk = world["a"].backup()
+    world.lose_folder("a")
+    for label in set_back:
+        world[label].clock_error = -3600
+    world["a"].start(gives_position=False, first_start=True)
+    world.run(5)
+    world.rest()
+    lines += world.send("a", confirm=True)
+    assert fate(world, lines[-1]) == "confirmed"
+    world.lose_folder("a", disk)
+    world.rest()
+    world.run(30)
+    assert by_version(world, "b") == lines

@@ -46,7 +46,7 @@ def restart(world, labels):
     world.run(3)
 
 
-def a_forgets_beside_c(world, folder, count=1, clock_error=-3600):
+def a_forgets_beside_c(world, folder, count=1, set_back="ac"):
     """Only b, which is cut off, has the lines that a has confirmed. a comes back without them."""
     image = world["a"].backup() if folder == "image" else None
     world.stop("c")
@@ -55,7 +55,8 @@ def a_forgets_beside_c(world, folder, count=1, clock_error=-3600):
     lines = world.send("a", count, confirm=True)
     assert fate(world, lines[-1]) == "confirmed"
     world.lose_folder("a", image)
-    world["a"].clock_error = clock_error
+    for label in set_back:
+        world[label].clock_error = -3600
     world.cut("b")
     world.start("ca")
     world.run(3)
@@ -114,7 +115,7 @@ def test_a_line_that_went_out_below_a_lost_one_is_never_confirmed(folder, urgent
 @pytest.mark.parametrize("folder", ["empty", "image"])
 def test_nothing_is_confirmed_at_an_old_place(folder):
     world = short("crash-3")
-    a_forgets_beside_c(world, folder, count=10, clock_error=0)
+    a_forgets_beside_c(world, folder, count=10, set_back="")
     [line] = world.send("a", confirm=True, gap=8)
     assert fate(world, line) != "confirmed"
     world.rest()
@@ -197,9 +198,10 @@ def test_an_alarm_from_an_empty_folder_outranks_what_its_peers_show():
     assert by_version(world, "b") == lines
 
 
-def test_an_image_with_a_right_clock_outranks_its_lost_runs_while_their_holder_is_away():
+@pytest.mark.parametrize("set_back", ["", "a", "c"])
+def test_an_image_beside_a_right_clock_outranks_its_lost_runs_while_their_holder_is_away(set_back):
     world = World.running("crash-3")
-    lines = a_forgets_beside_c(world, "image", clock_error=0)
+    lines = a_forgets_beside_c(world, "image", set_back=set_back)
     lines += world.send("a", urgent=True)
     world.rest()
     assert (by_version(world, "c"), fate(world, lines[-1])) == (lines, "confirmed")
@@ -438,18 +440,7 @@ def test_a_new_keys_first_line_may_be_stable_as_soon_as_an_epoch_begins(seed):
     assert hardship.simulate(seed)
 
 
-@pytest.mark.parametrize(
-    "design",
-    [
-        "3-of-7",
-        pytest.param(
-            "crash-3",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one lost folder looks the same"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("design", ["3-of-7", "crash-3"])
 def test_a_new_group_sends_without_first_start_while_one_member_is_absent(design):
     world = World()
     world.certify(design, "abcdefg"[: DESIGNS[design].n])
@@ -516,7 +507,6 @@ def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     assert world["a"].machine.is_confirmed(id_of(world, line))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that disk knew the higher number")
 def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
     world = World.running("pair")
     world.cut("a")

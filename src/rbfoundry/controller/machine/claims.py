@@ -33,7 +33,9 @@ class Claims:
         if not link.claimed:
             heads = (sorted(self._chains.heads(lane))[-MAX_TIPS:] for lane in self._lanes(peer))
             headers = [header for each in heads for _, header in each]
-            link.say(Saved(saved, context.chain.latest.number, headers, self._is_witness(peer)))
+            link.say(
+                Saved(saved, context.chain.latest.number, headers, self._is_witness(peer), context.clock())
+            )
         elif link.claimed != claim.number:
             link.say(Saved(saved, context.chain.latest.number))
         link.claimed = claim.number or -1

@@ -17,6 +17,7 @@ from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import EpochId, Malformed, pack
 
+LATEST = (1 << 61) - 1  # microseconds
 _KEPT_ALARMS = 32
 
 
@@ -82,6 +83,10 @@ class Context:
         if self.epoch is None:
             raise RuntimeError("the member is in no epoch")
         return self.epoch
+
+    def clock(self, time_ns: int | None = None) -> int:
+        """That time or the present one, in microseconds that a frame can hold."""
+        return min(max((self.world.time_ns() if time_ns is None else time_ns) // 1000, 0), LATEST)
 
     def lane(self, id: int) -> Lane:
         """A correct peer sends its certificates before it names a lane of theirs."""

@@ -21,7 +21,7 @@ from rbfoundry.controller.machine.batches import (
 )
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming, Window
-from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.store import Store
@@ -30,7 +30,6 @@ from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Ref, pack
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
-_LATEST = (1 << 61) - 1  # microseconds
 _MOST = MAX_COUNT - (1 << 32)  # a run, time, slot or total past this leaves no room for another batch
 
 
@@ -92,8 +91,7 @@ class Origin:
         self._queues = [_Queue(window) for window in confirming.windows]
         self._refuses = False  # then no broadcast need wait for room
         self._tickets = self._time = 0  # the highest that have been given out
-        self._signed_ticket, self._signed_run = 0, settling.number  # and that have been signed
-        self._passed_ticket = 0  # the same under an earlier number. A line before it can get no lower version
+        self._signed: dict[int, int] = {}  # the highest ticket under each of this run's numbers
         for key, data in context.store.scan(rows.UNSENT):
             payload, urgent, former, time_ns = msgspec.msgpack.decode(data, type=_Unsent)
             line = _Waiting(0, payload, *self._stamp(time_ns), 0, False, rows.UNSENT + key, former=former)
@@ -133,14 +131,14 @@ class Origin:
     ) -> int:
         self.check(payload)
         ticket, clock, time = turn
-        lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - clock, 1), _LATEST)
+        lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - clock, 1), LATEST)
         self._enqueue(_Waiting(ticket, payload, clock, time, lifetime, confirm), urgent)
         return ticket
 
     def expire_unsent(self, expiry_of: Callable[[bytes], float | None]) -> None:
         for queue in self._queues:
             queue.waiting = deque(
-                line._replace(lifetime=min(math.ceil(seconds * 1e6), _LATEST))
+                line._replace(lifetime=min(math.ceil(seconds * 1e6), LATEST))
                 if line.row and (seconds := expiry_of(line.payload))
                 else line
                 for line in queue.waiting
@@ -148,7 +146,7 @@ class Origin:
 
     def _stamp(self, time_ns: int | None) -> tuple[int, int]:
         """The clock's reading, and a time that is higher than any before it in either lane."""
-        clock = min(max((self._context.world.time_ns() if time_ns is None else time_ns) // 1000, 0), _LATEST)
+        clock = self._context.clock(time_ns)
         self._time = max(clock, self._time + 1)
         return clock, self._time
 
@@ -199,8 +197,6 @@ class Origin:
         parent, parent_header = queue.last or self._last_head(lane) or (None, None)
         if not self._has_place(lane, parent):
             return False
-        if self._signed_run != settling.number:
-            self._signed_run, self._passed_ticket = settling.number, self._signed_ticket
         counts = (parent_header.slot, parent_header.lines, parent_header.size) if parent_header else ()
         if not (taken := self._take(lane, queue, max(settling.number, self._time, *counts) > _MOST)):
             return False
@@ -208,14 +204,14 @@ class Origin:
         for each in taken:
             fields = each.payload, each.time, each.time - each.clock, each.lifetime
             lines.append(FullLine(*fields, each.former) if each.former else Line(*fields))
-        self._signed_ticket = max(self._signed_ticket, taken[-1].ticket)
+        number = self._number(taken[0])
+        self._signed[number] = max(self._signed.get(number, 0), taken[-1].ticket)
         size = sum(len(each.payload) for each in taken)
         filling = 2 * (window.lines + len(lines)) >= context.limits.window or (
             2 * (window.weight + max(size, LEAST_WEIGHT)) >= min(context.limits.window_bytes, context.share)
         )
         asks = filling or any(each.confirm for each in taken)
-        # What an earlier release accepted stays below all that any run of this one has read.
-        run = (0, False) if taken[0].row else (settling.number, settling.informed)
+        run = number, bool(number) and settling.informed
         ref, header, body = make_batch(
             context.keys, context.group, lane.id, context.running.id, parent_header, lines, asks, *run
         )
@@ -231,6 +227,13 @@ class Origin:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         self._confirming.expect(lane, ref, record)
         return True
+
+    def _number(self, line: _Waiting) -> int:
+        """A line stays below any that has passed it, and what an earlier release accepted stays below all."""
+        if line.row:
+            return 0
+        passed = (number for number, ticket in self._signed.items() if line.ticket < ticket)
+        return next(passed, self._settling.number)
 
     def _last_head(self, lane: Lane) -> tuple[Ref, Header] | None:
         """A run's first batch follows the last of the run before."""
@@ -250,6 +253,7 @@ class Origin:
         """The lines of the next batch. The unstable ones fit in a share, or are a single batch."""
         context, size, weight = self._context, 0, queue.window.weight
         taken: list[_Waiting] = []
+        number = 0
         room = min(MAX_PAYLOAD, context.share - weight)
         if weight and room < LEAST_WEIGHT:
             return []
@@ -257,16 +261,16 @@ class Origin:
             line = queue.waiting[0]
             cost = line.size
             alone = not taken and (not weight or weight + cost <= context.share)
-            if (size + cost > room and not alone) or (taken and bool(line.row) != bool(taken[0].row)):
+            if (size + cost > room and not alone) or (taken and self._number(line) != number):
                 break
-            queue.waiting.popleft()
+            number = self._number(queue.waiting.popleft())
             queue.waiting_bytes -= cost
             try:  # a new certificate may have taken a prefix away
                 self._check_right(line.payload, context.running.certificate)
                 if lane.given_up or is_used_up:
                     abuse = "flooded this lane with forks" if lane.given_up else "used up its times or totals"
                     raise InputError(f"the key of {lane.name} has {abuse}: expected a new key")
-                if 0 < line.ticket < self._passed_ticket:
+                if 0 < number <= self._settling.outranked:
                     raise InputError(
                         f"{lane.name} had lost its folder, and this would now outrank a later broadcast: "
                         "send it again if it still holds"

@@ -14,7 +14,7 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import CLAIM, FIRST_RUN, claim_text, ref_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.claims import check_claim
-from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
@@ -30,6 +30,8 @@ from rbfoundry.controller.machine.wire import (
     Saved,
 )
 
+_SKEW = 1_000_000  # microseconds by which the clocks of sound members may differ
+
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
     number: int = 0  # the last that this folder has claimed
@@ -37,6 +39,7 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     settled: int = 0  # and the certificate
     suspect: bool = False
     fingerprint: str = ""
+    new: bool = False  # the folder began empty, and nothing has yet shown that its key has had another
 
 
 @dataclass(slots=True)
@@ -44,6 +47,7 @@ class _Answer:
     number: int = 0  # the highest that the peer has saved
     known: int = 0  # its latest certificate
     witness: bool = False
+    started: int = 0  # when this run did, by the peer's clock
 
 
 class Settling:
@@ -58,17 +62,20 @@ class Settling:
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
         self._judged: object = None
-        self.informed = False
+        self.informed = self._has_lost = False
         self.settled_runs: set[int] = set()  # earlier ones, whose numbers were therefore right
         self.settled = 0  # the last certificate under which it has
         self.unsettled_since = context.now
         self.outranked = 0  # the highest number of another run
         self.floors = [_top(context.own_lane(urgent)) for urgent in (False, True)]  # the same for places
         self._on_disk = tuple(self.floors)
-        self._save(fingerprint=fingerprint)
-        if last.suspect or last.fingerprint != fingerprint or (empty and not first_start):
+        self._save(fingerprint=fingerprint, new=empty or last.new)
+        if last.fingerprint != fingerprint:
             self.suspect()
-        self._claim(max(context.world.time_ns() // 1000, last.number + 1, FIRST_RUN))
+        elif last.suspect or (empty and not first_start):
+            self._hold_back()
+        self._started_at = context.now
+        self._claim(max(context.clock(), last.number + 1, FIRST_RUN))
         self._is_usable = True  # each peer saves it before its status, and no start ends without a quorum's
 
     def _save(self, **changes: object) -> None:
@@ -112,6 +119,8 @@ class Settling:
         answer = self._answers.setdefault(link.peer.key, _Answer())
         answer.number, answer.known = saved.claims[0].number, saved.known
         answer.witness |= saved.witness
+        if saved.clock:
+            answer.started = saved.clock - round((context.now - self._started_at) * 1e6)
         self._judged = None
 
     def see(self, lane: Lane, ref: Ref, header: Header) -> None:
@@ -136,9 +145,21 @@ class Settling:
             self._claim(number + 1)
 
     def suspect(self) -> None:
-        """The folder is empty or old, so the member catches up before it votes, and sends only alarms."""
-        context, self._first_start = self._context, False
-        if not (context.suspect or self.informed or self._attested):
+        """The key has run on another folder, or on a later state of this one."""
+        self._first_start, self._has_lost = False, True
+        if self._note.new:
+            self._save(new=False)
+        self._hold_back()
+
+    def on_other_folder(self) -> None:
+        """A peer first met this key on another folder, which is news only to one that has passed for new."""
+        if self._note.new:
+            self.suspect()
+
+    def _hold_back(self) -> None:
+        """The member catches up before it votes, and sends only alarms meanwhile."""
+        context = self._context
+        if not (self.informed or self._attested):
             context.suspect = True
             self._save(suspect=True)
             for lane in context.lanes.values():
@@ -160,11 +181,8 @@ class Settling:
 
     @property
     def looks_new(self) -> bool:
-        """Whether every quorum has a peer that has never heard of this key. It then sends early."""
-        if self.outranked or self._last.settled or max(self.floors) > NOWHERE:
-            return False
-        context = self._context
-        return not context.running.quorums.may_all_fail(sum(context.peers[key].bit for key in self._answers))
+        """Whether peers have answered, and none knows of another folder. It then sends early."""
+        return self._note.new and bool(self._answers)
 
     @property
     def may_sign(self) -> bool:
@@ -183,16 +201,41 @@ class Settling:
         if self.is_settled:
             return
         before, self.unsettled_since = (self.informed, self._is_usable), context.now
-        self._is_usable |= context.running.quorums.is_quorum(self._savers(running))
-        self.informed = self.informed or self._first_start or self._attested or not any(self._uninformed())
+        quorums = context.running.quorums
+        if not self.informed:
+            is_first = self._first_start and quorums.is_lasting(self._members(running, list(self._answers)))
+            is_sure = not any(self._uninformed())
+            self.informed = is_sure or is_first or self._attested
+            if not (is_sure and all(each.always_last for _, each in self._open())):
+                self._keep_time()
+        self._is_usable |= quorums.is_quorum(self._savers(running))
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
             self._since = max(self._since, running.number)
             self._quorums.clear()
-            self._save(settled_number=self.number, settled=self.settled)
+            self._save(settled_number=self.number, settled=self.settled, new=False)
             self._tell_all()
         if before != (self.informed, self._is_usable):
             context.stir_all()
+
+    def _keep_time(self) -> None:
+        """Only a clock puts this run above one that no answer shows, and its own may have been set back.
+
+        So it takes the time that most of its peers have reached.
+        """
+        context = self._context
+        times = [
+            (each.started, bit) for key, each in self._answers.items() if (bit := context.peers[key].bit)
+        ]
+        members = 0
+        for time, bit in sorted(times, reverse=True):
+            members |= bit
+            if 2 * members.bit_count() > len(times) and context.running.quorums.is_honest(members):
+                if time > self.number + _SKEW:
+                    if self._has_lost:  # the lost folder may outrank what has been signed so far
+                        self.outranked = max(self.outranked, self.number)
+                    self._claim(min(time, LATEST))
+                return
 
     def awaited(self) -> set[bytes]:
         """The keys whose answers it lacks."""

@@ -94,11 +94,12 @@ class Starting:
             self.identity.met[peer.key] = hello.folder
             rows.write_note(context.store, "identity", [self.identity])
         met = hello.met
-        differs = readers.first_start and met and met.id != self.identity.folder.id
+        differs = met and met.id != self.identity.folder.id
         if differs and met and context.world.verify(context.keys.public, FOLDER, met.id, met.signature):
-            readers.deny_first_start()
-            self._settling.suspect()
-            context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
+            self._settling.on_other_folder()
+            if readers.first_start:
+                readers.deny_first_start()
+                context.alarm(f"this is not a first start: {peer.name} has met this member on another folder")
         for header in hello.highest:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
             is_new = (lane.own or not readers.is_settled(lane.id)) and ref.place > readers.seen(lane.id)

@@ -345,7 +345,7 @@ class Claimed(_Message, frozen=True, tag=21):
 
 
 class Saved(_Message, frozen=True, tag=22):
-    """What the sender knows of the receiver's key. Only the first on a connection has the last two fields."""
+    """What the sender knows of the receiver's key. Only the first on a connection has the optional fields."""
 
     claims: Annotated[
         list[Claim], Meta(min_length=1, max_length=2)
@@ -353,6 +353,7 @@ class Saved(_Message, frozen=True, tag=22):
     known: Small  # the sender's latest certificate
     heads: Annotated[list[Header], Meta(max_length=2 * MAX_TIPS)] = []
     witness: bool = False  # it has forgotten nothing of that key
+    clock: Count = 0  # the sender's, in microseconds
 
 
 class Receipt(_Message, frozen=True, tag=23):
