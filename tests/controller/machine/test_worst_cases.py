@@ -141,7 +141,7 @@ def test_a_source_that_is_just_fast_enough_gives_way_to_a_faster_one():
     world.run_until(lambda: world.got("c") == lines, 15)
 
 
-def test_an_origin_stays_on_its_branch_when_a_lost_folders_longer_one_arrives():
+def test_an_origin_keeps_its_order_when_a_lost_folders_longer_one_arrives():
     world = World.running("crash-3")
     world.cut("b")
     world.send("a", 5, urgent=True)
@@ -156,7 +156,7 @@ def test_an_origin_stays_on_its_branch_when_a_lost_folders_longer_one_arrives():
     lines += world.send("a", urgent=True)
     world.run(30)
     first, second = (each.line for each in world.record.programs["a"].sent[-2:])
-    assert world.record.before(second) == first
+    assert [join.ref.hash for join in world.tap.headers[second.batch].joins] == [first.batch]
     assert world.got("c")[-2:] == lines
 
 

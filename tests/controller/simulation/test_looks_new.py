@@ -56,21 +56,12 @@ def test_a_lost_folder_does_not_pass_for_new_beside_a_peer_that_has_met_it():
     assert fate(world, *world.send("a", gap=30)) == "waits"
 
 
-@pytest.mark.parametrize("set_back", ["a", "ab"])
-def test_a_false_first_start_that_has_met_nobody_confirms_nothing_below_its_past(set_back):
+def test_a_false_first_start_that_has_met_nobody_confirms_nothing_beside_its_past():
     world = World.running("pair")
+    world.send("a", 3, confirm=True)
     world.cut("a")
-    lines = world.send("a")
-    disk = world["a"].backup()
     world.lose_folder("a")
-    for label in set_back:
-        world[label].clock_error = -3600
     world["a"].start(gives_position=False, first_start=True)
-    world.run(5)
+    [line] = world.send("a", confirm=True, gap=5)
     world.rest()
-    lines += world.send("a", confirm=True)
-    assert fate(world, lines[-1]) == "confirmed"
-    world.lose_folder("a", disk)
-    world.rest()
-    world.run(30)
-    assert by_version(world, "b") == lines
+    assert fate(world, line) == "failed"

@@ -449,7 +449,6 @@ def test_a_new_group_sends_without_first_start_while_one_member_is_absent(design
     assert world.send("a", gap=30) == world.got("b")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run stays on the fork of its early alarm")
 def test_confirmed_lines_keep_their_order_around_an_early_alarm():
     world = World.running("crash-3")
     world.cut("c")
@@ -485,15 +484,7 @@ def test_an_early_alarm_costs_a_later_member_none_of_the_history():
     assert kept >= set(lines)
 
 
-@pytest.mark.parametrize(
-    "restarts",
-    [
-        0,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="peers keep two claims")
-        ),
-    ],
-)
+@pytest.mark.parametrize("restarts", [0, 1, 3])
 def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     world = World.running("crash-3")
     world.stop("c")
@@ -503,7 +494,9 @@ def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     assert fate(world, line) == "confirmed"
     world.lose_folder("a")
     world.rest()
-    restart(world, "a" * restarts)
+    world.run(3)
+    for _ in range(restarts):
+        restart(world, "a")
     assert world["a"].machine.is_confirmed(id_of(world, line))
 
 

@@ -18,7 +18,9 @@ from rbfoundry.controller.machine.wire import (
     EpochId,
     Header,
     Inline,
+    Joins,
     Malformed,
+    Parents,
     Ref,
     Vote,
     pack,
@@ -77,13 +79,15 @@ def weight_of(body: bytes) -> int:
 def ref_of(group: bytes, header: Header) -> Ref:
     h = header
     fields = group, h.lane, h.certificate, h.round, h.slot, h.parent, h.body, h.lines, h.size, h.asks
-    signed = pack((*fields, h.run, h.informed) if h.run or h.informed else fields)
+    signed = pack((*fields, h.run, h.informed, *h.joins) if h.run or h.informed or h.joins else fields)
     return Ref(h.certificate, h.round, h.slot, sha256(signed).digest())
 
 
 def is_placed_well(header: Header) -> bool:
     """Slots count up from 0 in each epoch, and slot 0 continues an earlier epoch or begins the lane."""
     epoch, parent = (header.certificate, header.round), header.parent
+    if header.joins and not all((1, 0) <= join.ref.epoch < epoch for join in header.joins):
+        return False
     if header.slot:
         return parent is not None and parent.place == (*epoch, header.slot - 1)
     return parent is None or parent.epoch < epoch
@@ -110,6 +114,7 @@ def make_batch(
     asks: bool = False,
     run: int = 0,
     informed: bool = False,
+    joins: Joins = (),
 ) -> Signed:
     """The batch that follows `parent` in `epoch`."""
     body = pack(lines)
@@ -117,28 +122,33 @@ def make_batch(
     slot = before.slot + 1 if before and before.epoch == epoch else 0
     count = len(lines) + (parent.lines if parent else 0)
     size = weight_of(body) + (parent.size if parent else 0)
-    header = Header(lane, *epoch, slot, before, sha256(body).digest(), count, size, asks, b"", run, informed)
+    digest = sha256(body).digest()
+    header = Header(lane, *epoch, slot, before, digest, count, size, asks, b"", run, informed, joins)
     return Signed(*sign_header(key, group, header), body)
 
 
 def inline(header: Header, body: bytes) -> Inline:
     parent = header.parent.hash if header.slot and header.parent else header.parent
+    before = Parents(header.parent, header.joins) if header.joins else parent
     return Inline(
-        parent, header.lines, header.size, header.asks, header.signature, body, header.run, header.informed
+        before, header.lines, header.size, header.asks, header.signature, body, header.run, header.informed
     )
 
 
 def expand(vote: Vote, batch: Inline, epoch: EpochId) -> Header:
     """The header that `inline` was given."""
     parent = batch.parent
-    if isinstance(parent, bytes):
+    joins: Joins = ()
+    if isinstance(parent, Parents):
+        joins, parent = parent.joins, parent.parent
+    elif isinstance(parent, bytes):
         if not vote.slot:
             raise Malformed("a batch whose parent has no place")
         parent = Ref(*epoch, vote.slot - 1, parent)
     digest = sha256(batch.body).digest()
-    b = batch
+    b, place = batch, (*epoch, vote.slot)
     return Header(
-        vote.lane, *epoch, vote.slot, parent, digest, b.lines, b.size, b.asks, b.signature, b.run, b.informed
+        vote.lane, *place, parent, digest, b.lines, b.size, b.asks, b.signature, b.run, b.informed, joins
     )
 
 
@@ -147,9 +157,9 @@ def ready_text(certificate: Certificate, round: int, bundle: bytes) -> bytes:
     return pack((certificate.digest, round, bundle))
 
 
-def claim_text(group: bytes, number: int, nonce: bytes, settled: int) -> bytes:
+def claim_text(group: bytes, number: int, nonce: bytes, settled: int, sound: list[int]) -> bytes:
     """What a member signs for the purpose `CLAIM`."""
-    return pack((group, number, nonce, settled))
+    return pack((group, number, nonce, settled, sound))
 
 
 def line_id(ref: Ref, index: int) -> str:

@@ -185,6 +185,8 @@ class Chains:
         ):
             self.count_fork(lane, record)
         state.kept_bytes += record.weight
+        if record.header.joins:
+            state.joined = max(state.joined, ref.place)
         if lane.gap and not lane.is_in_gap(ref):
             lane.piled_bytes += record.weight
         if lane.own:
@@ -233,6 +235,12 @@ class Chains:
             self._store.put(rows.ref_key(rows.HEAD, lane.id, ref), None)
             lane.state.other_heads -= 1
             lane.changed()
+
+    def drop_joined(self, lane: Lane, ref: Ref) -> None:
+        """A batch that joins it has been delivered. An origin goes on naming it until it is stable."""
+        unstable = self._store.scan(rows.lane_key(rows.UNCONFIRMED, lane.id), limit=1)
+        if self.has_passed(lane, ref) and not (unstable and rows.read_ref(unstable[0][0]) <= ref):
+            self.drop_head(lane, ref)
 
     def save(self, lane: Lane, ref: Ref, record: Record) -> None:
         self._store.put(rows.ref_key(rows.RECORD, lane.id, ref), pack(record))

@@ -12,7 +12,7 @@ from rbfoundry.controller.machine.wire import MAX_TIPS, NOWHERE, Claim, Claimed,
 
 
 def check_claim(context: Context, key: bytes, claim: Claim) -> None:
-    text = claim_text(context.group, claim.number, claim.nonce, claim.settled)
+    text = claim_text(context.group, claim.number, claim.nonce, claim.settled, claim.sound)
     if not context.world.verify(key, CLAIM, text, claim.signature):
         raise Malformed("a claim that its member has not signed")
 
@@ -25,11 +25,7 @@ class Claims:
 
     def on_claimed(self, link: Link, message: Claimed) -> None:
         context, peer, claim = self._context, link.peer, message.claim
-        check_claim(context, peer.key, claim)
-        saved = self._saved(peer)
-        if not saved or (claim.number, claim.settled) > (saved[0].number, saved[0].settled):
-            saved = [claim, *[each for each in saved if each.nonce != claim.nonce][:1]]
-            context.store.put(rows.CLAIMS + peer.key, pack(saved))
+        saved = self._save(peer, claim)
         if not link.claimed:
             heads = (sorted(self._chains.heads(lane))[-MAX_TIPS:] for lane in self._lanes(peer))
             headers = [header for each in heads for _, header in each]
@@ -50,6 +46,20 @@ class Claims:
             for link in context.links:
                 if link.claimed:
                     link.say(Saved(self._saved(link.peer), known))
+
+    def _save(self, peer: Peer, claim: Claim) -> list[Claim]:
+        saved = self._saved(peer)
+        if claim not in saved:
+            check_claim(self._context, peer.key, claim)
+            claims = sorted(
+                [*saved, claim], key=lambda each: (each.number, each.settled, each.sound), reverse=True
+            )
+            before = [each for each in claims if each.nonce != claims[0].nonce]
+            wanted = claims[:1] + before[:1] + [each for each in claims if each.settled][:1]
+            saved = [each for each in claims if each in wanted]
+            if claim in saved:
+                self._context.store.put(rows.CLAIMS + peer.key, pack(saved))
+        return saved
 
     def _saved(self, peer: Peer) -> list[Claim]:
         data = self._context.store.get(rows.CLAIMS + peer.key)

@@ -16,7 +16,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
-from rbfoundry.controller.machine.wire import Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import NOWHERE, Receipt, Ref, pack
 from rbfoundry.core.errors import InputError
 
 ENDED = "the member stopped before enough peers had told it its past"
@@ -54,6 +54,7 @@ class Confirming:
         self.windows = Window(context.own_lane(False)), Window(context.own_lane(True))
         self._judged: object = None
         self._closed = 0  # a batch from before this certificate has had its chance to become stable
+        self._astray: set[tuple[Window, int]] = set()  # this run's numbers with a misplaced batch
         self._alarmed: set[str] = set()  # the reasons, since it last confirmed anything
         for window in self.windows:
             for table in rows.UNCONFIRMED, rows.STABLE:
@@ -189,15 +190,18 @@ class Confirming:
             self._fail(window, ref, batch, CLOSED)
         elif batch.early and not is_mine:
             record = self._chains.record(window.lane, ref)
-            if batch.run in settling.settled_runs:
+            if settling.is_sound(window.lane, batch.run):
                 self._clear(window, ref, batch)
             elif record is None or record.signed_here:
                 self._fail(window, ref, batch, ENDED)
             elif settling.informed:
                 self._fail(window, ref, batch, UNKNOWN)
         elif is_passed or (is_mine and batch.run <= settling.outranked):
+            self._astray.add((window, batch.run))
             self._fail(window, ref, batch, OUTRANKED)
         elif batch.early and settling.informed:
+            if (window, batch.run) not in self._astray:
+                settling.call_sound(window.lane, batch.run)
             self._clear(window, ref, batch)
 
     def _clear(self, window: Window, ref: Ref, batch: _Batch) -> None:
@@ -208,12 +212,15 @@ class Confirming:
     def _conclude(self, window: Window, ref: Ref, batch: _Batch) -> bool:
         """Returns whether the stable batch has got its verdict."""
         context, lane = self._context, window.lane
+        if not self._settling.is_mine(batch.run) and self._is_left_behind(lane, ref):
+            self._fail(window, ref, batch, OUTRANKED)
+            return True
         if self._lasts(lane, ref):
             self._remove(window, ref, batch)
             self._alarmed.clear()
             context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]
             return True
-        quorums, last = context.running.quorums, lane.state.last
+        quorums = context.running.quorums
         skipped = sum(bit for bit, receipt in self._receipts(lane) if ref.place <= receipt.skipped)
         if (
             self._chains.record(lane, ref) is None
@@ -221,11 +228,19 @@ class Confirming:
             or sum(map(len, window.stable.values())) > _WINDOWS * context.limits.window
         ):
             self._fail(window, ref, batch, CLOSED if self._is_closed(ref) else GONE)
-        elif not (self._settling.is_mine(batch.run) or (last and self._chains.descends(lane, last, ref))):
-            self._fail(window, ref, batch, OUTRANKED)  # no receipt covers an earlier run's fork
-        else:
+            return True
+        return False
+
+    def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
+        """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
+        chains, state, record = self._chains, lane.state, self._chains.record(lane, ref)
+        if record is None or (ref.place < state.joined and not record.signed_here):
             return False
-        return True
+        heads = chains.heads(lane)
+        beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
+        if len(beside) == len(heads):
+            return not (state.last and chains.descends(lane, state.last, ref))
+        return any(header.informed and header.run > record.header.run for header in beside)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.chain.latest.closed_before
@@ -247,8 +262,12 @@ class Confirming:
         chains = self._chains
         if ref.place <= receipt.skipped:
             return False
-        if receipt.delivered and chains.descends(lane, receipt.delivered, ref):
+        if any(top and chains.descends(lane, top, ref) for top in (receipt.delivered, *receipt.forks)):
             return True
+        if (receipt.delivered or NOWHERE) < lane.state.joined:  # a window has no joined branches
+            return False
+        if ref.place < lane.state.joined:  # a head that has been joined is one no more
+            return not any(chains.descends(lane, head, ref) for head, _ in chains.heads(lane))
         if ref < receipt.old_before or self._is_closed(ref):
             return False
         if not (receipt.held and chains.descends(lane, receipt.held, ref)):
@@ -297,7 +316,7 @@ class Confirming:
     def is_confirmed(self, lane: Lane, ref: Ref, record: Record, stable: bool) -> bool:
         """What a lost folder had confirmed is not known, so its batch must earn that again."""
         window, header = self.windows[lane.urgent], record.header
-        is_sound = header.informed or not header.run or header.run in self._settling.settled_runs
+        is_sound = header.informed or not header.run or self._settling.is_sound(lane, header.run)
         if self._settling.informed and not (is_sound or record.signed_here):
             raise InputError(f"members may have this broadcast, but {UNKNOWN}")
         if self._is_listed(window, ref, header.run):

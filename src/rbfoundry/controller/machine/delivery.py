@@ -16,11 +16,14 @@ from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.pacing import SURE_RATE
-from rbfoundry.controller.machine.wire import Header, Ref
+from rbfoundry.controller.machine.wire import Header, Join, Ref
 
 _STRIDE = 256  # batches between the waypoints of a long chain
 _LINE_BYTES = 4096  # this many bytes count as one more broadcast
 _LONGEST_DEBT = 60  # seconds
+_DEEPEST_JOIN = (
+    4  # side branches of side branches. Each may keep a share on disk, and a liar can nest any number
+)
 
 
 class _Path(NamedTuple):
@@ -82,27 +85,34 @@ class Deliveries:
     ) -> Generator[bool, None, None]:
         yield from self.await_turn(lane)
         lane.walks = True
-        path = yield from self._find(lane, head, header)
+        end = Join(head, header.lines if header else 1)
+        path = yield from self._find(lane, *end)
         if header and path.gap and not path.waypoints and lane.is_old(head):
             self._chains.add_head(lane, head, header, None)  # so that members which are away learn of it too
-        if path.gap and path.before and when_stable:
-            is_old_fork = lane.is_old(path.before) and path.before.place <= lane.state.delivered
-            if not is_old_fork or (yield from self._losses.await_witnesses(lane, path.before)):
-                yield from self._fill(lane, head, path.before)
-            path = yield from self._find(lane, head, header)
-        if when_stable or not path.gap:
-            yield from self._follow(lane, path)
+        if when_stable:
+            yield from self._bring(lane, end, path, 0)
+        elif not path.gap:
+            yield from self._follow(lane, path, None)
         lane.walks = False
         if when_stable:
             self._age(lane, head)
             when_stable()
         lane.stir()
 
-    def _find(self, lane: Lane, head: Ref, header: Header | None) -> Generator[bool, None, _Path]:
+    def _bring(self, lane: Lane, end: Join, path: _Path, depth: int) -> Iterator[bool]:
+        """Deliver or skip a stable batch, or one that it joins."""
+        if path.gap and path.before:
+            is_old_fork = lane.is_old(path.before) and path.before.place <= lane.state.delivered
+            if not is_old_fork or (yield from self._losses.await_witnesses(lane, path.before)):
+                yield from self._fill(lane, None if depth else end.ref, path.before, depth)
+            path = yield from self._find(lane, *end)
+        yield from self._follow(lane, path, depth)
+
+    def _find(self, lane: Lane, head: Ref, lines: int = 1) -> Generator[bool, None, _Path]:
         chains = self._chains
         ref: Ref | None = head
         waypoints: list[Ref] = []
-        child, length, lines = None, 0, header.lines if header else 1
+        child, length = None, 0
         while ref is not None and not chains.has_passed(lane, ref):
             record = chains.record(lane, ref)
             if (
@@ -119,7 +129,8 @@ class Deliveries:
                 yield False
         return _Path(waypoints, ref, lines, gap=False)
 
-    def _follow(self, lane: Lane, path: _Path) -> Iterator[bool]:
+    def _follow(self, lane: Lane, path: _Path, depth: int | None) -> Iterator[bool]:
+        """`depth` counts the joins that have led here from a stable batch. Without one, none is followed."""
         chains, done = self._chains, path.before
         if path.gap and done and chains.marks.may_have_forgotten(lane, done):  # rule 10
             if chains.marks.is_first_report(lane, done):
@@ -133,17 +144,26 @@ class Deliveries:
             stride = []
             ref: Ref | None = waypoint
             while ref is not None and ref != done and (record := chains.record(lane, ref)):
-                stride.append(ref)
+                stride.append((ref, record.header.joins))
                 ref = record.header.parent
-            for ref in reversed(stride):
+            for ref, joins in reversed(stride):
+                for join in joins:
+                    if chains.has_passed(lane, join.ref) or chains.marks.may_have_forgotten(lane, join.ref):
+                        continue
+                    if depth is None:
+                        return
+                    if depth < _DEEPEST_JOIN:
+                        yield from self._bring(lane, join, (yield from self._find(lane, *join)), depth + 1)
                 self._deliver_one(lane, ref)
                 if ref != path.waypoints[0]:
                     yield False
             done = waypoint
 
-    def _fill(self, lane: Lane, head: Ref, last: Ref) -> Iterator[bool]:
+    def _fill(self, lane: Lane, head: Ref | None, last: Ref, depth: int) -> Iterator[bool]:
         """Deliver what the peers still have of a gap. Voting goes on meanwhile."""
-        lane.gap, lane.gap_since, lane.walks, lane.piled_bytes = last, self._context.now, False, 0
+        if (outer := lane.gap) is None:
+            lane.gap_since, lane.piled_bytes = self._context.now, 0
+        lane.gap, lane.walks = outer or last, False
         for ref, length in reversed((yield from self._fetching.trace(lane, last))):
             if ref != head:  # as a head it could be named after the peers have dropped its hash
                 lane.ancestor = ref
@@ -151,10 +171,10 @@ class Deliveries:
             yield from self._fetching.stretch(lane, ref, length)
             if self._chains.record(lane, ref):
                 lane.walks = True
-                yield from self._follow(lane, (yield from self._find(lane, ref, None)))
+                yield from self._follow(lane, (yield from self._find(lane, ref)), depth)
                 self._age(lane, ref)
                 lane.walks = False
-        lane.gap, lane.ancestor, lane.awaited, lane.walks = None, None, (), True
+        lane.gap, lane.ancestor, lane.awaited, lane.walks = outer, None, (), True
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines)
@@ -173,6 +193,8 @@ class Deliveries:
         if parent := record.header.parent:
             chains.drop_head(lane, parent)
             self._set_jump(lane, record, parent)
+        for join in record.header.joins:
+            chains.drop_joined(lane, join.ref)
         chains.marks.add(lane, ref)
         if ref[:3] > state.delivered:
             self._abandon(lane, state.last, parent)

@@ -315,6 +315,11 @@ class Handovers:
             vouch and not vouch.settled and (not self._is_closed(ref) or quorums.is_quorum(vouch.vouchers))
         )
 
+    def is_settled(self, lane: Lane, ref: Ref) -> bool:
+        """Whether a head of an earlier epoch is stable in this one, and has been delivered or skipped."""
+        vouch = self._find(lane, ref)
+        return vouch is not None and vouch.settled
+
     def may_follow(self, ref: Ref, named: Named) -> bool:
         """Rules 8 and 10."""
         return not self._is_closed(ref) or self._context.running.quorums.is_honest(named.vouchers)

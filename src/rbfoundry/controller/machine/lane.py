@@ -55,6 +55,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     unsure: bool = False  # the folder's first handovers named a closed batch here
     believed: int = 0  # the part of `strays` that rests on the peers' word
     conceded: Place = NOWHERE  # it has had evidence that a batch there is gone
+    joined: Place = NOWHERE  # of the highest batch that joins other heads
 
 
 class Lane:

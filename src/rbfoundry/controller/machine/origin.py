@@ -22,11 +22,12 @@ from rbfoundry.controller.machine.batches import (
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming, Window
 from rbfoundry.controller.machine.context import LATEST, Context
+from rbfoundry.controller.machine.joining import Joining
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.voting import Voting
-from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_COUNT, Ref, pack
 from rbfoundry.core.errors import InputError
 
 _LINE_BYTES = 40  # at most, for a line's fields beside its payload
@@ -64,13 +65,12 @@ class _Unsent(NamedTuple):
 
 
 class _Queue:
-    def __init__(self, window: Window) -> None:
-        self.window = window
+    def __init__(self, window: Window, joining: Joining) -> None:
+        self.window, self.joining = window, joining
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
-        self.last: tuple[Ref, Header] | None = None  # the last that has been signed since the start
 
 
 def leave_unsent(
@@ -84,11 +84,17 @@ def leave_unsent(
 
 class Origin:
     def __init__(
-        self, context: Context, chains: Chains, voting: Voting, settling: Settling, confirming: Confirming
+        self,
+        context: Context,
+        chains: Chains,
+        voting: Voting,
+        settling: Settling,
+        confirming: Confirming,
+        joining: Callable[[Lane], Joining],
     ) -> None:
         self._context, self._chains, self._voting = context, chains, voting
         self._settling, self._confirming = settling, confirming
-        self._queues = [_Queue(window) for window in confirming.windows]
+        self._queues = [_Queue(window, joining(window.lane)) for window in confirming.windows]
         self._refuses = False  # then no broadcast need wait for room
         self._tickets = self._time = 0  # the highest that have been given out
         self._signed: dict[int, int] = {}  # the highest ticket under each of this run's numbers
@@ -180,9 +186,14 @@ class Origin:
             self._voting.vouching.expect(lane, ref, owed=True)
 
     def advance(self, lane: Lane) -> None:
-        context, queue = self._context, self._queues[lane.urgent]
-        if not lane.caught_up:
-            return
+        queue = self._queues[lane.urgent]
+        queue.joining.advance()
+        if lane.caught_up:
+            self._send(lane, queue)
+        queue.joining.watch()
+
+    def _send(self, lane: Lane, queue: _Queue) -> None:
+        context = self._context
         while queue.waiting and context.now >= queue.sign_at and self._sign(lane, queue):
             queue.sign_at = context.now + context.timing.pace
         if queue.waiting and context.now < queue.sign_at:
@@ -192,12 +203,10 @@ class Origin:
 
     def _sign(self, lane: Lane, queue: _Queue) -> bool:
         context, settling, window = self._context, self._settling, queue.window
-        if not settling.may_sign:
+        if not settling.may_sign or not (base := queue.joining.base()):
             return False
-        parent, parent_header = queue.last or self._last_head(lane) or (None, None)
-        if not self._has_place(lane, parent):
-            return False
-        counts = (parent_header.slot, parent_header.lines, parent_header.size) if parent_header else ()
+        parent, joins = base
+        counts = (parent.slot, parent.lines, parent.size) if parent else ()
         if not (taken := self._take(lane, queue, max(settling.number, self._time, *counts) > _MOST)):
             return False
         lines = []
@@ -213,11 +222,11 @@ class Origin:
         asks = filling or any(each.confirm for each in taken)
         run = number, bool(number) and settling.informed
         ref, header, body = make_batch(
-            context.keys, context.group, lane.id, context.running.id, parent_header, lines, asks, *run
+            context.keys, context.group, lane.id, context.running.id, parent, lines, asks, *run, joins
         )
         record = Record(header, weight_of(body), len(lines), taken[-1].time, signed_here=True)
         self._chains.add(lane, ref, record, body)
-        queue.last = ref, header
+        queue.joining.on_signed(ref, header)
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
         for index, each in enumerate(taken):
@@ -234,20 +243,6 @@ class Origin:
             return 0
         passed = (number for number, ticket in self._signed.items() if line.ticket < ticket)
         return next(passed, self._settling.number)
-
-    def _last_head(self, lane: Lane) -> tuple[Ref, Header] | None:
-        """A run's first batch follows the last of the run before."""
-        return max(self._chains.heads(lane), key=lambda head: (head[1].run, head[0]), default=None)
-
-    def _has_place(self, lane: Lane, parent: Ref | None) -> bool:
-        """Whether the next place is above all that earlier runs have used. If not, it asks for a round."""
-        context, tally = self._context, self._voting.vouching.tally(lane)
-        epoch, floor = context.running.id, self._settling.floors[lane.urgent]
-        slot = parent.slot + 1 if parent and parent.epoch == epoch else 0
-        has_place = (*epoch, slot) > floor or lane.given_up
-        asks = not has_place and floor[0] == epoch[0]
-        tally.blocked_at = min(tally.blocked_at, context.now) if asks else math.inf
-        return has_place
 
     def _take(self, lane: Lane, queue: _Queue, is_used_up: bool) -> list[_Waiting]:
         """The lines of the next batch. The unstable ones fit in a share, or are a single batch."""

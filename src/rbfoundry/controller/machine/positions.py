@@ -25,6 +25,7 @@ class Doubt(msgspec.Struct, array_like=True):
     lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
     bounds: dict[int, Place] = {}
     keys: int | None = None  # once all lanes have bounds: keys with this number or higher are new
+    runs: dict[int, int] = {}  # and in each lane with a bound, every batch of an earlier run of its origin
 
 
 class Run(msgspec.Struct, array_like=True, weakref=True):

@@ -40,6 +40,7 @@ class Readers:
         self.amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest to read is last
         self._covered = 0  # every reader has positions for more than so many events
         self._seen: dict[int, Place] = {}
+        self._runs: dict[int, int] = {}  # by lane: that of the origin when it spoke
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
@@ -83,6 +84,7 @@ class Readers:
         run = self.positions.cover(run, self.log.last)
         doubt = run.doubt
         if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
+            doubt.runs |= {id: self._runs.get(id, 0) for id in self.bounds.keys() - doubt.bounds.keys()}
             doubt.bounds = self.bounds | doubt.bounds
             numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
             if doubt.keys is None and all(
@@ -111,10 +113,10 @@ class Readers:
             self._seen.get(id, NOWHERE), max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
         )
 
-    def on_caught_up(self, id: int, place: Place) -> None:
+    def on_caught_up(self, id: int, place: Place, run: int) -> None:
         """An origin knows of no batch after this place. If it has lost its folder, other peers may."""
         if not self.is_settled(id) and id not in self._told:
-            self._seen[id] = max(self.seen(id), place)
+            self._seen[id], self._runs[id] = max(self.seen(id), place), run
             self._told.add(id)
             if self.context.heard:
                 self.on_heard()
@@ -261,7 +263,12 @@ class Reader:
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(self._readers.context.joinings[lane.key], header, line.time, id)
         is_repeat = line.former and self._log.has_imported(origin, line.former)
-        if is_repeat or number <= self.tail.doubt.through or self._is_foreign(entry) or self._doubts(entry):
+        if (
+            is_repeat
+            or number <= self.tail.doubt.through
+            or self._is_foreign(entry)
+            or self._doubts(entry, header)
+        ):
             return Replayed(position, origin, id, line.payload, its_version, clock / 1e6, expires)
         return Delivery(position, origin, id, line.payload, late, its_version, clock / 1e6, expires)
 
@@ -273,11 +280,12 @@ class Reader:
             entry.ref.certificate < context.joined or context.lanes[entry.lane].key not in certificate.index
         )
 
-    def _doubts(self, entry: Lines) -> bool:
+    def _doubts(self, entry: Lines, header: Header) -> bool:
         doubt = self.tail.doubt
         if not doubt.lanes:
             return False
         if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
             return False
         bound = doubt.bounds.get(entry.lane)
-        return bound is None or entry.stray or entry.ref.place <= bound
+        is_earlier = 0 < header.run < doubt.runs.get(entry.lane, 0)
+        return bound is None or entry.stray or entry.ref.place <= bound or is_earlier

@@ -7,7 +7,7 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import MAX_COUNT, Header, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_COUNT, MAX_TIPS, Header, Receipt, Ref, pack
 
 
 class Receipts:
@@ -27,7 +27,12 @@ class Receipts:
                 state, latest = lane.state, self._latest[lane][1]
                 held = None if latest == state.last else latest
                 skipped = max(state.skipped, (state.forgot_before - 1, MAX_COUNT, 0))  # rule 10
-                receipt = Receipt(urgent, held, state.old_before, state.last, skipped)
+                receipt = Receipt(urgent, held, state.old_before, state.last, skipped, self._forks(lane))
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))
+
+    def _forks(self, lane: Lane) -> tuple[Ref, ...]:
+        """A correct origin joins its heads, so there are few."""
+        heads = self._chains.heads(lane) if 0 < lane.state.other_heads < MAX_TIPS else []
+        return tuple(ref for ref, _ in heads if self._chains.has_delivered(lane, ref))

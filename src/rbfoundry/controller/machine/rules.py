@@ -2,7 +2,7 @@
 
 | Rule | Modules |
 |---|---|
-| 1, accept | `origin` |
+| 1, accept | `origin`, `joining` |
 | 2, decide | `voting`, `instance`, `pacing` |
 | 3, follow | `vouching` in the current epoch, `handover` for earlier ones |
 | 4, confirm | the same, and `confirming`, `receipts` |
@@ -34,6 +34,7 @@ from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import REMOVED, Watch
 from rbfoundry.controller.machine.imported import Imported
+from rbfoundry.controller.machine.joining import Joining
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.leaving import Bequests, Leaving, has_left
 from rbfoundry.controller.machine.log import Log
@@ -97,7 +98,9 @@ class Rules:
         )
         self.deliveries.await_turn = partial(await_earlier_keys, context, self.handovers)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
-        self.origin = Origin(context, chains, self.voting, self.settling, self.confirming)
+        parts = chains, self.fetching, self.vouching, self.handovers, self.settling
+        joining = partial(Joining, context, *parts)
+        self.origin = Origin(context, chains, self.voting, self.settling, self.confirming, joining)
         self.starting = Starting(
             context,
             identity,

@@ -5,7 +5,7 @@ enough have answered, and *settled* once a lasting set has also saved its number
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -20,6 +20,7 @@ from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import (
     MAX_COUNT,
+    MAX_SOUND,
     NOWHERE,
     Claim,
     Claimed,
@@ -40,6 +41,7 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     suspect: bool = False
     fingerprint: str = ""
     new: bool = False  # the folder began empty, and nothing has yet shown that its key has had another
+    sound: list[int] = []
 
 
 @dataclass(slots=True)
@@ -48,6 +50,7 @@ class _Answer:
     known: int = 0  # its latest certificate
     witness: bool = False
     started: int = 0  # when this run did, by the peer's clock
+    heads: list[tuple[Lane, Ref]] = field(default_factory=list)  # that it has, and this member lacks
 
 
 class Settling:
@@ -57,13 +60,13 @@ class Settling:
         last = self._last = rows.read_note(context.store, "run", _Note, _Note(fingerprint=fingerprint))
         self._note = last
         self._nonce, self._numbers = context.world.random_bytes(16), set[int]()
+        self._usable: set[int] = set()  # those of its numbers under which it may have signed
         self._answers: dict[bytes, _Answer] = {}
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
         self._judged: object = None
         self.informed = self._has_lost = False
-        self.settled_runs: set[int] = set()  # earlier ones, whose numbers were therefore right
         self.settled = 0  # the last certificate under which it has
         self.unsettled_since = context.now
         self.outranked = 0  # the highest number of another run
@@ -91,7 +94,7 @@ class Settling:
         self._tell_all()
 
     def _tell_all(self) -> None:
-        context, fields = self._context, (self.number, self._nonce, self.settled)
+        context, fields = self._context, (self.number, self._nonce, self.settled, self._note.sound)
         self._signed = Claim(*fields, context.keys.sign(CLAIM, claim_text(context.group, *fields)))
         self._judged = None
         for link in context.links:
@@ -110,18 +113,36 @@ class Settling:
                 check_claim(context, context.keys.public, claim)
                 self._since = max(self._since, claim.settled)
                 self._meet_run(claim.number)
-                if claim.settled:
-                    self.settled_runs.add(claim.number)
+                self._add_sound(claim.sound)
+        heads = []
         for header in saved.heads:
             if not (lane := context.lane(header.lane)).own:
                 raise Malformed("an answer with another key's batch")
-            self.see(lane, ref_of(context.group, header), header)
+            self.see(lane, ref := ref_of(context.group, header), header)
+            heads.append((lane, ref))
         answer = self._answers.setdefault(link.peer.key, _Answer())
         answer.number, answer.known = saved.claims[0].number, saved.known
-        answer.witness |= saved.witness
-        if saved.clock:
+        if not link.answered:
+            link.answered = True
+            answer.witness, answer.heads = saved.witness or (answer.witness and not answer.heads), heads
             answer.started = saved.clock - round((context.now - self._started_at) * 1e6)
+            for lane, _ in heads:
+                lane.stir()
         self._judged = None
+
+    def lacking(self, key: bytes, lane: Lane) -> list[Ref]:
+        """The heads that a peer has shown, highest first. Its answer counts once the member has them."""
+        heads = self._answers[key].heads if key in self._answers else []
+        return sorted((ref for its, ref in heads if its is lane and self._lacks(lane, ref)), reverse=True)
+
+    def _lacks(self, lane: Lane, ref: Ref) -> bool:
+        """At a closing everyone has what was confirmed, so rule 12 has waited for that."""
+        is_closed = ref.certificate < self._context.chain.latest.closed_before
+        return not (is_closed or self._chains.record(lane, ref) or self._chains.has_passed(lane, ref))
+
+    def disown(self, lane: Lane, ref: Ref) -> None:
+        """This run's batches up to here do not follow all of the key's past."""
+        self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
 
     def see(self, lane: Lane, ref: Ref, header: Header) -> None:
         """A header in one of this member's lanes, from anyone."""
@@ -179,6 +200,24 @@ class Settling:
     def is_mine(self, number: int) -> bool:
         return number in self._numbers
 
+    def is_sound(self, lane: Lane, number: int) -> bool:
+        """Whether that run found its early batches in the lane to follow its past. Claims pass that on."""
+        return 2 * number + lane.urgent in self._note.sound
+
+    def call_sound(self, lane: Lane, number: int) -> None:
+        if not self.is_sound(lane, number) and number <= LATEST:
+            self._add_sound([2 * number + lane.urgent])
+            self._tell_all()
+
+    def _add_sound(self, runs: list[int]) -> None:
+        if (sound := sorted({*runs, *self._note.sound}, reverse=True)[:MAX_SOUND]) != self._note.sound:
+            self._save(sound=sound)
+
+    @property
+    def least_number(self) -> int:
+        """Under which it may still sign."""
+        return min((each for each in self._usable if each > self.outranked), default=self.number)
+
     @property
     def looks_new(self) -> bool:
         """Whether peers have answered, and none knows of another folder. It then sends early."""
@@ -195,7 +234,12 @@ class Settling:
 
     def advance(self) -> None:
         context = self._context
-        if not context.heard or self._judged == (judged := (context.chain, context.epoch)):
+        for answer in () if self.informed else self._answers.values():
+            if answer.heads != (heads := [head for head in answer.heads if self._lacks(*head)]):
+                answer.heads, self._judged = heads, None
+        if not context.heard or self._judged == (
+            judged := (context.chain, context.epoch, len(context.links))
+        ):
             return
         self._judged, running = judged, context.running.certificate
         if self.is_settled:
@@ -203,12 +247,15 @@ class Settling:
         before, self.unsettled_since = (self.informed, self._is_usable), context.now
         quorums = context.running.quorums
         if not self.informed:
-            is_first = self._first_start and quorums.is_lasting(self._members(running, list(self._answers)))
+            is_first = self._first_start and quorums.is_lasting(self._members(running, self._complete()))
+            showing = sum(link.peer.bit for link in context.links if self._is_ahead(link.peer.key))
             is_sure = not any(self._uninformed())
-            self.informed = is_sure or is_first or self._attested
+            self.informed = is_sure or is_first or (self._attested and not quorums.is_honest(showing))
             if not (is_sure and all(each.always_last for _, each in self._open())):
                 self._keep_time()
         self._is_usable |= quorums.is_quorum(self._savers(running))
+        if self._is_usable:
+            self._usable.add(self.number)
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
             self._since = max(self._since, running.number)
@@ -244,11 +291,17 @@ class Settling:
         lacking = self._unsaved() if self.informed else self._uninformed()
         return {key for each, have in lacking for key, at in each.index.items() if not have >> at & 1}
 
+    def _is_ahead(self, key: bytes) -> bool:
+        return key in self._answers and bool(self._answers[key].heads)
+
+    def _complete(self) -> list[bytes]:
+        return [key for key in self._answers if not self._is_ahead(key)]
+
     def _uninformed(self) -> Iterator[tuple[Certificate, int]]:
         """The certificates under which too few have answered, each with those that have."""
-        witnesses = [key for key, answer in self._answers.items() if answer.witness]
+        witnesses = [key for key in self._complete() if self._answers[key].witness]
         for certificate, quorums in self._open():
-            answered = self._members(certificate, list(self._answers))
+            answered = self._members(certificate, self._complete())
             sure = sum(1 << certificate.index[key] for key in witnesses if key in certificate.index)
             if not quorums.is_enough(answered, sure):
                 yield certificate, answered

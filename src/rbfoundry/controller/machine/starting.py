@@ -121,12 +121,12 @@ class Starting:
                 lane.stir()
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
-        self._readers.on_caught_up(2 * link.peer.number + message.urgent, message.place)
+        self._readers.on_caught_up(2 * link.peer.number + message.urgent, message.place, message.run)
 
     def announce(self, link: Link, lane: Lane) -> None:
         """Until it has caught up, a member may not know all that its own key has signed."""
         if lane.own and lane.caught_up:
-            link.say(CaughtUp(lane.urgent, self._readers.seen(lane.id)))
+            link.say(CaughtUp(lane.urgent, self._readers.seen(lane.id), self._settling.least_number))
 
     def may_join(self, peers: list[Peer]) -> bool:
         """Rule 7: whether a member in no epoch has fetched its peers' heads, or waited long enough."""

@@ -20,6 +20,8 @@ MAX_MESSAGES = 4096  # in one frame
 MAX_HEADERS = 256  # in one message
 ANSWER_BYTES, MAX_ANSWER_BYTES = 256 << 10, 2 << 20  # for one `Fetch`: at first, and at most
 MAX_TIPS = 8  # the branches of one lane that a status can list
+MAX_JOINS = 16
+MAX_SOUND = 128
 MAX_COUNT = (1 << 62) - 1
 LAST_ROUND = (1 << 32) - 1
 
@@ -56,6 +58,16 @@ class Ref(NamedTuple):
         return self[:3]
 
 
+class Join(NamedTuple):
+    """A further head of the lane, of an earlier epoch, that is delivered before the batch that names it."""
+
+    ref: Ref
+    lines: Count  # its running total
+
+
+Joins = Annotated[tuple[Join, ...], Meta(max_length=MAX_JOINS)]
+
+
 class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A batch's hash covers the group's id and every field but the signature. The origin signs that hash."""
 
@@ -71,12 +83,18 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     signature: Signature
     run: Count = 0  # the number that its origin had claimed. It is 0 for what an earlier release accepted
     informed: bool = False  # that run knew its key's past when it signed this
+    joins: Joins = ()
+
+
+class Parents(msgspec.Struct, frozen=True, gc=False):
+    parent: Ref | None
+    joins: Joins
 
 
 class Inline(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A small batch inside a vote, without what the vote implies. In slot 0 the parent is a whole `Ref`."""
 
-    parent: Hash | Ref | None
+    parent: Hash | Ref | Parents | None
     lines: Count
     size: Count
     asks: bool
@@ -92,6 +110,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: Count
     nonce: Annotated[bytes, Meta(max_length=16)]  # the same in all of a run's claims
     settled: Small  # the last certificate under which the run has settled with this number, or 0
+    sound: Annotated[list[Count], Meta(max_length=MAX_SOUND)]  # twice a run's number, plus its lane's bit
     signature: Signature
 
 
@@ -265,10 +284,11 @@ class Cancel(_Message, frozen=True, tag=16):
 
 
 class CaughtUp(_Message, frozen=True, tag=17):
-    """The sender has caught up in one of its own lanes, and has signed nothing there after this place."""
+    """The sender has caught up in one of its own lanes, and knows of nothing there after this place."""
 
     urgent: bool
     place: tuple[Small, Small, Count]
+    run: Count = 0  # what has a lower number is not new either, wherever it lies
 
 
 class Received(_Message, frozen=True, tag=18):
@@ -347,9 +367,8 @@ class Claimed(_Message, frozen=True, tag=21):
 class Saved(_Message, frozen=True, tag=22):
     """What the sender knows of the receiver's key. Only the first on a connection has the optional fields."""
 
-    claims: Annotated[
-        list[Claim], Meta(min_length=1, max_length=2)
-    ]  # the highest, and that of the run before
+    # The highest, that of the run before, and the last that was settled.
+    claims: Annotated[list[Claim], Meta(min_length=1, max_length=3)]
     known: Small  # the sender's latest certificate
     heads: Annotated[list[Header], Meta(max_length=2 * MAX_TIPS)] = []
     witness: bool = False  # it has forgotten nothing of that key
@@ -364,6 +383,7 @@ class Receipt(_Message, frozen=True, tag=23):
     old_before: Place
     delivered: Ref | None  # with its ancestors
     skipped: Place
+    forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)] = ()  # other heads that it has delivered
 
 
 Message = (

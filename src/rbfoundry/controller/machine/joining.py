@@ -1,0 +1,121 @@
+"""Rule 1's choice of what a batch follows, so that it comes after all that its key may have had confirmed.
+
+A run that signs before it knows its past may fork its lane. It fetches the heads that its peers show, and its
+first informed batch *joins* them all: one is its parent, and the others are delivered before it too.
+"""
+
+import math
+from typing import NamedTuple
+
+from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.fetching import Fetching, Want
+from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.settling import Settling
+from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wire import MAX_JOINS, Header, Join, Ref
+
+
+class Base(NamedTuple):
+    parent: Header | None
+    joins: tuple[Join, ...]
+
+
+class Joining:
+    """For one of the member's own lanes."""
+
+    def __init__(
+        self,
+        context: Context,
+        chains: Chains,
+        fetching: Fetching,
+        vouching: Vouching,
+        handovers: Handovers,
+        settling: Settling,
+        lane: Lane,
+    ) -> None:
+        self._context, self._lane, self._chains, self._fetching = context, lane, chains, fetching
+        self._vouching, self._handovers, self._settling = vouching, handovers, settling
+        self._last: tuple[Ref, Header] | None = None  # that this run has signed
+        self._joined: set[Ref] = set()
+        self._is_whole = False  # the last one follows all of the key's past
+        self._is_judged = False
+        self._wants: dict[Ref, Want] = {}
+        self._needs_round = False
+
+    def advance(self) -> None:
+        """Before the lane's turn to sign."""
+        self._needs_round = False
+        if not self._settling.informed:
+            self._fetch()
+        elif not self._is_judged:
+            self._is_judged, self._wants = True, {}
+            if self._last and self._others():
+                self._settling.disown(self._lane, self._last[0])
+            elif self._last:
+                self._is_whole = True
+
+    def _fetch(self) -> None:
+        context, lane, wants = self._context, self._lane, dict[Ref, Want]()
+        for link in context.links:
+            refs = [
+                ref for ref in self._settling.lacking(link.peer.key, lane) if ref.epoch <= context.running.id
+            ]
+            for ref in refs:
+                wants[ref] = wants.get(ref) or self._wants.get(ref) or Want(ref, context.now)
+                wants[ref].sources[link.peer] = None
+                self._needs_round |= lane.is_old(ref) and ref.epoch == context.running.id and not lane.tasks
+            if lane.awaited or not lane.tasks:  # a delivery may be bringing them
+                fresh = [wants[ref] for ref in refs if not lane.is_old(ref)]
+                self._fetching.pursue(lane, ("start", link.peer), fresh)
+        if self._wants.keys() - wants.keys():
+            context.wake(context.now)
+        self._wants = wants
+
+    def watch(self) -> None:
+        """After that turn. Only a round leads to a higher place, or makes a head of this epoch stable."""
+        tally = self._vouching.tally(self._lane)
+        tally.blocked_at = min(tally.blocked_at, self._context.now) if self._needs_round else math.inf
+
+    def base(self) -> Base | None:
+        """What the next batch follows, or None if it must wait."""
+        lane, epoch, informed = self._lane, self._context.running.id, self._settling.informed
+        parent, others = self._last, []
+        if not parent or (informed and lane.state.other_heads):
+            others = self._others()
+        must_join = informed and not self._is_whole and not lane.given_up
+        if others and (must_join or not parent):
+            others += [parent] if parent else []
+            parent = max(others, key=_weight if must_join else lambda head: (head[1].run, head[0]))
+            others.remove(parent)
+        ready = [Join(ref, header.lines) for ref, header in others if self._is_stable(ref)]
+        waits = must_join and any(not (self._is_stable(ref) or self._is_past(ref)) for ref, _ in others)
+        slot = parent[0].slot + 1 if parent and parent[0].epoch == epoch else 0
+        floor = self._settling.floors[lane.urgent]
+        if waits or not ((*epoch, slot) > floor or lane.given_up):
+            self._needs_round = floor[0] <= epoch[0]
+            return None
+        return Base(parent[1] if parent else None, tuple(sorted(ready)[-MAX_JOINS:]))
+
+    def on_signed(self, ref: Ref, header: Header) -> None:
+        self._last, self._is_whole = (ref, header), self._settling.informed
+        self._joined.update(join.ref for join in header.joins)
+
+    def _others(self) -> list[tuple[Ref, Header]]:
+        heads = self._chains.heads(self._lane)
+        return [head for head in heads if head != self._last and head[0] not in self._joined]
+
+    def _is_stable(self, ref: Ref) -> bool:
+        """Or the batch that joins it would have to wait for one holder."""
+        return self._handovers.is_settled(self._lane, ref)
+
+    def _is_past(self, ref: Ref) -> bool:
+        """Whether no round can make it stable."""
+        return ref.certificate < self._context.running.certificate.closed_before or self._lane.is_in_gap(ref)
+
+
+def _weight(head: tuple[Ref, Header]) -> tuple[int, object]:
+    """Windows and totals count only the parent's branch, so that should be the lane's main one."""
+    ref, header = head
+    return header.run * header.informed, (header.size, ref)
