@@ -58,7 +58,7 @@ class Tap:
                     for _, hash in tips:
                         self._vouch(sender, hash)
             elif kind is wire.Receipt:
-                for ref in filter(None, (message.held, message.delivered)):
+                for ref in filter(None, (message.held, message.delivered, *message.forks)):
                     self._record.receipts.setdefault(ref.hash, {}).setdefault(sender, self._timeline.now)
             elif kind is wire.Covered:
                 self._vouch(sender, message.ref.hash)

@@ -62,14 +62,13 @@ def known_to_fail(run, seed, why):
         ),
         known_to_fail(simulate, 7103528, "a removed member does not hand over closed epochs"),
         known_to_fail(simulate, 7102981, "after a lost folder's fork, a new member counts too few as missed"),
-        known_to_fail(hardship.simulate, 31513, "a closing gives up a line that all have delivered"),
     ],
 )
 def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [10149, 10357, 14362, 22507, 40218, 40445, 42042])
+@pytest.mark.parametrize("seed", [10149, 10357, 14362, 22507, 31513, 40218, 40445, 42042])
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 

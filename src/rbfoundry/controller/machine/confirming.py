@@ -24,6 +24,7 @@ OUTRANKED = "the member had lost its folder, and what that had sent may outrank 
 UNKNOWN = "only the lost folder knew whether it was confirmed"
 CLOSED = "its epoch has been closed"
 GONE = "too few members got it while the history lasted"
+REMOVED = "the member has been removed"
 
 _WINDOWS = 32  # how many windows of stable batches may wait in each lane, since each takes memory
 
@@ -167,14 +168,25 @@ class Confirming:
             judged := (settling.informed, settling.outranked, *settling.floors, self._closed)
         ):
             self._judged = judged
-            for window in self.windows:
-                for batches in [*window.stable.values(), window.unstable]:
-                    for ref, batch in list(batches.items()):
-                        self._judge(window, ref, batch)
+            for each in self._open():
+                self._judge(*each)
         for window in self.windows:
             for batches in list(window.stable.values()):
                 while batches and self._conclude(window, *next(iter(batches.items()))):
                     pass
+
+    def give_up_all(self) -> None:
+        for each in self._open():
+            self._fail(*each, REMOVED)
+
+    def _open(self) -> list[tuple[Window, Ref, _Batch]]:
+        return [
+            (window, ref, batch)
+            for window in self.windows
+            for batches in [*window.stable.values(), window.unstable]
+            for ref, batch in batches.items()
+            if not batch.failed
+        ]
 
     def _is_handed_over(self) -> bool:
         return self._context.is_handed_over() and not any(window.lane.tasks for window in self.windows)

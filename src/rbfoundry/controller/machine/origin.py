@@ -283,6 +283,7 @@ class Origin:
             self._context.effects.refused += [(line.ticket, reason) for line in queue.waiting if not line.row]
             queue.waiting, queue.waiting_bytes = deque(), 0
         self._refuses = True
+        self._confirming.give_up_all()
 
     def _refuse(self, lane: Lane, line: _Waiting, reason: str) -> None:
         lane.stir()

@@ -3,11 +3,12 @@
 A vouch does not say that, because a member also vouches for what it has skipped.
 """
 
+from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import MAX_COUNT, MAX_TIPS, Header, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import MAX_COUNT, MAX_TIPS, Header, Place, Receipt, Ref, pack
 
 
 class Receipts:
@@ -26,11 +27,18 @@ class Receipts:
             if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
                 state, latest = lane.state, self._latest[lane][1]
                 held = None if latest == state.last else latest
-                skipped = max(state.skipped, (state.forgot_before - 1, MAX_COUNT, 0))  # rule 10
+                skipped = self._skipped(lane)
                 receipt = Receipt(urgent, held, state.old_before, state.last, skipped, self._forks(lane))
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))
+
+    def _skipped(self, lane: Lane) -> Place:
+        """Rule 10: a batch at a forgotten place is reported, and its children are then delivered."""
+        state = lane.state
+        if state.forgot_before and self._context.store.scan(rows.lane_key(rows.REPORTED, lane.id), limit=1):
+            return max(state.skipped, (state.forgot_before - 1, MAX_COUNT, 0))
+        return state.skipped
 
     def _forks(self, lane: Lane) -> tuple[Ref, ...]:
         """A correct origin joins its heads, so there are few."""
