@@ -89,8 +89,10 @@ class Joining:
             others += [parent] if parent else []
             parent = max(others, key=_weight if must_join else lambda head: (head[1].run, head[0]))
             others.remove(parent)
-        ready = [Join(ref, header.lines) for ref, header in others if self._is_stable(ref)]
-        waits = must_join and any(not (self._is_stable(ref) or self._is_past(ref)) for ref, _ in others)
+        ready = [Join(ref, header.lines) for ref, header in others if self._may_join(ref)]
+        waits = must_join and any(
+            not (self._may_join(ref) or self._is_closed(ref) or lane.is_in_gap(ref)) for ref, _ in others
+        )
         slot = parent[0].slot + 1 if parent and parent[0].epoch == epoch else 0
         floor = self._settling.floors[lane.urgent]
         if waits or not ((*epoch, slot) > floor or lane.given_up):
@@ -106,13 +108,15 @@ class Joining:
         heads = self._chains.heads(self._lane)
         return [head for head in heads if head != self._last and head[0] not in self._joined]
 
-    def _is_stable(self, ref: Ref) -> bool:
-        """Or the batch that joins it would have to wait for one holder."""
-        return self._handovers.is_settled(self._lane, ref)
+    def _may_join(self, ref: Ref) -> bool:
+        """A head should be stable first, so that nobody waits for one holder. A closed one may never be."""
+        lane = self._lane
+        return self._handovers.is_settled(lane, ref) or (
+            self._is_closed(ref) and self._chains.holds(lane, ref)
+        )
 
-    def _is_past(self, ref: Ref) -> bool:
-        """Whether no round can make it stable."""
-        return ref.certificate < self._context.running.certificate.closed_before or self._lane.is_in_gap(ref)
+    def _is_closed(self, ref: Ref) -> bool:
+        return ref.certificate < self._context.running.certificate.closed_before
 
 
 def _weight(head: tuple[Ref, Header]) -> tuple[int, object]:

@@ -136,9 +136,10 @@ class Settling:
         return sorted((ref for its, ref in heads if its is lane and self._lacks(lane, ref)), reverse=True)
 
     def _lacks(self, lane: Lane, ref: Ref) -> bool:
-        """At a closing everyone has what was confirmed, so rule 12 has waited for that."""
-        is_closed = ref.certificate < self._context.chain.latest.closed_before
-        return not (is_closed or self._chains.record(lane, ref) or self._chains.has_passed(lane, ref))
+        chains, is_closed = self._chains, ref.certificate < self._context.chain.latest.closed_before
+        if is_closed and (lane.is_old(ref) or chains.marks.may_have_forgotten(lane, ref)):
+            return False  # one peer's word cannot bring it
+        return not (chains.record(lane, ref) or chains.has_passed(lane, ref))
 
     def disown(self, lane: Lane, ref: Ref) -> None:
         """This run's batches up to here do not follow all of the key's past."""
