@@ -216,7 +216,7 @@ class Member:
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
         for message in messages:
-            if type(message) is wire.CaughtUp:
+            if type(message) is wire.CaughtUp and message.informed:
                 self._words.append((peer.label, message.urgent))
             elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
                 self._spoken[peer.label] = self.machine.epoch

@@ -24,7 +24,7 @@ def test_a_bare_quorum_of_a_new_group_delivers_without_first_start(design, runni
         world.run(restart_after)
         restart(world, "ab")
     lines = world.send("a", gap=5)
-    assert all(world.got(label) == lines for label in running)
+    assert all(world.got(label, kind="delivery") == lines for label in running)
 
 
 def test_a_lost_folder_that_passes_for_new_outranks_its_past_though_its_clock_went_back():

@@ -42,7 +42,6 @@ STILL_FAIL = {
     (hardship.simulate, 40203): "all are up, and close, while a removed sole holder is cut off",
     (simulate, 7103528): "a removed member does not hand over closed epochs",
     (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
-    (hardship.simulate, 31513): "a closing gives up a line that all have delivered",
     (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
     (simulate, 4727): "a removed member leaves while new members lack closed epochs",
     (simulate, 4997): "a lane waits for a removed member that has handed over and left",
@@ -53,7 +52,6 @@ STILL_FAIL = {
     (hardship.simulate, 3828): "an origin's own lane waits, though a removed holder runs",
     (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
-    (hardship.simulate, 4345): "a confirmed line is a second delivery after a fork",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
     (outages.simulate, 14): "a new group that is installed in part accepts no ordinary line",
@@ -91,7 +89,7 @@ def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [10149, 10357, 14362, 22507, 40218, 40445, 42042])
+@pytest.mark.parametrize("seed", [4345, 10149, 10357, 14362, 22507, 31513, 40218, 40445, 42042])
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 

@@ -16,6 +16,20 @@ from rbfoundry.controller.machine.wire import Place, pack
 
 _LEAST_JUMP, _JUMP_BITS = 1 << 32, 36  # 100,000 starts stay below 2 ** 53, which any JSON reader holds
 _RESERVE = 1 << 24  # events that a run has room for
+_MOST_RUNS = 32
+
+
+class Word(msgspec.Struct, frozen=True, array_like=True):
+    """What an origin has said of a lane. A batch is new if one of these runs signed it, or it is past that."""
+
+    runs: tuple[int, ...] = ()
+    past: Place | None = None  # where the lane ended when one of them first knew
+
+    def then(self, later: "Word") -> "Word":
+        return Word(tuple(dict.fromkeys(self.runs + later.runs))[-_MOST_RUNS:], self.past or later.past)
+
+    def shows_new(self, run: int, place: Place) -> bool:
+        return run in self.runs or (self.past is not None and place > self.past)
 
 
 class Doubt(msgspec.Struct, array_like=True):
@@ -25,7 +39,12 @@ class Doubt(msgspec.Struct, array_like=True):
     lanes: bool = False  # and every batch at or before its lane's bound, or in a lane that has none
     bounds: dict[int, Place] = {}
     keys: int | None = None  # once all lanes have bounds: keys with this number or higher are new
-    runs: dict[int, int] = {}  # and in each lane with a bound, every batch of an earlier run of its origin
+    unsure: dict[int, Word] = {}  # the lanes whose origins did not know their past when they gave the bound
+
+    @property
+    def is_open(self) -> bool:
+        """Whether an origin has yet to say something."""
+        return self.lanes and (self.keys is None or any(each.past is None for each in self.unsure.values()))
 
 
 class Run(msgspec.Struct, array_like=True, weakref=True):

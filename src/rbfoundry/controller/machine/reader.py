@@ -16,8 +16,8 @@ from rbfoundry.controller.machine.batches import FullLine, era, line_id, read_bo
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.log import Lines, Log
-from rbfoundry.controller.machine.positions import Doubt, Positions, Run
-from rbfoundry.controller.machine.wire import NOWHERE, Header, Place, Ref
+from rbfoundry.controller.machine.positions import Doubt, Positions, Run, Word
+from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Header, Place, Ref
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
@@ -40,7 +40,8 @@ class Readers:
         self.amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest to read is last
         self._covered = 0  # every reader has positions for more than so many events
         self._seen: dict[int, Place] = {}
-        self._runs: dict[int, int] = {}  # by lane: that of the origin when it spoke
+        self._words: dict[int, Word] = {}
+        self._unsure: set[int] = set()  # the lanes whose origins first spoke before they knew their past
         self._told: set[int] = set()  # the lanes whose origins spoke before the other peers had
         self._handled = self._saved_handled = rows.read_note(context.store, "handled", int, 0)
         self._doubting = rows.read_note(context.store, "doubting", list[int], [])  # series that lacked bounds
@@ -84,7 +85,7 @@ class Readers:
         run = self.positions.cover(run, self.log.last)
         doubt = run.doubt
         if doubt.lanes and not self.bounds.keys() <= doubt.bounds.keys():
-            doubt.runs |= {id: self._runs.get(id, 0) for id in self.bounds.keys() - doubt.bounds.keys()}
+            doubt.unsure |= dict.fromkeys(self._unsure & self.bounds.keys() - doubt.bounds.keys(), Word())
             doubt.bounds = self.bounds | doubt.bounds
             numbers = (context.numbered.index(key) for key in context.chain.latest.keys)
             if doubt.keys is None and all(
@@ -92,7 +93,13 @@ class Readers:
             ):
                 doubt.keys = len(context.numbered)
             self.positions.save(run)
-        if doubt.lanes and doubt.keys is None and run.end not in self._doubting:
+        unsure = {
+            id: word.then(self._words.get(id, Word())) for id, word in doubt.unsure.items() if not word.past
+        }
+        if doubt.unsure | unsure != doubt.unsure:
+            doubt.unsure |= unsure
+            self.positions.save(run)
+        if doubt.is_open and run.end not in self._doubting:
             self._doubting = [*self._doubting, run.end][-_MOST_DOUBTING:]
             rows.write_note(context.store, "doubting", self._doubting)
         return run
@@ -113,11 +120,15 @@ class Readers:
             self._seen.get(id, NOWHERE), max(lane.state.reach, lane.state.delivered) if lane else NOWHERE
         )
 
-    def on_caught_up(self, id: int, place: Place, run: int) -> None:
+    def on_caught_up(self, id: int, message: CaughtUp) -> None:
         """An origin knows of no batch after this place. If it has lost its folder, other peers may."""
         if not self.is_settled(id) and id not in self._told:
-            self._seen[id], self._runs[id] = max(self.seen(id), place), run
+            self._seen[id] = max(self.seen(id), message.place)
             self._told.add(id)
+            if not message.informed:
+                self._unsure.add(id)
+        if (word := self._words.get(id, Word())).past is None:
+            self._words[id] = word.then(Word((message.run,), message.place if message.informed else None))
             if self.context.heard:
                 self.on_heard()
 
@@ -126,7 +137,7 @@ class Readers:
             self.bounds[id] = self._seen[id]
         self._told.clear()
         for run in filter(None, map(self.positions.find, self._doubting)):  # their programs may come back
-            if self.positions.last_of(run).doubt.keys is None:
+            if self.positions.last_of(run).doubt.is_open:
                 self._narrow(run)
         for reader in self._readers:
             self._update(reader)
@@ -201,7 +212,7 @@ class Reader:
         events: list[Event] = []
         size, now = 0, readers.context.world.time_ns() / 1e9
         last, doubt = log.durable, self.tail.doubt
-        if not readers.context.heard and (self._blind or (doubt.lanes and doubt.keys is None)):
+        if not readers.context.heard and (self._blind or doubt.is_open):
             last = min(last, readers.at_start)
         while self._done < last and len(events) < limit and size < _MOST_BYTES:
             event = self._next()
@@ -287,5 +298,6 @@ class Reader:
         if not self._blind and doubt.keys is not None and entry.lane >> 1 >= doubt.keys:
             return False
         bound = doubt.bounds.get(entry.lane)
-        is_earlier = 0 < header.run < doubt.runs.get(entry.lane, 0)
-        return bound is None or entry.stray or entry.ref.place <= bound or is_earlier
+        if (word := doubt.unsure.get(entry.lane)) and not word.shows_new(header.run, entry.ref.place):
+            return True
+        return bound is None or entry.stray or entry.ref.place <= bound

@@ -470,11 +470,10 @@ class Rules:
         if not lane.caught_up and self.starting.has_caught_up(lane):
             lane.caught_up = True
             if lane.own:
-                for link in self.context.links:
-                    self.starting.announce(link, lane)
                 self.origin.resume(lane)
             self.voting.resume(lane)
         if lane.own:
+            self.starting.announce_news(lane)
             self.origin.advance(lane)
         self.voting.advance(lane)
         self.vouching.advance(lane)

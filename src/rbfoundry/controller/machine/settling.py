@@ -60,7 +60,6 @@ class Settling:
         last = self._last = rows.read_note(context.store, "run", _Note, _Note(fingerprint=fingerprint))
         self._note = last
         self._nonce, self._numbers = context.world.random_bytes(16), set[int]()
-        self._usable: set[int] = set()  # those of its numbers under which it may have signed
         self._answers: dict[bytes, _Answer] = {}
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
@@ -215,11 +214,6 @@ class Settling:
             self._save(sound=sound)
 
     @property
-    def least_number(self) -> int:
-        """Under which it may still sign."""
-        return min((each for each in self._usable if each > self.outranked), default=self.number)
-
-    @property
     def looks_new(self) -> bool:
         """Whether peers have answered, and none knows of another folder. It then sends early."""
         return self._note.new and bool(self._answers)
@@ -245,7 +239,7 @@ class Settling:
         self._judged, running = judged, context.running.certificate
         if self.is_settled:
             return
-        before, self.unsettled_since = (self.informed, self._is_usable), context.now
+        before, self.unsettled_since = (self.informed, self._is_usable, self.number), context.now
         quorums = context.running.quorums
         if not self.informed:
             is_first = self._first_start and quorums.is_lasting(self._members(running, self._complete()))
@@ -255,15 +249,13 @@ class Settling:
             if not (is_sure and all(each.always_last for _, each in self._open())):
                 self._keep_time()
         self._is_usable |= quorums.is_quorum(self._savers(running))
-        if self._is_usable:
-            self._usable.add(self.number)
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
             self._since = max(self._since, running.number)
             self._quorums.clear()
             self._save(settled_number=self.number, settled=self.settled, new=False)
             self._tell_all()
-        if before != (self.informed, self._is_usable):
+        if before != (self.informed, self._is_usable, self.number):
             context.stir_all()
 
     def _keep_time(self) -> None:

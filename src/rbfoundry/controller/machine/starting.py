@@ -84,6 +84,7 @@ class Starting:
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
+        self._announced: dict[Lane, tuple[int, bool]] = {}
         self._deliveries: dict[Lane, int] = {}  # how many had been begun when it caught up
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
 
@@ -121,12 +122,21 @@ class Starting:
                 lane.stir()
 
     def on_caught_up(self, link: Link, message: CaughtUp) -> None:
-        self._readers.on_caught_up(2 * link.peer.number + message.urgent, message.place, message.run)
+        self._readers.on_caught_up(2 * link.peer.number + message.urgent, message)
 
     def announce(self, link: Link, lane: Lane) -> None:
         """Until it has caught up, a member may not know all that its own key has signed."""
         if lane.own and lane.caught_up:
-            link.say(CaughtUp(lane.urgent, self._readers.seen(lane.id), self._settling.least_number))
+            settling = self._settling
+            link.say(CaughtUp(lane.urgent, self._readers.seen(lane.id), settling.number, settling.informed))
+
+    def announce_news(self, lane: Lane) -> None:
+        if lane.caught_up and self._announced.get(lane) != (
+            run := (self._settling.number, self._settling.informed)
+        ):
+            self._announced[lane] = run
+            for link in self._context.links:
+                self.announce(link, lane)
 
     def may_join(self, peers: list[Peer]) -> bool:
         """Rule 7: whether a member in no epoch has fetched its peers' heads, or waited long enough."""

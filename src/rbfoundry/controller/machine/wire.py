@@ -288,7 +288,8 @@ class CaughtUp(_Message, frozen=True, tag=17):
 
     urgent: bool
     place: tuple[Small, Small, Count]
-    run: Count = 0  # what has a lower number is not new either, wherever it lies
+    run: Count = 0
+    informed: bool = True  # it says this again when either changes
 
 
 class Received(_Message, frozen=True, tag=18):
