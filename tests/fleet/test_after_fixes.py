@@ -38,7 +38,6 @@ def test_white_word_in_title(tmp_path):
     assert keys(read(tmp_path, workbook(tmp_path, rows, decorate), inactive="skip"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated header ends no part")
 def test_repeated_header_merges_groups(tmp_path):
     header = "Group,Controller,Failure kind,Budget"
     north, south = ([f"Ring 1,RTU-{side}{k},2 liars,300" for k in range(7)] for side in (1, 2))

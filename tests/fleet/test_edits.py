@@ -74,7 +74,8 @@ def nothing(fleet):
 def a_field_is_lost_or_split(fleet):
     row = fleet.own[0]
     row |= fleet.random.choice([{"Budget": []}, {"Failure kind": []}, {"Budget": [1, row["Budget"] % 1000]}])
-    return [fleet.name]
+    # Every line ends with a separator, so the longer row may just as well be the only whole one.
+    return fleet.right if type(row["Budget"]) is list and row["Budget"] else [fleet.name]
 
 
 @edit()

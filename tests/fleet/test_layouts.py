@@ -196,13 +196,21 @@ def test_controllers_under_a_retired_heading_beside_a_current_one(tmp_path, name
         assert sizes(read(tmp_path, text, inactive="skip", answers={key: answer})) == {"Ashby": n}
 
 
-@pytest.mark.xfail(strict=True, reason="A single longer row is taken for the faulty one")
 def test_short_rows_that_end_with_a_separator_beside_one_whole_row(tmp_path):
     found = read(tmp_path, lines(COUNTS, "Ashby,7,300,0,2,", "Carlton,7,300,2,", "Denholm,7,300,2,"))
     assert all(group.problem for group in found.groups)
 
 
-@pytest.mark.xfail(strict=True, reason="One group may well fill two rooms, so rooms are not compared")
 def test_adjacent_groups_of_one_name_that_only_their_rooms_tell_apart(tmp_path):
     text = lines(f"{LISTED},Room", *sorted(rings(1, 7, ",North") + rings(2, 7, ",South")))
     assert 14 not in sizes(read(tmp_path, text)).values()
+
+
+@pytest.mark.parametrize(("cut", "asked"), [(3, []), (7, [("group", "Ring 1")]), (9, [])])
+def test_a_repeated_header_parts_a_group_only_into_blocks_that_could_be_whole(tmp_path, cut, asked):
+    rows = rings(1, 7)[:7] + rings(2, 7)
+    assert keys(read(tmp_path, lines(LISTED, *rows[:cut], LISTED, *rows[cut:]))) == asked
+
+
+def test_equal_rows_of_a_group_on_both_sides_of_a_header(tmp_path):
+    assert keys(read(tmp_path, lines(*[COUNTS, "Ring 1,7,300,0,2"] * 2))) == [("group", "Ring 1")]

@@ -19,6 +19,7 @@ Groups = Mapping[str, list[Entry]]
 
 _UNITS = DEVICES | word_set("group ring site substation station zone cluster scheme system bay panel rack")
 _MOST_ALIKE = 4  # More names that are alike are a scheme.
+_SMALLEST = 4  # Fewer rows beside others of the same name are no group of their own.
 _ONE_GROUP = {"one": "all rows with this name are one group"}
 
 
@@ -39,6 +40,7 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
             text = f"The group {quoted(first.name)} is {quoted(later.name)} from here on, so it may be two."
             doubts.append(Doubt(("group", later.name), later.place(), text, _ONE_GROUP, [group]))
     doubts += _sized_twice(tables)
+    doubts += (doubt for table in tables for doubt in _in_whole_blocks(table))
     summary = "The rows of some groups stand apart, so each may be two groups"
     reading.confirm(
         ("names", "apart"), summary, "rows with one name are one group wherever they stand", doubts
@@ -57,6 +59,33 @@ def check_groups(tables: list[Table], groups: Groups, reading: Reading) -> None:
 
 def _part(entry: Entry) -> tuple[Table, int]:
     return entry.table, bisect(entry.table.breaks, entry.row.number)
+
+
+def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
+    """A page break or another room may cut one group. It is two if each block could be a whole one."""
+    listed: dict[str, list[Entry]] = defaultdict(list)
+    sized = {entry.group for entry in table.entries if entry["size"]}
+    for entry in table.entries:
+        if entry.fate == "controller":
+            listed[entry.group].append(entry)
+    for column in (
+        None,
+        *(one for one, sort in table.sorts.items() if sort == "describing" and one not in table.locations),
+    ):
+        blocks = {group: _blocks(entries, column) for group, entries in listed.items()}
+        whole = min((len(its[0]) for its in blocks.values() if len(its) == 1), default=0)
+        for group, (first, *others) in blocks.items():
+            if others and group not in sized and min(map(len, (first, *others))) >= max(whole, _SMALLEST):
+                what = "a repeated header" if column is None else quoted(table.title(column))
+                text = f"The group {quoted(first[0].name)} is parted by {what}, so it may be two groups."
+                yield Doubt(("group", first[0].name), others[0][0].place(), text, _ONE_GROUP, [group])
+
+
+def _blocks(entries: list[Entry], column: int | None) -> list[list[Entry]]:
+    def mark(entry: Entry) -> object:
+        return bisect(entry.table.repeats, entry.row.number) if column is None else entry.row.cell(column)
+
+    return [list(block) for _, block in groupby(entries, mark)]
 
 
 def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:

@@ -47,6 +47,7 @@ class Table:
     titles_elsewhere: set[str] = field(default_factory=set)  # those of the file's other tables
     is_merged: bool = False  # a CSV file that names each group once, as merged cells are saved
     breaks: list[int] = field(default_factory=list)  # the rows of the headings and totals between its parts
+    repeats: list[int] = field(default_factory=list)  # the rows in which its header stands again
     _filled: dict[int, list["Entry"]] = field(default_factory=dict)
 
     def title(self, column: int) -> str:

@@ -53,6 +53,9 @@ def split(sheet: Sheet, headers: Headers) -> tuple[list[tuple[Table, list[Row]]]
             index, table = found
             if table.header.cells != tables[-1][0].header.cells:
                 tables.append((table, []))
+            else:
+                same = tables[-1][0]
+                (same.repeats if "controller" in same.roles else same.breaks).append(row.number)
         else:
             sheet.rows[index] = _unmerged(row, tables[-1][0])
             tables[-1][1].append(sheet.rows[index])
@@ -127,7 +130,8 @@ def _check_widths(table: Table, reading: Reading) -> None:
     width = usual if is_padded or not header else len(header)
     # Where lines end with a separator, the empty field after it makes up for a missing one.
     longer = sum(len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries)
-    may_trail = width < len(header) or longer >= max(2, len(table.entries) / 3)
+    all_trail = not any(entry.row.cells[-1] for entry in table.entries)
+    may_trail = width < len(header) or longer >= (1 if all_trail else max(2, len(table.entries) / 3))
     doubts = [
         Doubt(
             ("fields", entry.row.text),
