@@ -1,0 +1,12 @@
+# A removed member that cannot dial never finishes its handover
+
+Status: open
+
+Rank 1. Found by the testing of controllers under faults.
+
+**How it showed.** A member that only takes connections had seven accepted broadcasts when it was removed. Its links were reset once during the handover. After 90 s it still ran, none of the seven had arrived, and the rest showed
+all as `up` (`journal/bugs/scripts/nodes/leaver_is_not_dialled_again.py`).
+
+**Promise.** Every pair must be able to connect in at least one direction. A removed member hands over what it holds, and then stops by itself.
+
+**Cause.** `Bequests.unheard` lists a removed key only until it has named its heads, and not until they have been fetched.
