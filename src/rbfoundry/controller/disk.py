@@ -62,6 +62,7 @@ PRAGMA secure_delete = OFF;
 PRAGMA journal_size_limit = 33554432;
 """
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
+_LOG_BYTES = 16 << 20
 _CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
@@ -137,6 +138,7 @@ class Disk:
         self._db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         sync_path(Path(f"{path}-wal"))  # an old log that came back would undo later commits
         self._redo.allocate()
+        self._free_bytes()
         sync_path(self._folder)
 
     def _connect(self, path: Path, files: ExitStack) -> None:
@@ -339,7 +341,20 @@ class Disk:
             [(unused,)] = self._db.execute(
                 "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
             )
-        self.spare_bytes = unused + shutil.disk_usage(self._folder).free
+        self.spare_bytes = unused + self._free_bytes()
+
+    def _free_bytes(self) -> int:
+        """SQLite's log cannot use the database's free pages, so on a full disk it takes its room in time."""
+        log = self._folder / f"{DATABASE}-wal"
+        free = shutil.disk_usage(self._folder).free
+        if (
+            free < 4 * _LOG_BYTES
+            and 0 < (lacking := _LOG_BYTES - log.stat().st_size) < free - _LOG_BYTES // 2
+        ):
+            with log.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, _LOG_BYTES)
+            return free - lacking
+        return free
 
     def _write(self, rows: Rows) -> None:
         kept: list[bytes | int] = []  # keys, values and checksums in turn

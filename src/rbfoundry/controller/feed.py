@@ -6,6 +6,7 @@ has its writer's time, or else takes one when it is read, so waiting makes none 
 
 import asyncio
 import math
+import sys
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -89,14 +90,19 @@ class Feed:
         self.lines += 1
         self._on_answer(Refused(self.lines, error), False)
 
+    def lift_bound(self) -> None:
+        """For a writer that has gone, and so can have left only what its connection holds."""
+        self._ahead_bytes = sys.maxsize
+        self._room.set()
+
     async def wait_for_room(self) -> None:
-        await self._wait_for(self._ahead_bytes)
+        await self._wait_for(lambda: self._ahead_bytes)
 
     async def wait_until_empty(self) -> None:
-        await self._wait_for(0)
+        await self._wait_for(lambda: 0)
 
-    async def _wait_for(self, most_bytes: int) -> None:
-        while self._unanswered_bytes > most_bytes or self._payload_room < 0:
+    async def _wait_for(self, most_bytes: Callable[[], int]) -> None:
+        while self._unanswered_bytes > most_bytes() or self._payload_room < 0:
             self._room.clear()
             await self._room.wait()
 

@@ -108,9 +108,11 @@ class Listener:
                 while len(connections) < _ACCEPTED_AT_ONCE:
                     connections.append(listening.accept()[0])
             opening = (_Stream(each).open() for each in connections)
-            for streams in await asyncio.gather(*opening, return_exceptions=True):
+            opened = await asyncio.gather(*opening, return_exceptions=True)
+            left = [client for client in self._clients if client.has_left_requests()]
+            for streams in opened:
                 if not isinstance(streams, BaseException):
-                    self._admit(*streams)
+                    self._admit(*streams, left)
             if not connections:
                 await asyncio.sleep(_HANG_UP_SECONDS)
 
@@ -126,7 +128,10 @@ class Listener:
             async with asyncio.timeout(_PARTING_SECONDS):
                 await asyncio.gather(*(client.close() for client in clients))
 
-    def _admit(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    def _admit(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
+    ) -> None:
+        """`left` has the earlier clients that have hung up with requests unread, and gains this one if it has."""
         client = _Client(self._controller, self._marks, self._spool, reader, writer)
         if len(self._clients) >= MAX_CLIENTS:
             for gone in [other for other in self._clients if other.has_hung_up()]:
@@ -137,10 +142,15 @@ class Listener:
             client.flush()
             writer.close()
         else:
-            self._clients[client] = asyncio.create_task(self._serve(client))
+            self._clients[client] = asyncio.create_task(self._serve(client, left.copy()))
+            left += [client] * client.has_left_requests()
 
-    async def _serve(self, client: "_Client") -> None:
+    async def _serve(self, client: "_Client", earlier: list["_Client"]) -> None:
         try:
+            for each in earlier:  # Their program may have given up on them, and now sends something newer.
+                each.feed.lift_bound()
+            for each in earlier:
+                await each.is_read.wait()
             await client.serve()
             await client.close()
         except Exception as error:
@@ -158,11 +168,11 @@ class _Client:
         writer: asyncio.StreamWriter,
     ) -> None:
         self._controller, self._reader, self._writer = controller, reader, writer
-        self._feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
+        self.feed = Feed(controller, marks, self._on_answer, _AHEAD_BYTES)
         self._unwritten: list[bytes] = []
         self._spool, self._is_spooling = spool, False
         self._owed = 0  # answers and confirmations
-        self._settled = asyncio.Event()
+        self._settled, self.is_read = asyncio.Event(), asyncio.Event()
         self.following: asyncio.Task[None] | None = None
 
     async def serve(self) -> None:
@@ -174,7 +184,9 @@ class _Client:
                 self._give_up(error)
             except (asyncio.IncompleteReadError, ConnectionError, ControllerStopped):
                 pass
-            while (self._owed or self.following) and not (self._feed.is_empty and self.has_hung_up()):
+            finally:
+                self.is_read.set()
+            while (self._owed or self.following) and not (self.feed.is_empty and self.has_hung_up()):
                 self._settled.clear()
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_HANG_UP_SECONDS):
@@ -206,8 +218,8 @@ class _Client:
                 raise InputError('expected a request to send either "text" or "base64"')
             self._owed += 1
             made_ns = None if request.time is None else round(request.time * 1e9)
-            self._feed.add(payload, request.urgent, request.expires_in, request.confirm, made_ns)
-            await self._feed.wait_for_room()
+            self.feed.add(payload, request.urgent, request.expires_in, request.confirm, made_ns)
+            await self.feed.wait_for_room()
         elif not isinstance(request, Follow):
             if isinstance(request, Attest):
                 with suppress(ControllerStopped):
@@ -288,8 +300,12 @@ class _Client:
         poll.register(self._writer.get_extra_info("socket").fileno(), 0)
         return bool(poll.poll(0))
 
+    def has_left_requests(self) -> bool:
+        return not self.is_read.is_set() and self.has_hung_up()
+
     def abort(self) -> None:
-        self._feed.withdraw()
+        self.is_read.set()
+        self.feed.withdraw()
         self._writer.transport.abort()
 
     async def close(self) -> None:

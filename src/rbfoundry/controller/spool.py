@@ -2,10 +2,14 @@
 
 import asyncio
 import io
+import shutil
 import tempfile
+import time
 from pathlib import Path
 
 _MEMORY_BYTES, _PIECE_BYTES = 16 << 20, 64 << 10
+_SPARED_BYTES = 128 << 20  # of the disk, which the history needs more
+_STALLED_SECONDS = 3.0
 
 
 class Spool:
@@ -13,12 +17,29 @@ class Spool:
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._room = folder, _MEMORY_BYTES
+        self._held: dict[asyncio.StreamWriter, tuple[int, float]] = {}  # bytes, and since when; oldest first
+
+    def _hold(self, writer: asyncio.StreamWriter, size: int) -> bool:
+        """Returns whether it gets memory. If the disk has no room either, stalled clients are cut off."""
+        if size > max(self._room, _PIECE_BYTES):
+            if shutil.disk_usage(self._folder).free - size >= _SPARED_BYTES:
+                return False
+            while size > self._room and self._held:
+                oldest, (_, since) = next(iter(self._held.items()))
+                if time.monotonic() < since + _STALLED_SECONDS:
+                    raise OSError("its disk is nearly full")
+                oldest.transport.abort()
+                self._release(oldest)
+        self._held[writer], self._room = (size, time.monotonic()), self._room - size
+        return True
+
+    def _release(self, writer: asyncio.StreamWriter) -> None:
+        self._room += self._held.pop(writer, (0, 0))[0]
 
     async def write(self, writer: asyncio.StreamWriter, messages: list[bytes]) -> None:
         """Empties the list. Nothing else may be written to `writer` meanwhile. Raises OSError."""
         size = sum(map(len, messages))
-        held = size if size <= max(self._room, _PIECE_BYTES) else 0
-        self._room -= held
+        held = self._hold(writer, size)
         try:
             with io.BytesIO() if held else tempfile.TemporaryFile(dir=self._folder) as file:
                 file.writelines(messages)
@@ -34,4 +55,4 @@ class Spool:
                     raise
             await writer.drain()
         finally:
-            self._room += held
+            self._release(writer)

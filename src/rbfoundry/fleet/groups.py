@@ -73,7 +73,8 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
         *(one for one, sort in table.sorts.items() if sort == "describing" and one not in table.locations),
     ):
         blocks = {group: _blocks(entries, column) for group, entries in listed.items()}
-        whole = min((len(its[0]) for its in blocks.values() if len(its) == 1), default=0)
+        sure = (group for group, its in blocks.items() if len(its) == 1 or min(map(len, its)) < _SMALLEST)
+        whole = min((len(listed[group]) for group in sure), default=0)
         for group, (first, *others) in blocks.items():
             if others and group not in sized and min(map(len, (first, *others))) >= max(whole, _SMALLEST):
                 what = "a repeated header" if column is None else quoted(table.title(column))
@@ -96,7 +97,8 @@ def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:
             continue
         for other in latest[entry.group].values():
             mine, its = (one.table.roles.keys() & REQUIREMENTS for one in (entry, other))
-            if _part(entry) != _part(other) and (mine == its or mine & its):
+            is_restated = _blocks([other, entry], None)[1:] and entry.row.cells != other.row.cells
+            if (is_restated or _part(entry) != _part(other)) and (mine == its or mine & its):
                 text = f"The group {quoted(entry.name)} has a size in {other.place()} too, so it may be two."
                 yield Doubt(("group", entry.name), entry.place(), text, _ONE_GROUP, [entry.group])
         latest[entry.group][entry.table] = entry

@@ -1,7 +1,6 @@
 """Deals with all that stands outside the tables: titles, totals, other rows, other sheets, and notes."""
 
 import re
-from bisect import insort
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache, cached_property, partial
@@ -70,15 +69,15 @@ class Outside:
             if self._adds_up(one, last_total[1] if last_total[0] is table else 0):
                 fate, last_total = "total", (table, position)
                 if table:
-                    insort(table.breaks, row.number)
+                    table.breaks.append(row.number)
             elif table and _is_heading(one):
                 fate = "title or footer"
-                insort(table.breaks, row.number)
+                table.breaks.append(row.number)
             elif is_whole and self.is_label(row.text) and (row.text in titles or _is_footer(one)):
                 fate = "title or footer"
             else:
                 if table and _is_between_groups(one):  # It may be a heading, even if it is ignored.
-                    insort(table.breaks, row.number)
+                    table.breaks.append(row.number)
                 last = paragraphs[-1][-1] if paragraphs else None
                 is_next = last and (last.sheet, last.row.number + 1) == (sheet, row.number)
                 if not (last and is_next and _is_text(last) and _is_text(one)):

@@ -54,8 +54,7 @@ def split(sheet: Sheet, headers: Headers) -> tuple[list[tuple[Table, list[Row]]]
             if table.header.cells != tables[-1][0].header.cells:
                 tables.append((table, []))
             else:
-                same = tables[-1][0]
-                (same.repeats if "controller" in same.roles else same.breaks).append(row.number)
+                tables[-1][0].repeats.append(row.number)
         else:
             sheet.rows[index] = _unmerged(row, tables[-1][0])
             tables[-1][1].append(sheet.rows[index])

@@ -324,3 +324,17 @@ def test_a_monitor_takes_a_warning_that_names_many_members():
     warning = UNHELD + ", ".join(f"substation-relay-{number}" for number in range(15))
     report = report_of(Mock(epoch=1, members={}, warnings=[warning]), 1)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=Report).warnings[0].startswith(UNHELD)
+
+
+async def test_what_a_closed_connection_has_left_unread_comes_before_a_later_connections_setting(tmp_path):
+    async with Pair(tmp_path) as pair:
+        node = await pair.serve("--first-start")
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        lines = [*numbered(1000), b"breaker7=open"]
+        requests = [{"request": "send", "text": line.decode()} for line in lines]
+        connect(pair, *requests[:-1]).close()
+        with connect(pair, requests[-1]):
+            node.send_signal(signal.SIGCONT)
+            await until(lambda: len(pair.got) == len(lines))
+        assert pair.got == lines

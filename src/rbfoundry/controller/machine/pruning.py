@@ -81,6 +81,8 @@ class Pruning:
         Looking for old batches reads the disk, so a full history is pruned only a few times a second.
         """
         context, log = self._context, self._log
+        if context.store.spare_bytes < min(self._disk[0], _RESERVE_BYTES):
+            self._checked_at, self._resting = -1, False  # What it fetches fills the disk before it is logged.
         if log.last <= self._checked_at:
             return
         if context.now >= self._next_at:

@@ -29,7 +29,10 @@ class Readers:
     def __init__(self, context: Context, chains: Chains, log: Log, first_start: bool) -> None:
         self.context, self.chains, self.log = context, chains, log
         self.positions = Positions(context.store)
-        self.positions.start(log.last, first_start, context.world.random_bytes(8))
+        name = context.chain.name_of(context.keys.public)
+        own_keys = {one.key for each in context.chain for one in each.members if one.name == name}
+        # An earlier key's folder may have counted from 0 too, and its programs may have kept those positions.
+        self.positions.start(log.last, first_start and len(own_keys) < 2, context.world.random_bytes(8))
         self.first_start = first_start  # until a peer shows that it is not
         self._is_new = first_start  # the same, unless too few have answered to show that
         self.bounds: dict[int, Place] = {}  # of this start
