@@ -1,6 +1,6 @@
 # A call that has timed out outranks a later, confirmed one
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
@@ -10,3 +10,7 @@ Rank 1. Found by the testing of controllers under faults.
 **Promise.** An origin's broadcasts are delivered in the order in which it sent them, and their versions rise in that order.
 
 **Cause.** A broadcast takes its turn when the node reads it. The node reads 256 requests of a connection at a time, and at most 4 MiB ahead. It goes on reading a connection that was closed before the next one was opened.
+
+**Fix.** A new connection is not read until all that earlier, closed connections have left has been read.
+
+**Test.** `test_what_a_closed_connection_has_left_unread_comes_before_a_later_connections_setting` in `tests/controller/runtime/test_programs.py`.

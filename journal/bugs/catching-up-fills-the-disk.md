@@ -1,6 +1,6 @@
 # A member fills its disk as it catches up, and never starts again
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of controllers under faults.
 
@@ -15,3 +15,7 @@ Two other things use up the same reserve (`journal/bugs/scripts/nodes/stalled_re
 
 - `Spool` keeps stalled readers' events in the folder, without a bound. 32 readers took all the free space, and 60 stopped the member in two runs of three.
 - Free pages inside `history.db` count as spare, but its log cannot use them, and the file never shrinks. Beside a file that grew by 3 MiB at a time, the member stopped with a database of 89 MiB, although its shares needed 8 (`--logs`).
+
+**Fix.** Pruning runs whenever the spare space falls within the reserve, and waits for no reader once half of that is gone. The first alone was not enough. The spool leaves 128 MiB free, and otherwise cuts off stalled readers. SQLite's log takes 16 MiB while the disk still has them.
+
+**Test.** `test_a_member_makes_room_on_its_disk_for_what_it_fetches` in `tests/controller/simulation/test_bounds.py`, and `tests/controller/runtime/test_cramped.py`.

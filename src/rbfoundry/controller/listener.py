@@ -131,7 +131,7 @@ class Listener:
     def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
     ) -> None:
-        """`left` has the earlier clients that have hung up with requests unread, and gains this one if it has."""
+        """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
         client = _Client(self._controller, self._marks, self._spool, reader, writer)
         if len(self._clients) >= MAX_CLIENTS:
             for gone in [other for other in self._clients if other.has_hung_up()]:

@@ -42,5 +42,6 @@ def test_the_databases_log_takes_its_room_before_another_program_can(tmp_path):
         assert (tmp_path / f"{DATABASE}-wal").stat().st_blocks * 512 >= 16 << 20
     shutil.copytree(tmp_path, copy := tmp_path / "after a kill")
     disk.close()
-    assert [value[-1] for _, value in (disk := Disk(copy)).scan(b"\1")] == list(range(12))
+    disk = Disk(copy)
+    assert [value[-1] for _, value in disk.scan(b"\1")] == list(range(12))
     disk.close()

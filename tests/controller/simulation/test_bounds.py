@@ -1,6 +1,7 @@
 """Whatever goes on for ever takes bounded memory, disk and rounds."""
 
 import gc
+import math
 import sys
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
@@ -192,6 +193,28 @@ def test_a_liar_that_has_used_up_its_rounds_leaves_a_lost_folder_its_own():
     world.rest()
     assert sorted(world.got("d")) == lines
     assert rounds(world) == used + 1
+
+
+@pytest.mark.parametrize("has_a_slow_reader", [False, True])
+def test_a_member_makes_room_on_its_disk_for_what_it_fetches(has_a_slow_reader):
+    world, spare = World.running("crash-3", share=16 << 20), []
+
+    def measure():
+        spare.append((152 << 20) - 3 * world["b"].store.size)
+        world["b"].store.spare_bytes = spare[-1]
+
+    for _ in range(45):
+        measure()
+        world.send("a", size=1_000_000, gap=0.3)
+    world.cut("b")
+    world.send("a", 16, size=1_000_000)
+    world.run(2)
+    world.every(0.001, measure)
+    if has_a_slow_reader:
+        world["b"].machine.log.readings["slow"] = 0, math.inf
+    world.rest()
+    assert len(world.got("b")) == 61
+    assert min(spare) > 0
 
 
 def test_a_history_is_cut_short_before_it_fills_the_disk():

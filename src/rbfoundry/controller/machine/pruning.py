@@ -138,10 +138,16 @@ class Pruning:
         for lane in crowded:
             # A reader that keeps going gets more room. The windows alone may exceed a short history, so each
             # lane has that room too: a member that catches up delivers a whole share at once.
-            waits = min(excess, lane.state.kept_bytes - context.share) <= _READER_SHARES * context.share
-            if self._prune(lane, min(excess, held[lane.key] - fair), self._done if waits else self._read):
+            last_event = self._last_to_drop(min(excess, lane.state.kept_bytes - context.share))
+            if self._prune(lane, min(excess, held[lane.key] - fair), last_event):
                 return True
         return False
+
+    def _last_to_drop(self, excess: int) -> int:
+        """No reader is waited for once half the disk's reserve is gone."""
+        context = self._context
+        waits = excess <= _READER_SHARES * context.share and context.store.spare_bytes > _RESERVE_BYTES // 2
+        return self._done if waits else self._read
 
     def _prune_imported(self, over: dict[FormerLane, int], excess: int) -> bool:
         """An earlier release's events are the oldest of their lanes, and count toward those lanes' shares.
@@ -153,7 +159,7 @@ class Pruning:
             kept[lane.name, lane.urgent] += lane.state.kept_bytes
         for former in sorted(over, key=lambda former: (-over[former], -kept[former])):
             wanted, most = min(excess, over[former]), kept[former] - share
-            last_event = self._done if min(excess, most) <= _READER_SHARES * share else self._read
+            last_event = self._last_to_drop(min(excess, most))
             if min(wanted, most) > 0 and self._log.prune_imported(former, wanted, most, last_event):
                 return True
         return False
