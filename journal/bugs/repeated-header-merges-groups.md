@@ -8,6 +8,6 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Cause.** `rows.split` goes on with the same table at an equal header, and adds nothing to its `breaks`.
 
-**Fix.** A header that cuts a group into blocks which could each be a whole group raises a question. So does one between two rows that each give its size.
+**Fix.** A header that cuts a group into blocks which could each be a whole group raises a question. So does one between two different rows that each give its size.
 
 **Test.** `test_repeated_header_merges_groups` in `tests/fleet/test_after_fixes.py`.

@@ -212,5 +212,6 @@ def test_a_repeated_header_parts_a_group_only_into_blocks_that_could_be_whole(tm
     assert keys(read(tmp_path, lines(LISTED, *rows[:cut], LISTED, *rows[cut:]))) == asked
 
 
-def test_equal_rows_of_a_group_on_both_sides_of_a_header(tmp_path):
-    assert keys(read(tmp_path, lines(*[COUNTS, "Ring 1,7,300,0,2"] * 2))) == [("group", "Ring 1")]
+def test_different_rows_of_a_group_on_both_sides_of_a_header(tmp_path):
+    text = lines(COUNTS, "Ring 1,7,300,,2", COUNTS, "Ring 1,7,300,3,")
+    assert keys(read(tmp_path, text)) == [("group", "Ring 1")]
