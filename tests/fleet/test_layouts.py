@@ -214,4 +214,4 @@ def test_a_repeated_header_parts_a_group_only_into_blocks_that_could_be_whole(tm
 
 def test_different_rows_of_a_group_on_both_sides_of_a_header(tmp_path):
     text = lines(COUNTS, "Ring 1,7,300,,2", COUNTS, "Ring 1,7,300,3,")
-    assert keys(read(tmp_path, text)) == [("group", "Ring 1")]
+    assert keys(read(tmp_path, text, both="separately")) == [("group", "Ring 1")]
