@@ -20,7 +20,7 @@ _MOST_RUNS = 32
 
 
 class Word(msgspec.Struct, frozen=True, array_like=True):
-    """What an origin has said of a lane. A batch is new if one of these runs signed it, or it is past that."""
+    """What an origin has said of a lane. A batch is new if one of these runs signed it, or it lies later."""
 
     runs: tuple[int, ...] = ()
     past: Place | None = None  # where the lane ended when one of them first knew
