@@ -1,0 +1,15 @@
+# A new key's broadcasts come first, though every peer holds the old key's
+
+Status: open
+
+Rank 1. Found by the testing of controllers under faults.
+
+**How it showed.** `journal/bugs/scripts/nodes/record_nodes.py` saw confirmed broadcasts out of order in two runs. Their versions were right. Two scripts beside it each show one way:
+
+- `blip_reverses_keys.py`: a member that catches up has its links reset once. It delivers `breaker7=open` before the earlier `breaker7=closed`.
+- `closing_reverses_keys.py`: after two changes of key and a closing, a member on an empty folder got the third key's broadcasts before the second's, six times of six.
+
+**Promise.** Each origin's broadcasts come in its order. The known exception is for an absent holder.
+
+**Cause.** From reading `succession.py`: `is_coming` is false for the moment in which no source has a link, which ends the wait for good. And a closed head is vouched for at once, but becomes a head only after its own
+lane's wait, so `_ends` finds it in neither place.
