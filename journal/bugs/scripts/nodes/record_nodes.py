@@ -35,6 +35,8 @@ parser.add_argument("--earlier", default="", help="the command of release 0.6.0,
 parser.add_argument("--embedded", default="")
 parser.add_argument("--spared", default="", help="members that are never restarted")
 parser.add_argument("--twin", default="", help="a member whose key runs twice, and so lies")
+parser.add_argument("--attacks", default="", help="those that the twin makes as `chaos liar` instead")
+parser.add_argument("--harsh", action="store_true", help="cut links around each loss and change")
 O = parser.parse_args()  # noqa: E741
 rng = random.Random(O.seed)
 
@@ -199,6 +201,9 @@ class Trial:
             if kind in ("add", "remove"):
                 kind = "add" if len(g.members) == O.n else "remove"
             g.say("*", kind, name)
+            if O.harsh and kind != "close":
+                g.cut(name, [m for m in [*g.members, "*"] if rng.random() < 0.5])
+                await asyncio.sleep(rng.uniform(0, 2))
             self.done[kind] += 1
             if kind in ("wipe", "old", "image"):
                 copy = g.folder / f"copy-{name}"
@@ -221,7 +226,17 @@ class Trial:
                     shutil.rmtree(g.data(name))
                 if kind != "wipe":
                     subprocess.run(["cp", "-aT", copy, g.data(name)], check=True)
-                await g.start(name)
+                for _ in range(rng.choice([1, 1, 2]) if O.harsh else 0):
+                    await g.stop(name)
+                    g.mend(name)
+                    g.cut(name, away := rng.sample([m for m in g.members if m != name], int(g.fault[-1])))
+                    g.set_clock(name, rng.choice([0, -3600, 3600]))
+                    g.say("starts without", *away, "and with clock", g.clocks[name])
+                    await g.start(name)
+                    await asyncio.sleep(rng.choice([3, 5, 14]))
+                g.mend(name)
+                if not g.runs(name):
+                    await g.start(name)
                 self.busy.discard(name)
                 continue
             members = [m for m in g.members if m != name or kind != "remove"]
@@ -238,10 +253,13 @@ class Trial:
                 )
             except rig.CannotRun as error:
                 g.say("refused:", error)
+                g.mend(name)
                 continue
             if kind in ("remove", "rekey"):
                 self.leaving.add(name)
-            await g.give_files([m for m in members if m not in self.leaving])
+            given = [m for m in members if m not in self.leaving]
+            await g.give_files(given[-1:] if O.harsh else given)
+            asyncio.get_running_loop().call_later(rng.uniform(1, 12), g.mend, name)
             if kind == "add":
                 self.busy.add(members[-1])
                 await g.start(members[-1])
@@ -292,7 +310,14 @@ class Trial:
             g.mend()
             await asyncio.gather(*(g.start(m) for m in g.members))
             self.busy.clear()
-        if O.twin:
+        if O.attacks:
+            self.busy.add(O.twin)
+            await g.stop(O.twin)
+            words = f"chaos liar {O.twin}.bundle {O.twin}.json --keys {O.twin}.keys --seed {O.seed}".split()
+            words += ["--data", g.data(O.twin), "--listen", f"127.0.0.1:{g.port(O.twin)}"]
+            words += [f"--attack={attack}" for attack in O.attacks.split(",")]
+            g.processes[O.twin] = subprocess.Popen([rig.RBF, *words], cwd=g.folder)
+        elif O.twin:
             shutil.copy(g.folder / f"{O.twin}.keys", g.folder / f"{O.twin}2.keys")
             await g.give_files([twin := O.twin + "2"])
             half = self.correct[: len(self.correct) // 2]
@@ -348,6 +373,9 @@ class Trial:
                         if not O.history and e["origin"] != O.twin:
                             self.bad("needless missed", name, e)
                         continue
+                    if O.attacks and e["origin"] == O.twin:
+                        e["text"] = e["id"]
+                        self.sends.setdefault(e["id"], {"origin": O.twin, "urgent": False})
                     sent = self.sends.get(e["text"])
                     if (
                         not sent
@@ -395,6 +423,10 @@ class Trial:
             has, missed, lacks = {e["text"] for e in log}, Counter(), defaultdict(list)
             for e in log:
                 missed[e["origin"]] += e.get("count", 0)
+            got = Counter(e["origin"] for e in log if e["event"] != "missed")
+            for origin, count in Counter(sent["origin"] for sent in self.sends.values()).items():
+                if got[origin] + missed[origin] > count and origin != O.twin and not self.losses[origin]:
+                    self.bad("missed counts too many", name, origin, got[origin], missed[origin], count)
             for text in owed:
                 if text not in has:
                     lacks[self.sends[text]["origin"]].append(text)
