@@ -184,7 +184,8 @@ def test_under_a_uniform_model_what_a_lost_folder_delivered_reaches_all():
     assert lines[0] in world.got("c")
 
 
-def test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round():
+@pytest.mark.parametrize("dead", ["b", "ab"])
+def test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round(dead):
     """a delivers on the votes of b and c, and loses its folder. b dies, and the rest take a's next line."""
     world = World.running("uniform-5")
     image = world["a"].backup()
@@ -199,7 +200,7 @@ def test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round():
     world.start("a")
     lines += world.send("a", gap=3)
     assert world.got("d") == lines[1:]
-    world.rest(dead="b")
+    world.rest(dead=dead)
     assert world.got("d") == lines[::-1]
 
 

@@ -86,7 +86,11 @@ CAUGHT = {
         lost.test_an_origin_asks_for_a_round_when_only_it_knows_that_its_slot_is_stuck,
     ),
     "deliverers-never-ask": ("totality", lost.test_a_voter_that_forgets_beside_a_liar_splits_nothing),
-    "voters-never-ask": ("totality", lost.test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round),
+    "voters-never-ask": (
+        "totality",
+        lost.test_a_member_that_has_only_voted_for_such_a_line_asks_for_a_round,
+        "ab",
+    ),
     "trust-the-folder": ("once", lost.test_it_rejoins_by_itself_and_repeats_no_delivery, "pair", "none", 0),
 }
 

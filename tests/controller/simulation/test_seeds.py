@@ -54,8 +54,6 @@ STILL_FAIL = {
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
-    (outages.simulate, 14): "a new group that is installed in part accepts no ordinary line",
-    (outages.simulate, 30): "its members do not vote, so it delivers no alarm",
     (outages.simulate, 60): "all are up, and close, before the removed holders have handed over",
     (outages.simulate, 124): "old history is not fetched once a change has made its holder an honest set",
     (outages.simulate, 349): "a removed member leaves with the history of an earlier release",
@@ -100,9 +98,6 @@ def test_every_promise_holds_through_further_hardship(first):
     assert {"an empty folder", "an old folder", "a new member", "a closed epoch"} <= set(reached)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="a new group that is installed in part does not deliver"
-)
 @pytest.mark.parametrize("first", [0, 150])
 def test_every_promise_holds_through_the_worst_outages(first):
     reached = reach(outages.simulate, first, 150)
