@@ -58,8 +58,8 @@ class Tap:
                 for _, tips in message.tips:
                     for _, hash in tips:
                         self._vouch(sender, hash)
-            elif kind is wire.Receipt:
-                for ref in filter(None, (message.held, message.delivered, *message.forks)):
+            elif isinstance(message, wire.Receipt):
+                for ref in filter(None, (message.held, *message.ends())):
                     self._record.receipts.setdefault(ref.hash, {}).setdefault(sender, self._timeline.now)
             elif kind is wire.Covered:
                 self._vouch(sender, message.ref.hash)

@@ -274,7 +274,7 @@ class Confirming:
         chains = self._chains
         if ref.place <= receipt.skipped:
             return False
-        if any(top and chains.descends(lane, top, ref) for top in (receipt.delivered, *receipt.forks)):
+        if any(top and chains.descends(lane, top, ref) for top in receipt.ends()):
             return True
         if (receipt.delivered or NOWHERE) < lane.state.joined:  # a window has no joined branches
             return False

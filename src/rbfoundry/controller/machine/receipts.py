@@ -8,7 +8,16 @@ from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link
-from rbfoundry.controller.machine.wire import MAX_COUNT, MAX_TIPS, Header, Place, Receipt, Ref, pack
+from rbfoundry.controller.machine.wire import (
+    MAX_COUNT,
+    MAX_TIPS,
+    ForkedReceipt,
+    Header,
+    Place,
+    Receipt,
+    Ref,
+    pack,
+)
 
 
 class Receipts:
@@ -27,8 +36,8 @@ class Receipts:
             if (lane := self._context.lanes.get(2 * link.peer.number + urgent)) and lane in self._latest:
                 state, latest = lane.state, self._latest[lane][1]
                 held = None if latest == state.last else latest
-                skipped = self._skipped(lane)
-                receipt = Receipt(urgent, held, state.old_before, state.last, skipped, self._forks(lane))
+                fields = urgent, held, state.old_before, state.last, self._skipped(lane)
+                receipt = ForkedReceipt(*fields, forks) if (forks := self._forks(lane)) else Receipt(*fields)
                 if receipt != link.told_receipts[urgent]:
                     link.told_receipts[urgent] = receipt
                     frame.add(pack(receipt))

@@ -384,7 +384,16 @@ class Receipt(_Message, frozen=True, tag=23):
     old_before: Place
     delivered: Ref | None  # with its ancestors
     skipped: Place
-    forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)] = ()  # other heads that it has delivered
+
+    def ends(self) -> tuple[Ref | None, ...]:
+        return (self.delivered,)
+
+
+class ForkedReceipt(Receipt, frozen=True, tag=24):
+    forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)]  # the heads that the sender has delivered
+
+    def ends(self) -> tuple[Ref | None, ...]:
+        return self.delivered, *self.forks
 
 
 Message = (
@@ -417,6 +426,7 @@ Message = (
     | Claimed
     | Saved
     | Receipt
+    | ForkedReceipt
 )
 
 pack = msgspec.msgpack.Encoder().encode
