@@ -52,6 +52,7 @@ def busy_group():
         *(wire.Fetch(6, ref, 5, (1, 0, 0), bodies) for bodies in (False, True)),
         wire.Again(6, 0, 9),
         wire.Receipt(False, ref, (1, 0, 0), ref, (1, 0, 0)),
+        wire.ForkedReceipt(False, ref, (1, 0, 0), ref, (1, 0, 0), (ref,)),
         wire.Ask(2, 1),
         wire.Passed(6, ref, True),
         wire.HasImported(3),
