@@ -23,7 +23,8 @@ def test_a_restore_that_keeps_times_changes_the_fingerprint(folder, tmp_path):
         assert fingerprint(folder) in seen  # the start of the run that is lost
         (folder / DATABASE).write_text("new")
         shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
-        assert (restored := fingerprint(folder)) not in seen
+        restored = fingerprint(folder)
+        assert restored not in seen
         seen.add(restored)
 
 
