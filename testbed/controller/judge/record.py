@@ -43,6 +43,7 @@ class Batch(NamedTuple):
     count: int  # of lines
     size: int  # what it counts for in a window
     payloads: tuple[bytes, ...] | None = None  # known only of what a liar has made up
+    joins: tuple[bytes, ...] = ()  # the other heads that it follows
 
     @property
     def lane(self):
@@ -225,6 +226,15 @@ class Record:
             yield batch
             parent = self.batches.get(batch.parent)
             batch = parent if parent and parent.lane == batch.lane else None
+
+    def brought_by(self, batches):
+        """Their hashes, and those of all that they follow or join."""
+        found, left = set(), [each.hash for each in batches]
+        while left:
+            if (batch := self.batches.get(left.pop())) and batch.hash not in found:
+                found.add(batch.hash)
+                left += [batch.parent, *batch.joins]
+        return found
 
     def before(self, line):
         """The line before this one in its chain, if there is one."""

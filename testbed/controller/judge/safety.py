@@ -298,7 +298,7 @@ def closing_is_final(record):
         if any(each.lost_between(terms.at, record.now) for each in programs):
             continue
         open_batches = (batch for batch in record.batches.values() if batch.place[0] >= terms.closed_before)
-        brought = {each.hash for batch in open_batches for each in record.ancestry(batch)}
+        brought = record.brought_by(open_batches)
         for member, _, batch in record.lines():
             if member in terms.roster and batch.at > closed_at and batch.hash not in brought:
                 raise Violation(

@@ -40,15 +40,11 @@ USEFUL = {
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
     (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
-    (hardship.simulate, 31513): "a closing gives up a line that all have delivered",
     (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
     (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
-    (hardship.simulate, 4345): "a confirmed line is a second delivery after a fork",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
-    (outages.simulate, 14): "a new group that is installed in part accepts no ordinary line",
-    (outages.simulate, 30): "its members do not vote, so it delivers no alarm",
     (outages.simulate, 60): "all are up, and close, before the removed holders have handed over",
     (outages.simulate, 124): "old history is not fetched once a change has made its holder an honest set",
     (outages.simulate, 349): "a removed member leaves with the history of an earlier release",
@@ -82,7 +78,7 @@ def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [3828, 3912, 10149, 10357, 14362, 22507, 40203, 40218, 40445, 42042])
+@pytest.mark.parametrize("seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042])
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 
@@ -93,9 +89,6 @@ def test_every_promise_holds_through_further_hardship(first):
     assert {"an empty folder", "an old folder", "a new member", "a closed epoch"} <= set(reached)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="a new group that is installed in part does not deliver"
-)
 @pytest.mark.parametrize("first", [0, 150])
 def test_every_promise_holds_through_the_worst_outages(first):
     reached = reach(outages.simulate, first, 150)

@@ -2,7 +2,7 @@
 
 | Rule | Modules |
 |---|---|
-| 1, accept | `origin` |
+| 1, accept | `origin`, `joining` |
 | 2, decide | `voting`, `instance`, `pacing` |
 | 3, follow | `vouching` in the current epoch, `handover` for earlier ones |
 | 4, confirm | the same, and `confirming`, `receipts` |
@@ -36,6 +36,7 @@ from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.health import REMOVED, Watch
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.imported import Imported
+from rbfoundry.controller.machine.joining import Joining
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.leaving import Leaving, has_left
 from rbfoundry.controller.machine.log import Log
@@ -99,7 +100,9 @@ class Rules:
         )
         self.deliveries.await_turn = partial(await_earlier_keys, context, self.handovers)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
-        self.origin = Origin(context, chains, self.voting, self.settling, self.confirming)
+        parts = chains, self.fetching, self.vouching, self.handovers, self.settling
+        joining = partial(Joining, context, *parts)
+        self.origin = Origin(context, chains, self.voting, self.settling, self.confirming, joining)
         self.starting = Starting(
             context,
             identity,
@@ -478,11 +481,10 @@ class Rules:
         if not lane.caught_up and self.starting.has_caught_up(lane):
             lane.caught_up = True
             if lane.own:
-                for link in self.context.links:
-                    self.starting.announce(link, lane)
                 self.origin.resume(lane)
             self.voting.resume(lane)
         if lane.own:
+            self.starting.announce_news(lane)
             self.origin.advance(lane)
         self.voting.advance(lane)
         self.vouching.advance(lane)

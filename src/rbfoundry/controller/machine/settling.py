@@ -5,7 +5,7 @@ enough have answered, and *settled* once a lasting set has also saved its number
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -14,12 +14,13 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import CLAIM, FIRST_RUN, claim_text, ref_of
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.claims import check_claim
-from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import (
     MAX_COUNT,
+    MAX_SOUND,
     NOWHERE,
     Claim,
     Claimed,
@@ -30,6 +31,8 @@ from rbfoundry.controller.machine.wire import (
     Saved,
 )
 
+_SKEW = 1_000_000  # microseconds by which the clocks of sound members may differ
+
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
     number: int = 0  # the last that this folder has claimed
@@ -37,6 +40,8 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     settled: int = 0  # and the certificate
     suspect: bool = False
     fingerprint: str = ""
+    new: bool = False  # the folder began empty, and nothing has yet shown that its key has had another
+    sound: list[int] = []
 
 
 @dataclass(slots=True)
@@ -44,6 +49,8 @@ class _Answer:
     number: int = 0  # the highest that the peer has saved
     known: int = 0  # its latest certificate
     witness: bool = False
+    started: int = 0  # when this run did, by the peer's clock
+    heads: list[tuple[Lane, Ref]] = field(default_factory=list)  # that it has, and this member lacks
 
 
 class Settling:
@@ -58,17 +65,19 @@ class Settling:
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
         self._judged: object = None
-        self.informed = False
-        self.settled_runs: set[int] = set()  # earlier ones, whose numbers were therefore right
+        self.informed = self._has_lost = False
         self.settled = 0  # the last certificate under which it has
         self.unsettled_since = context.now
         self.outranked = 0  # the highest number of another run
         self.floors = [_top(context.own_lane(urgent)) for urgent in (False, True)]  # the same for places
         self._on_disk = tuple(self.floors)
-        self._save(fingerprint=fingerprint)
-        if last.suspect or last.fingerprint != fingerprint or (empty and not first_start):
+        self._save(fingerprint=fingerprint, new=empty or last.new)
+        if last.fingerprint != fingerprint:
             self.suspect()
-        self._claim(max(context.world.time_ns() // 1000, last.number + 1, FIRST_RUN))
+        elif last.suspect or (empty and not first_start):
+            self._hold_back()
+        self._started_at = context.now
+        self._claim(max(context.clock(), last.number + 1, FIRST_RUN))
         self._is_usable = True  # each peer saves it before its status, and no start ends without a quorum's
 
     def _save(self, **changes: object) -> None:
@@ -84,7 +93,7 @@ class Settling:
         self._tell_all()
 
     def _tell_all(self) -> None:
-        context, fields = self._context, (self.number, self._nonce, self.settled)
+        context, fields = self._context, (self.number, self._nonce, self.settled, self._note.sound)
         self._signed = Claim(*fields, context.keys.sign(CLAIM, claim_text(context.group, *fields)))
         self._judged = None
         for link in context.links:
@@ -103,16 +112,37 @@ class Settling:
                 check_claim(context, context.keys.public, claim)
                 self._since = max(self._since, claim.settled)
                 self._meet_run(claim.number)
-                if claim.settled:
-                    self.settled_runs.add(claim.number)
+                self._add_sound(claim.sound)
+        heads = []
         for header in saved.heads:
             if not (lane := context.lane(header.lane)).own:
                 raise Malformed("an answer with another key's batch")
-            self.see(lane, ref_of(context.group, header), header)
+            self.see(lane, ref := ref_of(context.group, header), header)
+            heads.append((lane, ref))
         answer = self._answers.setdefault(link.peer.key, _Answer())
         answer.number, answer.known = saved.claims[0].number, saved.known
-        answer.witness |= saved.witness
+        if not link.answered:
+            link.answered = True
+            answer.witness, answer.heads = saved.witness or (answer.witness and not answer.heads), heads
+            answer.started = saved.clock - round((context.now - self._started_at) * 1e6)
+            for lane, _ in heads:
+                lane.stir()
         self._judged = None
+
+    def lacking(self, key: bytes, lane: Lane) -> list[Ref]:
+        """The heads that a peer has shown, highest first. Its answer counts once the member has them."""
+        heads = self._answers[key].heads if key in self._answers else []
+        return sorted((ref for its, ref in heads if its is lane and self._lacks(lane, ref)), reverse=True)
+
+    def _lacks(self, lane: Lane, ref: Ref) -> bool:
+        chains, is_closed = self._chains, ref.certificate < self._context.chain.latest.closed_before
+        if is_closed and (lane.is_old(ref) or chains.marks.may_have_forgotten(lane, ref)):
+            return False  # one peer's word cannot bring it
+        return not (chains.record(lane, ref) or chains.has_passed(lane, ref))
+
+    def disown(self, lane: Lane, ref: Ref) -> None:
+        """This run's batches up to here do not follow all of the key's past."""
+        self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
 
     def see(self, lane: Lane, ref: Ref, header: Header) -> None:
         """A header in one of this member's lanes, from anyone."""
@@ -136,9 +166,21 @@ class Settling:
             self._claim(number + 1)
 
     def suspect(self) -> None:
-        """The folder is empty or old, so the member catches up before it votes, and sends only alarms."""
-        context, self._first_start = self._context, False
-        if not (context.suspect or self.informed or self._attested):
+        """The key has run on another folder, or on a later state of this one."""
+        self._first_start, self._has_lost = False, True
+        if self._note.new:
+            self._save(new=False)
+        self._hold_back()
+
+    def on_other_folder(self) -> None:
+        """A peer first met this key on another folder, which is news only to one that has passed for new."""
+        if self._note.new:
+            self.suspect()
+
+    def _hold_back(self) -> None:
+        """The member catches up before it votes, and sends only alarms meanwhile."""
+        context = self._context
+        if not (self.informed or self._attested):
             context.suspect = True
             self._save(suspect=True)
             for lane in context.lanes.values():
@@ -158,13 +200,23 @@ class Settling:
     def is_mine(self, number: int) -> bool:
         return number in self._numbers
 
+    def is_sound(self, lane: Lane, number: int) -> bool:
+        """Whether that run found its early batches in the lane to follow its past. Claims pass that on."""
+        return 2 * number + lane.urgent in self._note.sound
+
+    def call_sound(self, lane: Lane, number: int) -> None:
+        if not self.is_sound(lane, number) and number <= LATEST:
+            self._add_sound([2 * number + lane.urgent])
+            self._tell_all()
+
+    def _add_sound(self, runs: list[int]) -> None:
+        if (sound := sorted({*runs, *self._note.sound}, reverse=True)[:MAX_SOUND]) != self._note.sound:
+            self._save(sound=sound)
+
     @property
     def looks_new(self) -> bool:
-        """Whether every quorum has a peer that has never heard of this key. It then sends early."""
-        if self.outranked or self._last.settled or max(self.floors) > NOWHERE:
-            return False
-        context = self._context
-        return not context.running.quorums.may_all_fail(sum(context.peers[key].bit for key in self._answers))
+        """Whether peers have answered, and none knows of another folder. It then sends early."""
+        return self._note.new and bool(self._answers)
 
     @property
     def may_sign(self) -> bool:
@@ -177,22 +229,53 @@ class Settling:
 
     def advance(self) -> None:
         context = self._context
-        if not context.heard or self._judged == (judged := (context.chain, context.epoch)):
+        for answer in () if self.informed else self._answers.values():
+            if answer.heads != (heads := [head for head in answer.heads if self._lacks(*head)]):
+                answer.heads, self._judged = heads, None
+        if not context.heard or self._judged == (
+            judged := (context.chain, context.epoch, len(context.links))
+        ):
             return
         self._judged, running = judged, context.running.certificate
         if self.is_settled:
             return
-        before, self.unsettled_since = (self.informed, self._is_usable), context.now
-        self._is_usable |= context.running.quorums.is_quorum(self._savers(running))
-        self.informed = self.informed or self._first_start or self._attested or not any(self._uninformed())
+        before, self.unsettled_since = (self.informed, self._is_usable, self.number), context.now
+        quorums = context.running.quorums
+        if not self.informed:
+            is_first = self._first_start and quorums.is_lasting(self._members(running, self._complete()))
+            showing = sum(link.peer.bit for link in context.links if self._is_ahead(link.peer.key))
+            is_sure = not any(self._uninformed())
+            self.informed = is_sure or is_first or (self._attested and not quorums.is_honest(showing))
+            if not (is_sure and all(each.always_last for _, each in self._open())):
+                self._keep_time()
+        self._is_usable |= quorums.is_quorum(self._savers(running))
         if self.informed and not any(self._unsaved()):
             self.settled, self._attested = running.number, False
             self._since = max(self._since, running.number)
             self._quorums.clear()
-            self._save(settled_number=self.number, settled=self.settled)
+            self._save(settled_number=self.number, settled=self.settled, new=False)
             self._tell_all()
-        if before != (self.informed, self._is_usable):
+        if before != (self.informed, self._is_usable, self.number):
             context.stir_all()
+
+    def _keep_time(self) -> None:
+        """Only a clock puts this run above one that no answer shows, and its own may have been set back.
+
+        So it takes the time that most of its peers have reached.
+        """
+        context = self._context
+        times = [
+            (each.started, bit) for key, each in self._answers.items() if (bit := context.peers[key].bit)
+        ]
+        members = 0
+        for time, bit in sorted(times, reverse=True):
+            members |= bit
+            if 2 * members.bit_count() > len(times) and context.running.quorums.is_honest(members):
+                if time > self.number + _SKEW:
+                    if self._has_lost:  # the lost folder may outrank what has been signed so far
+                        self.outranked = max(self.outranked, self.number)
+                    self._claim(min(time, LATEST))
+                return
 
     def awaited(self) -> set[bytes]:
         """The keys whose answers it lacks."""
@@ -201,11 +284,17 @@ class Settling:
         lacking = self._unsaved() if self.informed else self._uninformed()
         return {key for each, have in lacking for key, at in each.index.items() if not have >> at & 1}
 
+    def _is_ahead(self, key: bytes) -> bool:
+        return key in self._answers and bool(self._answers[key].heads)
+
+    def _complete(self) -> list[bytes]:
+        return [key for key in self._answers if not self._is_ahead(key)]
+
     def _uninformed(self) -> Iterator[tuple[Certificate, int]]:
         """The certificates under which too few have answered, each with those that have."""
-        witnesses = [key for key, answer in self._answers.items() if answer.witness]
+        witnesses = [key for key in self._complete() if self._answers[key].witness]
         for certificate, quorums in self._open():
-            answered = self._members(certificate, list(self._answers))
+            answered = self._members(certificate, self._complete())
             sure = sum(1 << certificate.index[key] for key in witnesses if key in certificate.index)
             if not quorums.is_enough(answered, sure):
                 yield certificate, answered
