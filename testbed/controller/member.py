@@ -183,7 +183,7 @@ class Member:
     # What the network calls.
 
     def dials(self, peer):
-        return peer.key.public in self.machine.peers | self.machine.unheard
+        return peer.key.public in self.machine.peers | self.machine.former
 
     def admits(self, peer):
         """A former member too, which is then shown its removal."""

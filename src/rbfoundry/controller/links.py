@@ -29,6 +29,7 @@ from rbfoundry.system.gate import Entrant, Gate
 
 _RACE_SECONDS = 1.0
 _FIRST_RETRY_SECONDS = 0.005
+_FORMER_PAUSES = 10  # a removed member has mostly stopped for good, so it is dialled less often
 _MAX_STRANGERS = 128  # accepted connections that have not finished the handshake
 _UNSENT_BYTES = 32 << 10  # that the kernel takes ahead of the network; an urgent vote waits behind no more
 _SHARE = 0.15  # of a core, for each peer; more in a small group
@@ -88,7 +89,7 @@ class Links(Owner):
         """Not another key of its own name, nor a removed member whose address a member now has."""
         machine = self._machine
         taken = {one.address for one in machine.chain.latest.members}
-        removed = {key: one for key, one in machine.unheard.items() if one.address not in taken}
+        removed = {key: one for key, one in machine.former.items() if one.address not in taken}
         return {key: one for key, one in (removed | machine.peers).items() if one.name != self.name}
 
     def close(self) -> None:
@@ -167,7 +168,8 @@ class Links(Owner):
                 continue
             if key not in self.channels and (is_first or self.second_dial_seconds < math.inf):
                 await self.router.connect(key)
-            pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), longest)
+            most = longest if key in self._machine.peers else _FORMER_PAUSES * longest
+            pause = min(max(1.5 * pause, _FIRST_RETRY_SECONDS), most)
 
     # What a channel needs of its owner.
 

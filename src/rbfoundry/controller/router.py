@@ -185,7 +185,7 @@ class Router:
         path, loop, peers = (
             (*route, key),
             asyncio.get_running_loop(),
-            self._machine.unheard | self._machine.peers,
+            self._machine.former | self._machine.peers,
         )
         if not {key, path[0]} <= peers.keys():  # the epoch has changed during an earlier attempt
             return False

@@ -90,6 +90,19 @@ def test_members_that_were_behind_or_have_lost_their_folders_get_the_rest_once(c
         assert (replayed(rig, name), missed(rig, name)) == ([payload for _, payload, _ in whole], [])
 
 
+@pytest.mark.parametrize("holders", ["ab", "abc"])
+def test_an_empty_folder_gets_an_origins_old_broadcasts_before_its_later_ones(holders):
+    whole = settings(2000)
+    rig = four(dict.fromkeys("abcd", whole))
+    rig["a"].broadcast(b"later")
+    rig.run(5)
+    rig.events["d"].clear()
+    rig.start("d")
+    rig.connect(holders + "d")
+    rig.run(30)
+    assert rig.got("d") == [*(payload for _, payload, _ in whole), b"later"]
+
+
 def test_a_liar_adds_nothing_to_the_old_history_or_to_its_count():
     whole = settings(3)
     rig = four({"a": [("a", b"forged", False)] * 50, "b": whole, "c": whole})

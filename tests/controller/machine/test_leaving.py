@@ -1,6 +1,6 @@
 """What a removed member holds reaches those that follow it."""
 
-from rbfoundry.controller.machine import wire
+from rbfoundry.controller.machine import leaving, wire
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import settings, upgraded
 
@@ -33,6 +33,24 @@ def test_a_handover_from_before_a_member_knew_of_its_removal_is_not_its_last_wor
     rig.run(5)
     assert rig.got("a") == rig.got("b") == [b"early", b"late"]
     assert rig["c"].removed
+
+
+def test_a_list_of_heads_may_take_several_messages(monkeypatch):
+    monkeypatch.setattr(leaving, "MAX_HEADERS", 1)
+    rig = Rig("abc")
+    for name in "ab":
+        rig[name].broadcast(b"shared")
+    rig.run(1)
+    rig.cut("c")
+    for urgent in False, True:
+        rig["c"].broadcast(b"alone", urgent)
+    rig.certify("ab")
+    rig.give("a")
+    rig.run(1)
+    rig.connect("abc")
+    rig.run(5)
+    assert rig["c"].removed
+    assert rig.got("a") == rig.got("b") == [b"shared"] * 2 + [b"alone"] * 2
 
 
 def c_replaces_b():

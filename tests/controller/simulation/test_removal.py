@@ -293,6 +293,17 @@ def test_a_fault_in_the_middle_of_a_removed_members_handover_costs_only_time(fau
     assert world["b"].machine.removed
 
 
+def test_a_removed_member_that_cannot_dial_is_dialled_again():
+    world, lines, _ = b_alone_has_confirmed_lines("pair", 400, share=20_000)
+    world["b"].dials = lambda _: False
+    world.throttle("b", None, Throttle(250_000))
+    world.start("ad")
+    world.run_until(lambda: world.got("a"))
+    world.reset("b")
+    world.run_until(lambda: not world["b"].is_running)
+    assert world.got("a") == world.got("d") == lines
+
+
 def test_a_removed_member_stays_until_a_holder_must_survive_and_says_for_whom():
     world, lines, _ = b_alone_has_confirmed_lines("pair")
     world.start("a")

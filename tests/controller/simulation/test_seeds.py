@@ -78,7 +78,9 @@ def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042])
+@pytest.mark.parametrize(
+    "seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042]
+)
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 

@@ -10,7 +10,6 @@ old history, only by a member that lacks the past and has nobody else to get it 
 
 import math
 
-from rbfoundry.controller.certificate import Entry
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import ref_of
 from rbfoundry.controller.machine.chains import Chains
@@ -21,6 +20,8 @@ from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.wire import Handover, HasImported, Header, Malformed, Passed, Ref, Taken
 
+MOST_HEADS = 2048  # in one offer
+
 _Head = tuple[int, Ref]  # with its lane
 
 
@@ -28,6 +29,7 @@ class _Offer:
     """What a removed member has said on one connection, and what has been done about it."""
 
     def __init__(self, heed_at: float) -> None:
+        self.pages: dict[_Head, Header] = {}  # of a list that is not yet complete
         self.headers: dict[_Head, Header] | None = None
         self.imported = 0
         self.heed_at = heed_at  # until then, members that have the past may yet connect
@@ -46,12 +48,8 @@ class Bequests:
         self._offers: dict[Link, _Offer] = {}
         self._lacking: dict[Peer, list[_Head]] = {}  # of each list that has yet to be taken whole
         self._holders: dict[_Head, set[Peer]] = {}  # of the heads that it has asked about
-        self._heard = rows.read_note(context.store, "bequeathed", set[bytes], set())
         for key, peer in context.peers.items():
             peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[_Head], [])
-
-    def unheard(self) -> dict[bytes, Entry]:
-        return {key: entry for key, entry in self._context.former().items() if key not in self._heard}
 
     def on_disconnect(self, link: Link) -> None:
         self._offers.pop(link, None)
@@ -73,12 +71,15 @@ class Bequests:
             return
         for (id, ref), header in heads.items():
             self._chains.check_header(context.lane(id), ref, header)
+        offer.pages |= heads
+        if len(offer.pages) > MOST_HEADS:
+            raise Malformed("a handover of too many batches")
+        if not message.complete:
+            return
+        heads, offer.pages = offer.pages, {}
         if heads and not peer.bequest:
             peer.bequest, peer.bequeathed_at = list(heads), context.now
             rows.write_note(context.store, f"bequest {peer.key.hex()}", peer.bequest)
-        if peer.key not in self._heard:
-            self._heard.add(peer.key)
-            rows.write_note(context.store, "bequeathed", sorted(self._heard))
         offer.headers = {head: heads[head] for head in peer.bequest if head in heads}
         offer.named_in, self._lacking[peer] = None, list(offer.headers)
         context.levels_changed = True

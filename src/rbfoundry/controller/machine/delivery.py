@@ -12,6 +12,7 @@ from rbfoundry.controller.machine.batches import era
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
+from rbfoundry.controller.machine.imported import Imported
 from rbfoundry.controller.machine.lane import Lane, Record
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
@@ -37,9 +38,15 @@ class _Path(NamedTuple):
 
 class Deliveries:
     def __init__(
-        self, context: Context, chains: Chains, fetching: Fetching, log: Log, losses: Losses
+        self,
+        context: Context,
+        chains: Chains,
+        fetching: Fetching,
+        log: Log,
+        losses: Losses,
+        imported: Imported,
     ) -> None:
-        self._losses = losses
+        self._losses, self._imported = losses, imported
         self.await_turn: Callable[[Lane], Iterable[bool]] = lambda _: ()  # the first step of each delivery
         self._context, self._chains, self._fetching, self._log = context, chains, fetching, log
 
@@ -83,6 +90,7 @@ class Deliveries:
     def _deliver(
         self, lane: Lane, head: Ref, header: Header | None, when_stable: Callable[[], None] | None
     ) -> Generator[bool, None, None]:
+        yield from self._imported.await_turn(lane)
         yield from self.await_turn(lane)
         lane.walks = True
         end = Join(head, header.lines if header else 1)

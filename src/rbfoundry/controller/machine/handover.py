@@ -446,19 +446,18 @@ class Handovers:
             reading.resume_at = self._context.now + self._context.timing.stall
             lane.wake(reading.resume_at)
 
-    def is_level(self, link: Link) -> bool:
+    def is_level(self, link: Link, is_whole: bool = True) -> bool:
         """Whether this member vouches for all that the peer has handed over, as far as it may.
 
         Once it has, it gets a while for each new batch, since a liar can keep them coming.
+        So does a gap, if its folder `is_whole`.
         """
         if not link.handed_over:
             return False
         due = self._context.now - self._context.timing.overdue if link.told_level else math.inf
+        gap_due = self._context.now - self._context.timing.overdue if is_whole else math.inf
         for lane in self._context.lanes.values():  # a gap that a liar has made keeps the peer as busy
-            if (
-                lane.has_had_gap(self._context.now - self._context.timing.overdue)
-                and lane.id not in link.filling
-            ):
+            if lane.has_had_gap(gap_due) and lane.id not in link.filling:
                 return False
         for reading in self._reading[link].values():
             refs = reading.rest, reading.asked, reading.put_off

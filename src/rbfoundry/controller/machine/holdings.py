@@ -119,6 +119,11 @@ class Holdings:
     def has_past(self) -> bool:
         return self._covers_past(self._own)
 
+    @property
+    def is_whole(self) -> bool:
+        """Whether it has had everything since its folder was new or lost."""
+        return bool(self._own.whole) and not self._own.forgot
+
     def holders_of_past(self) -> int:
         return self._peers(self._covers_past)
 

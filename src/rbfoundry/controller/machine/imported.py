@@ -7,6 +7,7 @@ further ones that an honest set has had. A removed member is read only when `beq
 
 import math
 import re
+from collections.abc import Iterator
 from hashlib import sha256
 
 import msgspec
@@ -17,10 +18,12 @@ from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import is_believed
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
     MAX_ANSWER_BYTES,
+    NOWHERE,
     AskImported,
     Cursor,
     HasImported,
@@ -57,6 +60,7 @@ class _Saved(msgspec.Struct, array_like=True):
     read: dict[bytes, int] = {}  # by key: its total when its list was read to the end
     sightings: dict[bytes, int] = {}  # by key: the broadcasts that it has listed and this member lacked
     reported: int = 0
+    certificate: int = 0  # under whose model the lists were judged
 
 
 class _Reading:
@@ -81,6 +85,8 @@ class Imported:
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
+        self._is_new = not context.store.scan(rows.FORMER, limit=1)
+        self._progressed_at = math.inf  # when it first asked, or last got a broadcast
         self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
 
     def on_common(self, link: Link) -> None:
@@ -120,6 +126,7 @@ class Imported:
             self._pages[link] = page
 
     def on_total(self, link: Link, message: HasImported) -> None:
+        self._judge_anew()
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
@@ -129,7 +136,37 @@ class Imported:
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
                 self._context.levels_changed = True
+                self._progressed_at = min(self._progressed_at, self._context.now)
                 peer.link.say(AskImported(reading.cursor))
+
+    def _judge_anew(self) -> None:
+        """Those who have listed a broadcast may be an honest set under the next certificate."""
+        context, saved = self._context, self._saved
+        if saved.certificate != context.running.id[0]:
+            saved.certificate = context.running.id[0]
+            if context.store.scan(rows.SIGHTED, limit=1):
+                saved.read = {}
+                for peer, reading in self._readings.items():
+                    if peer.link not in self._asking:
+                        self._readings[peer] = _Reading(reading.total)
+
+    def await_turn(self, lane: Lane) -> Iterator[bool]:
+        """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts.
+
+        Sources that may all be liars are waited for only while they supply some.
+        """
+        context, name = self._context, (lane.name, lane.urgent)
+        while self._asking and self._is_new and lane.state.delivered == NOWHERE:
+            sources = sum(
+                link.peer.bit for link in self._asking if self._readings[link.peer].cursor[:2] <= name
+            )
+            is_moving = sources and context.now < self._progressed_at + context.timing.stall
+            if self._log.imported_total >= self._honest_total() or not (
+                is_moving or context.running.quorums.is_honest(sources)
+            ):
+                return
+            lane.wake(context.now + context.timing.retry)
+            yield True
 
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
@@ -145,6 +182,9 @@ class Imported:
         if not self._expects(link):
             return
         context, reading = self._context, self._readings[link.peer]
+        for lane in context.lanes.values():
+            if lane.tasks:  # it may be waiting for its turn
+                lane.stir()
         lacking = (digest for id, digest in page.listed if not self._log.has_earlier(page.end.origin, id))
         reading.wanted = {digest for digest in lacking if self._is_attested(link.peer, digest)}
         reading.page_end, reading.data = page.end, bytearray()
@@ -195,7 +235,7 @@ class Imported:
             if digest in reading.wanted and not log.has_earlier(event.origin, bytes.fromhex(event.id)):
                 log.add_earlier(event, reading.page_end.urgent)
                 context.store.put(rows.SIGHTED + digest, None)
-                self._report_at = context.now + context.timing.overdue
+                self._progressed_at, self._report_at = context.now, context.now + context.timing.overdue
         self._turn_page(link, reading)
 
     def advance(self) -> None:

@@ -6,6 +6,7 @@ Each answers `Taken` once it lacks none of that. `bequests` is their side.
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine import rows
+from rbfoundry.controller.machine.bequests import MOST_HEADS
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import Holdings
@@ -21,8 +22,14 @@ class Leaving:
         self._context, self._log, self._holdings = context, log, holdings
         self._last = context.chain.last_with(context.keys.public)
         heads = [(lane, *head) for lane in context.lanes.values() for head in chains.heads(lane)]
-        heads.sort(key=lambda each: (each[1] != each[0].state.highest, each[0].state.other_heads))
-        self._headers = [header for _, _, header in heads[:MAX_HEADERS]]
+        heads.sort(
+            key=lambda each: (
+                each[1] != each[0].state.highest,
+                each[0].state.other_heads,
+                -each[1].certificate,
+            )
+        )
+        self._headers = [header for _, _, header in heads[:MOST_HEADS]]
         self._told: set[Link] = set()
         self._takers: dict[bytes, Taken] = {}
         self._alarm_at: float | None = context.now + context.timing.overdue
@@ -62,7 +69,10 @@ class Leaving:
         self._holdings.tell(link)
         if total := self._log.imported_total:
             link.say(HasImported(total))
-        link.say(Handover(self._headers, [], True))
+        for at in range(0, len(self._headers) or 1, MAX_HEADERS):
+            link.say(
+                Handover(self._headers[at : at + MAX_HEADERS], [], at + MAX_HEADERS >= len(self._headers))
+            )
 
     def _awaited(self, certificate: Certificate) -> int:
         """All must be with members that cannot all fail, or with all but this member's successor.
@@ -80,7 +90,10 @@ class Leaving:
         near = heirs & mask(at for key, at in certificate.index.items() if linked is None or key in linked)
         answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
         takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
-        is_safe = not quorums.may_all_fail(takers) or quorums.is_honest(assurers) or not near & ~assurers
+        is_kept = not quorums.may_all_fail(takers)
+        if quorums.has_liars and (self._log.imported_total or certificate.closed_before):
+            is_kept &= quorums.is_quorum(takers | ~heirs)  # then an honest set must be left
+        is_safe = is_kept or quorums.is_honest(assurers) or not near & ~assurers
         if is_safe or last.number < certificate.closed_before:
             return 0
         return (near if quorums.may_all_fail(heirs) else heirs) & ~takers

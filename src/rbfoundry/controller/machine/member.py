@@ -86,9 +86,9 @@ class Machine(Rules):
         return self.roster
 
     @property
-    def unheard(self) -> dict[bytes, Entry]:
-        """The removed members that have yet to hand over. They may not know that, so dial them."""
-        return {} if self.leaving else self.bequests.unheard()
+    def former(self) -> dict[bytes, Entry]:
+        """The removed members of open epochs. They may not know that, or be unable to dial, so dial them."""
+        return {} if self.leaving else self.context.former()
 
     @property
     def started(self) -> bool:

@@ -92,7 +92,7 @@ class Rules:
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
         self.losses = Losses(context, self.log)
-        self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses)
+        self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses, self.imported)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
         self.handovers = Handovers(
@@ -556,7 +556,7 @@ class Rules:
             self._hang_up(link)
 
     def _has_all_of(self, link: Link) -> bool:
-        return self.handovers.is_level(link) and not self.imported.is_reading(link)
+        return self.handovers.is_level(link, self.holdings.is_whole) and not self.imported.is_reading(link)
 
     def _is_level(self, link: Link) -> bool:
         return self._has_all_of(link) and not (self.bequests.is_taking() or self.holdings.awaited())
