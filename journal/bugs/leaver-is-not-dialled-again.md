@@ -1,6 +1,6 @@
 # A removed member that cannot dial never finishes its handover
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
@@ -10,3 +10,7 @@ all as `up` (`journal/bugs/scripts/nodes/leaver_is_not_dialled_again.py`).
 **Promise.** Every pair must be able to connect in at least one direction. A removed member hands over what it holds, and then stops by itself.
 
 **Cause.** `Bequests.unheard` lists a removed key only until it has named its heads, and not until they have been fetched.
+
+**Fix.** Members dial a removed key until its epochs are closed, after pauses of up to ten seconds. On a network its neighbours do so, under new keys too.
+
+**Test.** `test_a_removed_member_that_cannot_dial_is_dialled_again` in `tests/controller/simulation/test_removal.py`.

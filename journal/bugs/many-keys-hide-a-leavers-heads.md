@@ -1,6 +1,6 @@
 # After many changes of key, a removed member leaves without its own broadcasts
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
@@ -10,3 +10,7 @@ Rank 1. Found by the testing of controllers under faults.
 **Promise.** A removed member hands over what it holds before it exits with 3.
 
 **Cause.** `Leaving` keeps the first 256 heads, and the oldest lanes come first.
+
+**Fix.** The list may take several messages. It holds 2,048 heads, and those of the latest epochs come first.
+
+**Test.** `test_a_list_of_heads_may_take_several_messages` in `tests/controller/machine/test_leaving.py`.

@@ -242,6 +242,14 @@ class Chain:
         """Of a present or a removed member."""
         return next(each for each in reversed(self._certificates) if key in each.index)
 
+    def are_linked(self, one: bytes, other: bytes) -> bool:
+        """For two keys of which one has been removed. A new key has the links of its name."""
+        last = min(self.last_with(one), self.last_with(other), key=lambda each: each.number)
+        if last.layout is None or self.latest.layout is None:
+            return True
+        ends = [at for at, name in enumerate(last.names) if name in (self._names[one], self._names[other])]
+        return len(ends) == 2 and last.network.links[ends[0]][ends[1]] is not None
+
     def name_of(self, key: bytes) -> str | None:
         """Of a present or a removed member. A key keeps its name, but a name may pass to a new key."""
         return self._names.get(key)

@@ -146,8 +146,8 @@ class Router:
         return certificate.layout is None or certificate.network.links[here][there] is not None
 
     def _is_linked(self, key: bytes) -> bool:
-        if not (certificates := self._certificates(key)):  # one is leaving and the other joining
-            return self._machine.chain.latest.layout is None
+        if not (certificates := self._certificates(key)):  # one has been removed, or will be
+            return self._machine.chain.are_linked(self._keys.public, key)
         return any(self._links(certificate, key) for certificate in certificates)
 
     def _choose(self, certificate: Certificate, key: bytes, wary: bool = False) -> Relays | None:

@@ -45,10 +45,6 @@ STILL_FAIL = {
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
-    (outages.simulate, 60): "all are up, and close, before the removed holders have handed over",
-    (outages.simulate, 124): "old history is not fetched once a change has made its holder an honest set",
-    (outages.simulate, 349): "a removed member leaves with the history of an earlier release",
-    (outages.simulate, 382): "the same, after a change of key beside a liar",
 }
 
 

@@ -86,14 +86,15 @@ class Leaving:
             for at, member in enumerate(certificate.members)
             if member.name != last.names[me] and member.address != last.members[me].address
         )
-        linked = [last.keys[at] for at in ranks(last.network.neighbours(me))] if last.layout else None
-        near = heirs & mask(at for key, at in certificate.index.items() if linked is None or key in linked)
+        chain, own = self._context.chain, self._context.keys.public
+        near = heirs & mask(at for key, at in certificate.index.items() if chain.are_linked(own, key))
+        stayed = near & mask(at for key, at in certificate.index.items() if key in last.index)
         answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
         takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
         is_kept = not quorums.may_all_fail(takers)
         if quorums.has_liars and (self._log.imported_total or certificate.closed_before):
             is_kept &= quorums.is_quorum(takers | ~heirs)  # then an honest set must be left
-        is_safe = is_kept or quorums.is_honest(assurers) or not near & ~assurers
+        is_safe = is_kept or quorums.is_honest(assurers) or not (stayed or near) & ~assurers
         if is_safe or last.number < certificate.closed_before:
             return 0
         return (near if quorums.may_all_fail(heirs) else heirs) & ~takers
