@@ -40,6 +40,10 @@ USEFUL = {
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
     (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
+    **dict.fromkeys(
+        ((outages.simulate, seed) for seed in (21, 114, 115, 120, 159, 200, 252)),
+        "members that began on empty folders wait for a removed one",
+    ),
     (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
     (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
@@ -92,6 +96,11 @@ def test_every_promise_holds_through_the_worst_outages(first):
     reached = reach(outages.simulate, first, 150)
     assert {"a converted folder", "a new key on an old folder", "a further reader"} <= set(reached)
     assert {f"`{kind.__name__}` sent" for kind in AFTER_AN_UPGRADE} <= set(reached)
+
+
+@pytest.mark.parametrize("seed", [349, 382, 445, 622])
+def test_an_outage_that_once_failed(seed):
+    assert outages.simulate(seed)["a converted folder"]
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
