@@ -103,7 +103,6 @@ def test_new_members_count_a_fork_while_an_honest_set_of_its_witnesses_remains()
     assert all(accounted(world, label, "g") in (100, 101) and world.missed(label) for label in "jk")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
 def test_a_forks_count_outlives_the_members_that_made_it():
     world = replace_four_of_a_forks_five_witnesses()
     assert [accounted(world, label, "g") for label in "hijk"] == [101] * 4
@@ -173,7 +172,6 @@ def test_a_fork_that_only_a_lagging_member_delivers_follows_a_missed_at_the_othe
     assert all(world.missed(label) and world.got(label) == lines[-4:] for label in "bc")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a count is taken only from an honest set")
 def test_a_fork_that_only_a_lagging_member_delivers_is_counted():
     world, lines = a_lagging_member_gets_a_fork()
     assert all(accounted(world, label, "d") >= len(lines) for label in "bc")

@@ -39,7 +39,6 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
     **dict.fromkeys(
         ((outages.simulate, seed) for seed in (21, 114, 115, 120, 159, 200, 252)),
         "members that began on empty folders wait for a removed one",
@@ -105,6 +104,7 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a later run's line was taken for an ancestor of skipped ones": 7102981,
     "a removed member did not hand over closed epochs": 7103528,
     "it left while new members lacked them": 4727,
     "a lane waited for a removed member that had handed over": 4997,

@@ -145,6 +145,21 @@ def test_a_liars_flood_is_passed_on_no_faster_than_an_origin_may_send(decidable)
     assert len(world.got("b", "c")) == 100
 
 
+def test_one_alarm_names_a_peer_that_votes_beyond_its_quota():
+    world = World.running("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    for number in range(100):
+        liar.say("a", wire.Vote(world.tap.lane("b"), 0, 1, number.to_bytes(32)))
+    lines = world.send("b", 200, gap=0.005)
+    world.rest()
+    assert world.got("a") == lines
+    assert [world[label].alarms for label in "abc"] == [
+        ["d has used up its quota with votes for rival broadcasts of b"],
+        [],
+        [],
+    ]
+
+
 @pytest.mark.parametrize("design", ["crash-4", "uniform-3", "liar-4", "liar-5"])
 def test_steady_traffic_and_restarts_need_no_round(design):
     world = World.running(design)
@@ -167,7 +182,6 @@ def test_a_liars_files_are_paced_while_nobody_else_broadcasts():
     world.run_until(lambda: all(len(world.got(label)) == 60 for label in "abc"), 10, step=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window that is handed over comes whole")
 def test_a_liar_gets_only_the_sure_rate_for_a_window_that_it_hands_over_at_once():
     world = World.running("liar-4")
     liar = liar_in(world, "d", quiet=False)
@@ -176,6 +190,7 @@ def test_a_liar_gets_only_the_sure_rate_for_a_window_that_it_hands_over_at_once(
     liar.name("abc", liar.chain(150, None, (1, 0), payloads=[b"x"] * 200)[-1])
     world.run(3)
     assert len(world.got("a")) < 20_000
+    world.run_until(lambda: len(world.got("a")) == 30_000, 15, step=1)
 
 
 @pytest.mark.parametrize("origin", "ad")

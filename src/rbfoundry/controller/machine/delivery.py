@@ -34,6 +34,7 @@ class _Path(NamedTuple):
     before: Ref | None  # the parent of the lowest
     lines: int  # the running total at that parent
     gap: bool  # that parent has been neither delivered nor skipped
+    run: int = 0  # that signed the lowest
 
 
 class Deliveries:
@@ -56,15 +57,29 @@ class Deliveries:
         ref: Ref,
         header: Header | None = None,
         when_stable: Callable[[], None] | None = None,
+        is_paced: Callable[[], bool] | None = None,
     ) -> None:
         """The batch has been held, delivered or skipped, or else this is its signed header.
 
         `when_stable` says that it is stable, and is called once it has been delivered or skipped. One that
         is not stable is left for later if delivering it would take a skip.
         """
-        lane.tasks.append(self._deliver(lane, ref, header, when_stable))
+        task = self._deliver(lane, ref, header, when_stable)
+        lane.tasks.append(self._pace(lane, task, is_paced) if is_paced else task)
         if len(lane.tasks) == 1:
             self.advance(lane)
+
+    def _pace(
+        self, lane: Lane, task: Iterator[bool], is_paced: Callable[[], bool]
+    ) -> Generator[bool, None, None]:
+        """Rule 8. Not once later batches pile up, which shows that the others have gone on."""
+        context = self._context
+        most = lane.state.kept_bytes + 2 * context.share
+        for waits in task:
+            yield waits
+            while not waits and context.now < lane.follow_at and lane.state.kept_bytes <= most and is_paced():
+                lane.wake(lane.follow_at)
+                yield True
 
     def end_epoch(self) -> None:
         """What is delivered must be in the handover, so no delivery outlives its epoch."""
@@ -128,7 +143,7 @@ class Deliveries:
                 or (child and not child.follows(record))
                 or chains.marks.may_have_forgotten(lane, ref)
             ):
-                return _Path(waypoints, ref, lines, gap=True)
+                return _Path(waypoints, ref, lines, gap=True, run=child.header.run if child else 0)
             if length % _STRIDE == 0:
                 waypoints.append(ref)
             child, ref, length = record, record.header.parent, length + 1
@@ -144,7 +159,7 @@ class Deliveries:
             if chains.marks.is_first_report(lane, done):
                 self._log.add_missed(lane, path.lines)
         elif path.gap and done:
-            self._skip(lane, done, path.lines)
+            self._skip(lane, done, path.lines, path.run)
             if not path.waypoints and lane.is_old(done):  # or a liar could name one old place after another
                 certificate, round, slot = lane.state.old_before
                 lane.state.skipped = min((certificate, round, slot - 1), lane.state.delivered)
@@ -184,8 +199,8 @@ class Deliveries:
                 lane.walks = False
         lane.gap, lane.ancestor, lane.awaited, lane.walks = outer, None, (), True
 
-    def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
-        state, count = lane.state, lane.lacks(ref, lines)
+    def _skip(self, lane: Lane, ref: Ref, lines: int, run: int) -> None:
+        state, count = lane.state, lane.lacks(ref, lines, run)
         self._log.add_missed(lane, count)
         if ref.place > state.delivered:
             state.last = None
@@ -207,9 +222,12 @@ class Deliveries:
         if ref[:3] > state.delivered:
             self._abandon(lane, state.last, parent)
             state.last = ref
+            lane.note_run(record)
         elif not record.fork:
             chains.count_fork(lane, record)
         chains.save(lane, ref, record)
+        if state.forked:
+            self._losses.rivals.on_delivered(lane, ref)
         state.newest = max(state.newest, (era(record.header), record.time))
         lane.account(ref, record.header.lines, record.count)
         if ref[:2] != self._context.running.id and lane.caught_up:

@@ -101,6 +101,7 @@ class Handovers:
         self.named: dict[Lane, dict[Ref, Named]] = {}
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
         self._writing: dict[Link, _Writing] = {}
+        self._first: dict[Link, set[tuple[Lane, Ref]]] = {}  # what each named as it connected
         self._forgetting: Iterator[None] | None = None
         self._doubtful: dict[Lane, Named] = {}  # the unreported batch that was named first, even if put off
 
@@ -114,7 +115,7 @@ class Handovers:
         """Rule 7: the heads are the handover."""
         rows.clear(self._store, rows.NAMED)
         self.named, self._reading, self._writing, self._forgetting = {}, {}, {}, None
-        self._doubtful = {}
+        self._doubtful, self._first = {}, {}
         for lane in self._context.lanes.values():
             lane.follow_at = -math.inf
             for ref, header in self._chains.heads(lane):
@@ -123,7 +124,7 @@ class Handovers:
 
     def on_common(self, link: Link) -> None:
         self._writing[link] = _Writing(list(self._context.lanes.values()))
-        self._reading[link] = {}
+        self._reading[link], self._first[link] = {}, set()
         for waiting in self.named.values():  # it will name them again, unless it has lost its folder
             for ref, named in list(waiting.items()):
                 named.vouchers &= ~link.peer.bit
@@ -135,6 +136,7 @@ class Handovers:
     def on_disconnect(self, link: Link) -> None:
         self._writing.pop(link, None)
         self._reading.pop(link, None)
+        self._first.pop(link, None)
 
     # This member's list.
 
@@ -168,7 +170,13 @@ class Handovers:
                 self._store.put(self._key(lane, ref), pack(vouch))
                 self._shorten(lane, ref)
 
-        self._deliveries.deliver(lane, ref, vouch.header, settle)
+        def is_paced() -> bool:
+            """A member that only catches up gets it at once."""
+            ahead = sum(link.peer.bit for link, heads in self._first.items() if (lane, ref) in heads)
+            return not quorums.is_honest(ahead)
+
+        quorums = self._context.running.quorums
+        self._deliveries.deliver(lane, ref, vouch.header, settle, is_paced if quorums.has_liars else None)
 
     def _shorten(self, lane: Lane, stable: Ref) -> None:
         """In an open epoch, the list needs neither a stable batch's ancestors nor what was skipped."""
@@ -240,6 +248,8 @@ class Handovers:
             lane, ref = context.lane(header.lane), ref_of(context.group, header)
             if ref.epoch >= context.running.id:
                 raise Malformed("a handover of a batch that is not of an earlier epoch")
+            if not link.handed_over and len(self._first[link]) < 4 * MAX_HEADERS:
+                self._first[link].add((lane, ref))
             self._on_named(link, lane, ref, header)
         for id, ref in handover.more:
             self._note_rest(link, context.lane(id), ref)

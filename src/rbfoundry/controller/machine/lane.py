@@ -8,6 +8,8 @@ import msgspec
 
 from rbfoundry.controller.machine.wire import EVERYWHERE, MAX_COUNT, NOWHERE, Header, Place, Ref
 
+_KEPT_RUNS = 8
+
 
 class Record(msgspec.Struct, array_like=True, gc=False):
     """A valid batch whose body is on disk."""
@@ -56,6 +58,7 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     believed: int = 0  # the part of `strays` that rests on the peers' word
     conceded: Place = NOWHERE  # it has had evidence that a batch there is gone
     joined: Place = NOWHERE  # of the highest batch that joins other heads
+    runs: list[tuple[int, int]] = []  # the last on the highest branch, each with the running total before it
 
 
 class Lane:
@@ -98,10 +101,21 @@ class Lane:
     def is_skipped(self, ref: Ref) -> bool:
         return ref[:3] <= self.state.skipped
 
-    def lacks(self, ref: Ref, lines: int) -> int:
-        """How many broadcasts lead up to an undelivered batch, whose running total is `lines`."""
+    def lacks(self, ref: Ref, lines: int, run: int = 0) -> int:
+        """How many broadcasts lead up to an undelivered batch, whose running total is `lines`.
+
+        If its child's `run` is known, none of a later run's broadcasts is among them.
+        """
         state = self.state
-        return lines - state.lines if ref.place > state.delivered and lines > state.lines else lines
+        shared = min([state.lines, *(before for each, before in state.runs if each > run > 0)])
+        return lines - shared if ref.place > state.delivered and lines > shared else lines
+
+    def note_run(self, record: Record) -> None:
+        """The highest branch now ends with this batch."""
+        state, run, before = self.state, record.header.run, record.header.lines - record.count
+        if not state.runs or state.runs[-1][0] != run:
+            earlier = [each for each in state.runs if each[0] < run and each[1] < before]
+            state.runs = [*earlier, (run, before)][-_KEPT_RUNS:]
 
     def account(self, ref: Ref, lines: int, count: int) -> None:
         """So many broadcasts up to this batch have been delivered or skipped."""

@@ -8,16 +8,19 @@ one whose holders are slow, so it waits for a peer that can (rule 10).
 from collections.abc import Generator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
-from rbfoundry.controller.machine.outbox import Link
+from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Link
+from rbfoundry.controller.machine.rivals import Rivals
 from rbfoundry.controller.machine.wire import NOWHERE, Loss, Ref
 
 
 class Owed(NamedTuple):
-    """Strays that an honest set has counted. That set is honest only under its own certificate."""
+    """Strays that are proven, or that an honest set has reported. That set is honest only under its own certificate."""
 
     strays: int
     due: float
@@ -25,26 +28,29 @@ class Owed(NamedTuple):
 
 
 class Losses:
-    def __init__(self, context: Context, log: Log) -> None:
-        self._context, self._log = context, log
+    def __init__(self, context: Context, log: Log, rivals: Rivals) -> None:
+        self._context, self._log, self.rivals = context, log, rivals
+        self._shown: dict[Lane, int] = {}  # how many of its rivals
         self._said: dict[Lane, Loss] = {}
         self._heard: dict[Lane, dict[Link, Loss]] = {}
         self._owed: dict[Lane, Owed] = {}
         self._informed = rows.read_note(context.store, "informed", bool, False)  # by a quorum's handovers
 
     def tell(self, lane: Lane) -> None:
-        state = lane.state
-        if state.strays or state.doubted or state.skipped != NOWHERE:
+        state, rivals = lane.state, self.rivals.of(lane)
+        if state.strays or state.doubted or state.skipped != NOWHERE or rivals:
             strays = state.strays - state.believed  # or a lie would outlive the liars
-            loss = Loss(lane.id, lane.given_up, strays, bool(state.doubted or state.believed), state.skipped)
-            if loss != self._said.get(lane):
-                self._said[lane] = loss
+            doubted, shown = bool(state.doubted or state.believed), self._shown.get(lane, 0)
+            loss = Loss(lane.id, lane.given_up, strays, doubted, state.skipped, state.believed)
+            if loss != self._said.get(lane) or shown < len(rivals):
+                self._said[lane], self._shown[lane] = loss, len(rivals)
                 for link in self._context.common_links():
-                    link.say(loss)
+                    link.say(replace(loss, rivals=list(rivals.values())[shown:]))
 
     def on_common(self, link: Link) -> None:
-        for loss in self._said.values():
-            link.say(loss)
+        for lane, loss in self._said.items():
+            has_room = link.queued_bytes < MOST_QUEUED_BYTES // 4
+            link.say(replace(loss, rivals=list(self.rivals.of(lane).values())) if has_room else loss)
 
     def on_disconnect(self, link: Link) -> None:
         for heard in self._heard.values():
@@ -97,14 +103,20 @@ class Losses:
                 state.believed += strays - state.strays
                 state.strays = strays
                 lane.changed()
+        if (strays := max(self.rivals.at_skipped_places(lane), self._attested(heard))) > state.strays:
+            due = context.now + context.timing.overdue
+            self._owed[lane] = Owed(strays, due, context.running.id[0])
+            lane.wake(due)
+
+    def _attested(self, heard: dict[Link, Loss]) -> int:
+        """The most that an honest set has reported, and that some member has counted itself."""
         members = 0
-        for link, loss in sorted(heard.items(), key=lambda each: -each[1].strays):
+        for link, loss in sorted(heard.items(), key=lambda each: -each[1].strays - each[1].believed):
             members |= link.peer.bit
-            if loss.strays > state.strays and context.running.quorums.is_honest(members):
-                due = context.now + context.timing.overdue
-                self._owed[lane] = Owed(loss.strays, due, context.running.id[0])
-                lane.wake(due)
-                return
+            if self._context.running.quorums.is_honest(members):
+                counted = max((each.strays for one, each in heard.items() if one.peer.bit), default=0)
+                return min(loss.strays + loss.believed, counted)
+        return 0
 
     # Rule 10.
 

@@ -47,6 +47,7 @@ from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, 
 from rbfoundry.controller.machine.pruning import Pruning
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.receipts import Receipts
+from rbfoundry.controller.machine.rivals import Rivals
 from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
@@ -91,7 +92,7 @@ class Rules:
         self.claims, self.receipts = Claims(context, chains), Receipts(context, chains)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
-        self.losses = Losses(context, self.log)
+        self.losses = Losses(context, self.log, Rivals(context, chains))
         self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses, self.imported)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)

@@ -39,6 +39,7 @@ class Voting:
         self.lanes: dict[Lane, Slots] = {}
         self._owed: dict[Link, tuple[dict[Instance, None], dict[Instance, None]]] = {}  # ordinary and urgent
         self._unsaved: dict[Instance, None] = {}
+        self._named: set[tuple[Peer, bytes]] = set()  # in an alarm, with the origin's key
 
     def load(self) -> None:
         context = self.context
@@ -220,12 +221,15 @@ class Voting:
         instance = slots.instances.get(ref.slot)
         if instance and (candidate := instance.candidates.get(ref.hash)):
             return instance, candidate
-        if instance and (
-            instance.node.delivered is not None
-            or sum(each.introducer is peer for each in instance.candidates.values()) >= slots.most_batches
-        ):
+        if instance and instance.node.delivered is not None:
             return None
-        if ref.slot >= self._room(slots, peer):
+        its = sum(each.introducer is peer for each in instance.candidates.values()) if instance else 0
+        is_full = ref.slot >= self._room(slots, peer)
+        if its >= slots.most_batches or (is_full and its):  # a member that only lags meets neither
+            self._name_over_quota(peer, slots.lane)
+        if its >= slots.most_batches:
+            return None
+        if is_full:
             if asks_again:
                 start, stop = slots.dropped.get(peer, (ref.slot, ref.slot))
                 slots.dropped[peer] = min(start, ref.slot), max(stop, ref.slot + 1)
@@ -235,6 +239,13 @@ class Voting:
         if self.chains.attach(slots.lane, ref):
             self._on_held(instance, candidate)
         return instance, candidate
+
+    def _name_over_quota(self, peer: Peer, lane: Lane) -> None:
+        """A correct peer may be passing on the batches of an origin that lies."""
+        text = f"{peer.name} has used up its quota with votes for rival broadcasts of {lane.name}"
+        if (peer, lane.key) not in self._named:
+            self._named.add((peer, lane.key))
+            self.context.alarm(text)
 
     def _room(self, slots: Slots, peer: Peer) -> int:
         """The first slot in which the peer has no room for a new batch."""

@@ -312,6 +312,8 @@ class Loss(_Message, frozen=True, tag=20):
     strays: Count  # the broadcasts that it has delivered or missed off its highest branch
     doubted: bool = True  # it has reported a closed batch
     skipped: Place = NOWHERE  # up to here, it cannot tell a fork from an ancestor
+    believed: Count = 0  # further strays, which it has reported on its peers' word
+    rivals: Annotated[list[Header], Meta(max_length=MAX_HEADERS)] = []  # proofs of strays, each sent once
 
 
 class Passed(_Message, frozen=True, tag=34):
