@@ -123,12 +123,18 @@ def test_what_the_peers_have_pruned_of_the_old_history_is_reported_once():
         rig.restart("d")
 
 
-REPEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/resend-repeats.md")
-
-
-@pytest.mark.parametrize(("kept_number", "kind"), [(4, Delivery), pytest.param(6, Replayed, marks=REPEATS)])
-def test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned(kept_number, kind):
+@pytest.mark.parametrize(
+    ("pruned", "kept_number", "kind"),
+    [
+        (("b", False), 4, Delivery),
+        (("b", False), 6, Replayed),
+        (("b", True), 6, Delivery),
+        (("a", False), 6, Delivery),
+    ],
+)
+def test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned(pruned, kept_number, kind):
     log = Import(store := MemoryStore())
+    log.note_pruned({pruned: (kept_number - 1).to_bytes(24) + b"hash"})
     log.add(Missed(3, None, 3), False)
     log.add(Delivery(4, "b", f"{kept_number:048x}", b"kept", False, "0", 0.0), False)
     log.finish(0)

@@ -31,7 +31,7 @@ def command(name: str, keys_file: Path, data: Path | None, resend: bool) -> None
     if not (is_new or data):
         click.echo(printable(f"{keys_file} had this key already. For a new key, name a new file."), err=True)
     if data:
-        done = upgrade_folder(data, name, resend=resend)
+        done = upgrade_folder(data, name, resend=resend, key=keys.public)
         click.echo(
             printable(f"Converted {data}: {done}." if done else f"{data} needs no conversion."), err=True
         )

@@ -12,13 +12,13 @@ from hashlib import sha256
 
 import msgspec
 
-from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.events import Replayed
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.lineage import Lineage
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
@@ -32,28 +32,12 @@ from rbfoundry.controller.machine.wire import (
     Malformed,
     pack,
 )
-from rbfoundry.core.errors import InputError
 
 _ID, _VERSION = (
     re.compile("([0-9a-f]{2})+"),
     re.compile("[0-9a-f]+"),
 )  # such versions are below all later ones
 _SPARE_SIGHTINGS = 1 << 17  # that one peer may add, beyond the number of broadcasts that an honest set has
-
-
-class Lineage(msgspec.Struct, frozen=True, array_like=True):
-    """The last epoch that an earlier release ran on a folder, and the names of the keys that it has known."""
-
-    epoch: int = 0
-    key_sets: tuple[str, ...] = ()
-
-    def check(self, first: Certificate) -> None:
-        is_related = not (self.key_sets and first.follows) or set(self.key_sets) & set(first.follows)
-        if first.number <= self.epoch or not is_related:
-            raise InputError(
-                f"the data folder ran epoch {self.epoch} of a group that these files do not follow: "
-                "expected files that were made with `rbfoundry keys --after` that group's last file"
-            )
 
 
 class _Saved(msgspec.Struct, array_like=True):

@@ -72,6 +72,7 @@ class Log:
         self.imported_total = rows.read_note(store, "imported total", int, 0) or sum(
             len(marks) // _MARK_BYTES for _, marks in store.scan(rows.FORMER)
         )
+        self._pruned = rows.read_note(store, "pruned ids", dict[FormerLane, bytes], {})
         self._recent: dict[int, Entry] = {}  # by their first number
 
     def add_batch(self, lane: Lane, ref: Ref, record: Record) -> int:
@@ -119,8 +120,12 @@ class Log:
         key, mark = _former(origin, id)
         return mark in (self._store.get(key) or b"")
 
+    def may_have_delivered(self, lane: FormerLane, id: bytes) -> bool:
+        """The same, or whether the earlier release had pruned that lane as far as this id."""
+        return id <= self._pruned.get(lane, b"") or self.has_imported(lane[0], id)
+
     def has_earlier(self, origin: str, id: bytes) -> bool:
-        """The same, or whether a peer has supplied it since."""
+        """Whether the history had it at the upgrade, or a peer has supplied it since."""
         key, mark = _former(origin, id, rows.FETCHED)
         return self.has_imported(origin, id) or mark in (self._store.get(key) or b"")
 
@@ -214,6 +219,10 @@ class Import:
     def _list(self, lane: FormerLane) -> None:
         events = self._unlisted.pop(lane)
         self._store.put(_imported_key(lane) + events[-1][0].to_bytes(8), pack(events))
+
+    def note_pruned(self, highest: dict[FormerLane, bytes]) -> None:
+        """The highest id that the earlier release had delivered and pruned, in each lane that has one."""
+        rows.write_note(self._store, "pruned ids", highest)
 
     def finish(self, handled: int) -> None:
         """`handled` is the position up to which the program was done."""

@@ -276,7 +276,7 @@ class Reader:
         clock = line.time - line.ahead
         expires = (clock + line.lifetime) / 1e6 if line.lifetime else None
         its_version = version(self._readers.context.joinings[lane.key], header, line.time, id)
-        is_repeat = line.former and self._log.has_imported(origin, line.former)
+        is_repeat = line.former and self._log.may_have_delivered((origin, lane.urgent), line.former)
         if (
             is_repeat
             or number <= self.tail.doubt.through

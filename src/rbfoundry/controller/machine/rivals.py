@@ -6,6 +6,8 @@ one of them. A header shows how many it has only beside its parent's, and otherw
 
 from collections import defaultdict
 
+import msgspec
+
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import ref_of
 from rbfoundry.controller.machine.chains import Chains
@@ -54,6 +56,9 @@ class Rivals:
                     found[each], parent = record.header, record.header.parent
                     if parent and record.count > 1 and (before := chains.record(lane, parent)):
                         found[parent] = before.header
+        for hash, data in self._context.store.scan(rows.place_key(rows.HEAD, lane.id, ref.place), limit=4):
+            if chains.has_delivered(lane, head := Ref(*ref.place, hash)):  # its header outlives its body
+                found[head] = msgspec.msgpack.decode(data, type=Header)
         if news := self._news(lane, found):
             self._add(lane, news)
 

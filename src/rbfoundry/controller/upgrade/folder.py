@@ -53,10 +53,12 @@ def upgrade_folder(
     *,
     resend: bool = False,
     rehearse: Rehearse | None = None,
+    key: bytes = b"",
 ) -> Converted | None:
     """None if no earlier release wrote the folder. Raises InputError if it cannot be converted.
 
     `rehearse` is given the draft, and may refuse it. What it writes is dropped.
+    `key` is the member's new one, if the operator has named it for this folder.
     """
     try:
         with locked(folder):
@@ -64,7 +66,7 @@ def upgrade_folder(
             version = format_of(path) if path.exists() else None
             if version is None or version >= OLDEST_FORMAT:
                 return None
-            return _convert(folder, member, group, resend, rehearse)
+            return _convert(folder, member, group, resend, rehearse, key)
     except InputError:
         raise
     except (OSError, sqlite3.DatabaseError, *_BAD_ROWS) as error:
@@ -82,12 +84,13 @@ def upgrade_folder(
 
 
 def _convert(
-    folder: Path, member: str, group: str | None, resend: bool, rehearse: Rehearse | None
+    folder: Path, member: str, group: str | None, resend: bool, rehearse: Rehearse | None, key: bytes
 ) -> Converted:
     path, draft = folder / DATABASE, folder / _DRAFT
     with closing(sqlite3.connect(path, timeout=0)) as db:
         db.execute("PRAGMA locking_mode = EXCLUSIVE")
         history = _read(db, path)
+        history = history._replace(lineage=msgspec.structs.replace(history.lineage, enrolled=key))
         _check(history, folder, member, group, resend)
         shutil.rmtree(draft, ignore_errors=True)
         try:
@@ -151,6 +154,7 @@ def _write(history: History, draft: Path) -> Converted:
                 disk.commit()
                 size = 0
         rows.write_note(disk, "lineage", history.lineage)
+        log.note_pruned(dict(history.pruned))
         log.finish(position_of(history, history.handled))
         for payload, urgent, tag in sorted(history.unconfirmed, key=lambda each: each[2]):
             leave_unsent(disk, payload, urgent, tag[:TAG_BYTES], int.from_bytes(tag[:8]))

@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
-from rbfoundry.controller.machine.imported import Lineage
+from rbfoundry.controller.machine.lineage import Lineage
+from rbfoundry.controller.machine.log import FormerLane
 
 TAG_BYTES = 24  # every id began with the time of acceptance, the origin's run, and a number in that run
 
@@ -54,6 +55,7 @@ class History(NamedTuple):
     undelivered: dict[str | None, int]  # by origin: values that still waited for their turn
     unconfirmed: list[tuple[bytes, bool, bytes]]  # each own payload, whether it is urgent, and its tag
     lineage: Lineage = Lineage()
+    pruned: tuple[tuple[FormerLane, bytes], ...] = ()  # the highest id that is gone from each lane
 
 
 def events_of(history: History) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:

@@ -16,7 +16,7 @@ from typing import Any
 
 from msgspec.msgpack import decode
 
-from rbfoundry.controller.machine.imported import Lineage
+from rbfoundry.controller.machine.lineage import Lineage
 from rbfoundry.controller.upgrade.history import (
     TAG_BYTES,
     Blank,
@@ -29,6 +29,7 @@ from rbfoundry.controller.upgrade.history import (
 )
 
 _NOTE, _STREAM, _VALUE, _PART, _ENTRY, _PENDING, _ROUND = b"n", b"s", b"v", b"b", b"l", b"p", b"\0"
+_FLOW = b"f"  # a lane and its origin
 _LARGE = _VALUE + _PART + _PENDING  # these are in the table "large"
 _NEW, _UNSURE, _REPLAYED, _MISSED, _BLANK = range(5)
 _URGENT, _WRAPPED = 1, 2  # lanes
@@ -91,10 +92,21 @@ def read_rows(db: sqlite3.Connection, path: Path, version: int) -> History:
         offsets=[(entry, offset) for entry, offset in rows.note("offsets", [])],
         undelivered=+undelivered,
         unconfirmed=[(decode(data)[1], key[0] == _URGENT, key[1:]) for key, data in rows.scan(_PENDING)],
-        lineage=Lineage(
-            owner[2] if owner else 0, tuple(each["key_set"] for each in rows.note("rosters", []))
+        lineage=_lineage(rows, owner[2]) if owner else Lineage(),
+        pruned=tuple(
+            ((flow[1:].decode(), flow[0] == _URGENT), decode(data)[2])
+            for flow, data in rows.scan(_FLOW)
+            if flow[0] != _WRAPPED
         ),
     )
+
+
+def _lineage(rows: _Rows, epoch: int) -> Lineage:
+    """Both releases kept the group files of the epochs that they still ran, and 0.5.0 a list of all."""
+    groups, rosters = [saved[0] for saved in rows.note("epochs", [])], rows.note("rosters", [])
+    key_sets = tuple(dict.fromkeys(each["key_set"] for each in rosters + groups))
+    addresses = {one["name"]: one["address"] for group in groups[-1:] for one in group["members"]}
+    return Lineage(epoch, key_sets, bool(rosters), addresses)
 
 
 def _origin(stream: bytes) -> str | None:

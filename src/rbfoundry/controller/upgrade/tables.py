@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from rbfoundry.controller.machine.imported import Lineage
+from rbfoundry.controller.machine.lineage import Lineage
 from rbfoundry.controller.upgrade.history import Blank, Broadcast, Gap, History, redo_records, version_of
 
 _NEW, _LATE, _REPLAYED, _REPEAT, _MISSED, _UNSURE = range(6)
@@ -58,6 +58,7 @@ def read_tables(db: sqlite3.Connection, path: Path, version: int) -> History:
         undelivered=Counter(origin for (origin,) in held),
         unconfirmed=[(payload, False, tag) for tag, payload in sorted(map(tuple, outgoing))],
         lineage=Lineage(notes["epoch"][2] if "epoch" in notes else 0),
+        pruned=tuple(((origin, False), tag) for origin, tag in notes.get("pruned", {}).items()),
     )
 
 

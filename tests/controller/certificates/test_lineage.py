@@ -1,0 +1,74 @@
+"""An earlier release's folder goes on only in its own group."""
+
+import json
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from rbfoundry.cli.commands.node import load_member
+from rbfoundry.controller.controller import Controller
+from rbfoundry.controller.disk import OLDEST_FORMAT, Disk, format_of
+from rbfoundry.controller.machine.log import Log
+from rbfoundry.core.errors import InputError
+from testbed.ports import reserved_ports
+from tests.controller.certificates.commands import follow, run
+from tests.controller.certificates.test_upgrade import recorded, unpack
+
+
+@pytest.fixture
+def sign():
+    """Makes the first certificate after an altered copy of the group's file, with every member moved."""
+    with reserved_ports(4) as ports:
+
+        def sign(folder, **changes):
+            file = json.loads(Path("now/group.json").read_text()) | changes
+            Path(before := f"before-{folder}").mkdir()
+            Path(before, "group.json").write_text(json.dumps(file))
+            moves = (f"{name}=127.0.0.1:{port}" for name, port in zip("abcd", ports, strict=True))
+            follow(folder, before, *moves, "--bundle", "bracha.bundle")
+
+        yield sign
+
+
+async def start(files):
+    given = load_member(Path("bracha.bundle"), Path(files, "group.json"), Path(files, "c.keys"))
+    async with Controller(*given, Path("c")):
+        pass
+
+
+async def test_a_folder_of_0_4_0_refuses_another_group(sign):
+    unpack("0.4.0")
+    sign("other", key_set="0" * 32)
+    sign("next")
+    run("enrol", "c", "--keys", "other/c.keys", "--data", "c")
+    with pytest.raises(InputError, match="these files do not follow"):
+        await start("other")
+    await start("next")
+
+
+@pytest.mark.parametrize(
+    ("release", "changes"),
+    [("0.4.0", {"key_set": ""}), ("0.5.0", {"key_set": ""}), ("0.4.0", {"key_set": "0" * 32, "epoch": 3})],
+    ids=["0.4.0, signed as by 0.6.0", "0.5.0, signed as by 0.6.0", "0.4.0, an epoch behind"],
+)
+async def test_without_key_sets_to_compare_other_addresses_need_the_operators_word(sign, release, changes):
+    unpack(release)
+    sign("next", **changes)
+    with pytest.raises(InputError, match="every member has moved"):
+        await start("next")
+    assert format_of(Path("c/history.db")) < OLDEST_FORMAT
+    run("enrol", "c", "--keys", "next/c.keys", "--data", "c")
+    await start("next")
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+def test_a_converted_folder_knows_how_far_each_lane_was_pruned(release):
+    unpack(release)
+    kept = {event.get("id") for event in recorded("b")}
+    pruned = [each["id"] for each in recorded("c") if each.get("origin") == "c" and each["id"] not in kept]
+    run("enrol", "b", "--keys", "b.keys", "--data", "b")
+    with closing(Disk(Path("b"))) as disk:
+        log, id = Log(disk), bytes.fromhex(pruned[0])[:24]
+        assert [log.may_have_delivered(("c", urgent), id) for urgent in (False, True)] == [True, False]
+        assert not log.may_have_delivered(("c", False), b"\x7f" * 24)
