@@ -126,10 +126,11 @@ async def test_a_broadcast_that_is_sent_again_keeps_its_time_and_its_rank(releas
 @every_release
 async def test_a_member_that_loses_its_folder_after_the_upgrade_gets_the_old_history(release):
     unpack(release)
-    upgrade_folder(Path("a"), "a", resend=True)
     shutil.rmtree("d")
     old = {event["id"] for event in recorded("c")} & {event["id"] for event in recorded("a")}
     rig = Rig(Path(), epoch=LATER)
+    for name in "abc":  # they all move
+        upgrade_folder(Path(name), name, resend=name == "a", key=rig.key(name))
     try:
         for name in "abcd":
             await rig.start(name, resume=False)

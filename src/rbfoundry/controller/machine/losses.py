@@ -20,7 +20,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Loss, Ref
 
 
 class Owed(NamedTuple):
-    """Strays that are proven, or that an honest set has reported. That set is honest only under its own certificate."""
+    """Strays that are proven or attested. A set that attests is honest only under its own certificate."""
 
     strays: int
     due: float
@@ -58,7 +58,8 @@ class Losses:
 
     def on_loss(self, link: Link, loss: Loss) -> None:
         lane = self._context.lane(loss.lane)
-        self._heard.setdefault(lane, {})[link] = loss
+        self.rivals.on_told(lane, loss.rivals)
+        self._heard.setdefault(lane, {})[link] = replace(loss, rivals=[])
         lane.stir()
 
     def has_given_up(self, link: Link, lane: Lane) -> bool:
