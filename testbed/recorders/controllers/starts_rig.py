@@ -86,8 +86,13 @@ class Group:
     def __init__(self, folder):
         self.folder, self.epoch, self.members, self.options = folder, 0, "", []
         self.processes, self.used = {}, set()
+        self.liars, self.gives_first_start = {}, True  # each liar has its options
         self._held, self._ports, self._relays, self._open = [], {}, {}, []
         self._cut = set()
+
+    @property
+    def honest(self):
+        return [name for name in self.members if name not in self.liars]
 
     def port(self, key):
         """It stays bound, so that no other program is given it."""
@@ -160,10 +165,14 @@ class Group:
 
     # Devices.
 
-    def start(self, name, clock=0):
-        """`clock` is the error of its wall clock, in seconds."""
+    def set_clock(self, name, error):
+        """In seconds. It takes effect within one, if the member was started with a `clock`."""
+        (new := self.folder / f"{name}.new-clock").write_text(f"{error:+d}")
+        return new.replace(self.folder / f"{name}.clock")
+
+    def start(self, name, clock=None):
         env, path = dict(os.environ), self.folder / f"{name}.socket"
-        if clock:
+        if clock is not None:
             if not (
                 found := glob.glob("/usr/lib*/**/faketime/libfaketimeMT.so.1")
                 + glob.glob("/usr/lib*/faketime/libfaketimeMT.so.1")
@@ -171,31 +180,24 @@ class Group:
                 raise CannotRun("a wrong clock needs libfaketime")
             env |= {
                 "LD_PRELOAD": found[0],
-                "FAKETIME": f"{clock:+d}",
+                "FAKETIME_TIMESTAMP_FILE": str(self.set_clock(name, clock)),
+                "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
                 "NO_FAKE_STAT": "1",
             }
             env |= {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-        command = [
-            *RBF,
-            "node",
-            f"{name}.bundle",
-            f"{name}.json",
-            "--keys",
-            f"{name}.keys",
-            "--data",
-            name,
-            "--no-pipes",
-        ]
-        command += ["--socket", str(path), "--listen", f"127.0.0.1:{self.port(name)}", *self.options]
-        command += ["--first-start"] * (name not in self.used)
+        role = ["node", "--no-pipes", "--socket", str(path), *self.options]
+        command = [*RBF, *(["chaos", "liar", *self.liars[name]] if name in self.liars else role)]
+        command += [f"{name}.bundle", f"{name}.json", "--keys", f"{name}.keys", "--data", name]
+        command += ["--listen", f"127.0.0.1:{self.port(name)}"]
+        command += ["--first-start"] * (self.gives_first_start and name not in self.used)
         self.used.add(name)
         with (self.folder / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 command, cwd=self.folder, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
         deadline = time.monotonic() + 90
-        while True:
+        while name not in self.liars:
             try:
                 Client(path).close()
                 return
@@ -263,7 +265,7 @@ class Group:
     def all_up(self):
         def is_well(health):
             return health["epoch"] == self.epoch and all(
-                health["members"].get(name) == "up" for name in self.members
+                health["members"].get(name) == "up" for name in self.honest
             )
 
-        require("all being up", lambda: all(is_well(self.health(name)) for name in self.members))
+        require("all being up", lambda: all(is_well(self.health(name)) for name in self.honest))
