@@ -74,11 +74,7 @@ def _may_fail(record, member, sent):
     has_aged = sum(sizes) >= record.share and record.is_troubled(batch.at, sent.failed_at)
     if has_aged and (program.has_short_history or len(sizes) >= record.most_waiting):
         return True
-    holders = {
-        each
-        for each, event, _ in record.lines()
-        if event.line == sent.line and record.programs[each].still_has(event.at)
-    }
+    holders = record.holders(sent.line)
     terms = record.certificates[max(number for at, number in program.ran if at <= sent.failed_at)]
     return (has_aged or record.is_closed(batch)) and not terms.faults.is_lasting(terms.roster, holders)
 

@@ -44,38 +44,50 @@ def order_on_one_folder(record):
 def order_across_folders(record):
     """So they do across a lost folder, unless the clock went back too, and one of the lines was a risk.
 
-    The later one is a risk if it is never confirmed and could not wait. That is an alarm, or a line from a
-    start that looks like one which must send: an old image like a sound folder, or an empty one like a new
-    member's. The earlier one is a risk if it was never confirmed, and a quorum may all fail.
+    The later one is a risk if it is never confirmed and could not wait. The earlier one is a risk if it was
+    never confirmed, and was signed where a quorum may all fail, so that no other disk need know of it.
     """
     for member, earlier, later, losses in _outranked(record):
         if not losses:
             continue
-        first = min(record.batches[each.line.batch].place[0] for each in (earlier, later))
-        hurried = later.confirmed_at is None and (
-            later.urgent or not losses[-1].empty or _looks_new(record, member, losses[-1], later)
-        )
-        traceless = earlier.confirmed_at is None and not all(
-            terms.faults.quorums_survive(terms.roster) for terms in record.certificates_from(first)
-        )
+        terms = [record.certificates[record.batches[each.line.batch].place[0]] for each in (earlier, later)]
+        hurried = later.confirmed_at is None and _could_not_wait(record, member, losses[-1], earlier, later)
+        traceless = earlier.confirmed_at is None and not terms[0].faults.quorums_survive(terms[0].roster)
+        first = min(each.number for each in terms)
         unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
         if not (record.has_lost_time(member) and unknowable):
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
-def _looks_new(record, member, start, sent):
-    """Whether those that have its earlier lines could all be dead, and none had spoken to it since."""
-    knowers = {
-        peer
-        for peer, event, batch in record.lines()
-        if batch.origin == member != peer
-        and event.at < start.at
-        and record.programs[peer].still_has(event.at)
-    }
-    batch, runs = record.batches[sent.line.batch], record.programs[member].incarnations
+def _could_not_wait(record, member, start, earlier, later):
+    """Whether no holder of the earlier line had spoken to the start, and it had to send all the same.
+
+    An alarm has to go out. So has any line from an old image, which looks like a sound folder, and from an
+    empty folder of which no peer in reach has a line, which looks like a new member's.
+    """
+    batch, runs = record.batches[later.line.batch], record.programs[member].incarnations
     heard = {peer for each in runs for peer, at in each.heard.items() if start.at <= at < batch.at}
-    terms = record.certificates[batch.place[0]]
-    return heard.isdisjoint(knowers) and terms.faults.allow(crashers=knowers & set(terms.roster))
+    must_send = later.urgent or not start.empty
+    return not any(
+        (event.line == earlier.line or not must_send) and record.programs[peer].still_has(event.at)
+        for peer, event, each in record.lines()
+        if peer in heard and each.origin == member and event.at < start.at
+    )
+
+
+def confirmed_in_order(record):
+    """Confirmed lines of one lane come in the order in which they were sent, whatever was lost between."""
+    ranks, latest = {sent.line: rank for rank, (_, sent, _) in enumerate(_confirmed(record))}, {}
+    for member, event, batch in record.lines():
+        if event.kind == DELIVERY and event.line in ranks:
+            later = latest.get((member, batch.lane), event)
+            if ranks[event.line] >= ranks[later.line]:
+                latest[member, batch.lane] = event
+            elif not record.programs[member].lost_between(later.at, event.at) and within_the_models(
+                record, batch.place[0], batch.at
+            ):
+                text = f"{member} got {record.tell(event.line)} after {record.tell(later.line)}"
+                raise Violation("confirmed and reversed", text)
 
 
 def within_the_models(record, number, since, down=()):
@@ -186,5 +198,5 @@ def confirmed_comes_once(record):
                 )
 
 
-CHECKS = (order_on_one_folder, order_across_folders, confirmed_comes_once)
+CHECKS = (order_on_one_folder, order_across_folders, confirmed_in_order, confirmed_comes_once)
 CHECKS_AT_REST = (confirmed_arrives, skips_have_evidence)

@@ -324,6 +324,14 @@ class Record:
         place = self.awaited_place(waiter, batch.lane, correct)
         return place is not None and place <= batch.place
 
+    def holders(self, line):
+        """The honest members that have delivered it on the folders which they still have."""
+        return {
+            member
+            for member, program in self.honest()
+            if any(event.line == line and program.still_has(event.at) for event in program.events)
+        }
+
     def has_had(self, member, batch):
         """Whether it has signed, acknowledged or delivered the batch. Its peers cannot see a later loss."""
         return (

@@ -79,7 +79,16 @@ class _Account:
 
     def may_miss(self, batch):
         old = batch.lane in self._old_before and batch.place < self._old_before[batch.lane]
-        return old or self._record.is_closed(batch) or self._is_flooded(batch.lane)
+        return old or self._is_flooded(batch.lane)
+
+
+def _is_shut_out(record, line, correct):
+    """Whether its epoch is closed, and those that are sure to hold it could be liars that have made it up."""
+    batch, newest = record.batches[line.batch], record.certificates[max(record.certificates)]
+    has_no_share = record.is_cramped and record.removal(batch.origin)
+    return record.is_closed(batch) and (
+        has_no_share or newest.faults.allow(record.holders(line) & set(correct))
+    )
 
 
 def all_arrive(record, correct):
@@ -95,14 +104,15 @@ def all_arrive(record, correct):
                 lack = f"{member} lacks {record.tell(line)}, which {reason}"
                 if not account.reports(batch.origin):
                     raise Violation("totality", lack)
-                if not account.may_miss(batch):
+                if not (account.may_miss(batch) or _is_shut_out(record, line, correct)):
                     raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
 
 
 def counts_are_true(record, correct, forks_too=False):
     """Where an origin has one chain, `missed` counts no less than a program lacks, and no more.
 
-    With `forks_too` it counts no less after a fork, unless the lane is flooded or the model has liars.
+    With `forks_too` it counts no less after a fork, unless the lane is flooded. Where the model has liars,
+    it takes an honest set's word for a fork's lines, and a liar may sign any totals. The rules prove that.
     A program that has lost its folder or its position may be told of lines that it has had. So may one
     whose member has dropped a closed epoch's hashes, if an old copy or too many liars name a batch there.
     Each such report may be too high only by the lines of the closed epochs.
@@ -111,10 +121,14 @@ def counts_are_true(record, correct, forks_too=False):
     lanes = {each.lane for each in record.batches.values()}
     forked = {lane[0] for lane in lanes if len(record.heads(lane)) > 1}
     unsure = {record.programs[origin].name for origin in forked | record.liars}
-    has_liars = record.certificates[max(record.certificates)].faults.has_liars
-    uncounted = unsure
-    if forks_too and not has_liars:
+    faults, uncounted = record.certificates[max(record.certificates)].faults, unsure
+    if forks_too:
         uncounted = {record.programs[lane[0]].name for lane in lanes if _is_flooded(record, lane)}
+        if faults.has_liars:
+            uncounted |= {record.programs[origin].name for origin in record.liars}
+            for line in [line for line in lines if record.batches[line.batch].origin in forked]:
+                if faults.allow(record.holders(line) & set(correct)):
+                    del lines[line]
     for member in correct:
         account, program = _Account(record, member), record.programs[member]
         resumed = not program.losses() and all(
