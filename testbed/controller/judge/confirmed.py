@@ -63,16 +63,19 @@ def _could_not_wait(record, member, start, earlier, later):
     """Whether no holder of the earlier line had spoken to the start, and it had to send all the same.
 
     An alarm has to go out. So has any line from an old image, which looks like a sound folder, and from an
-    empty folder of which no peer in reach has a line, which looks like a new member's.
+    empty one that looks like a new member's, since all that have its lines are silent and could be dead.
     """
     batch, runs = record.batches[later.line.batch], record.programs[member].incarnations
     heard = {peer for each in runs for peer, at in each.heard.items() if start.at <= at < batch.at}
-    must_send = later.urgent or not start.empty
-    return not any(
-        (event.line == earlier.line or not must_send) and record.programs[peer].still_has(event.at)
+    knowers = {
+        (peer, event.line)
         for peer, event, each in record.lines()
-        if peer in heard and each.origin == member and event.at < start.at
-    )
+        if each.origin == member != peer and event.at < start.at and record.programs[peer].still_has(event.at)
+    }
+    if later.urgent or not start.empty:
+        return not any((peer, earlier.line) in knowers for peer in heard)
+    terms, peers = record.certificates[batch.place[0]], {peer for peer, _ in knowers}
+    return heard.isdisjoint(peers) and terms.faults.allow(crashers=peers & set(terms.roster))
 
 
 def confirmed_in_order(record):

@@ -7,7 +7,7 @@ import pytest
 
 from testbed.controller.judge.confirmed import order_across_folders, order_on_one_folder
 from testbed.controller.judge.faults import Faults
-from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Sent, Violation, Vote
+from testbed.controller.judge.record import EXPIRED, REPLAYED, Health, Line, Reading, Sent, Violation, Vote
 from testbed.controller.judge.totality import counts_are_true
 from tests.controller.simulation.story import Story
 
@@ -468,6 +468,79 @@ def test_an_unconfirmed_line_may_rank_lower_only_on_an_old_image_with_the_clock_
         s.a.sent[-1].confirmed_at, s.a.clock_went_back = None, went_back
         with nullcontext() if went_back and not empty else pytest.raises(Violation):
             order_across_folders(s.record)
+
+
+def test_not_even_that_once_a_holder_has_spoken():
+    an_older_line_wins(s := Story(), kept_until=0)
+    s.a.sent[-1].confirmed_at, start = None, s.a.incarnations[-1]
+    start.heard["b"] = start.at
+    with pytest.raises(Violation):
+        order_across_folders(s.record)
+
+
+@ends_in("older wins across a lost folder")
+def a_removal_is_no_fault(s):
+    an_older_line_wins(s, kept_until=0)
+    s.certify("abd", at=s.a.incarnations[-1].at)
+    s.c.events.clear()
+
+
+@ends_in("confirmed and reversed")
+def a_lost_folders_confirmed_line_comes_last(s):
+    first = s.sign("a")
+    s.restart("a", kept_until=-1)
+    s.give("c", s.sign("a", voters="a"), first)
+
+
+@ends_in("removal")
+def a_removed_member_runs_on(s):
+    s.certify("abd")
+    s.correct, s.states = "abd", dict.fromkeys("abd", "up")
+
+
+@ends_in("prefixes")
+def a_line_is_refused_for_a_removal_that_comes_later(s):
+    s.c.sent.append(Sent(s.tick(), 0, b"p", False, 0, None, 1, refused=True, refused_as_removed=True))
+    a_removed_member_runs_on(s)
+
+
+@ends_in("answered")
+def a_new_member_accepts_nothing_while_a_peer_is_dead(s):
+    s.correct, s.states["c"] = "ab", "unreachable"
+    s.a.incarnations[0].first_start, s.a.incarnations[0].empty = False, True
+    s.a.sent.append(Sent(s.tick(), 0, b"p", False, 0, None, 1))
+
+
+@ends_in("answered")
+def a_lost_folder_gives_up_a_line_that_nothing_rivals(s):
+    s.restart("a", kept_until=-1)
+    a_sound_folder_gives_a_line_up(s)
+
+
+@ends_in("readers")
+def a_further_reader_lacks_a_line(s):
+    s.c.further.append(Reading(0, 0, []))
+    s.give("abc", s.sign("a"))
+
+
+@ends_in("readers")
+def a_further_reader_takes_an_old_line_for_news(s):
+    s.give("abc", s.sign("a"))
+    s.c.further.append(Reading(0, 1, [*s.c.events]))
+
+
+@ends_in("old history")
+def an_upgrade_loses_what_all_had(s):
+    s.a.converted = s.b.converted = s.c.converted = 1
+
+
+@pytest.mark.parametrize(("past", "place"), [("", (1, 0, 0)), ("a", None)])
+def test_a_lane_may_wait_for_a_dead_holder_only_while_its_origin_cannot_tell(past, place):
+    s = Story()
+    s.give("b" + past, *s.chain("a", 4))
+    s.b.incarnations[-1].ended_at = s.tick()
+    s.record.healths.append(Health(s.tick(), "c", {}, warnings=("it waits for: b",)))
+    assert s.record.awaited_place("c", ("a", False), "ac") == place
 
 
 def test_no_line_may_rank_lower_on_one_folder():

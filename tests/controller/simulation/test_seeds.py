@@ -58,7 +58,7 @@ STILL_FAIL = {
     (hardship.simulate, 2306): "the same, with a peer away",
     (outages.simulate, 14): "a new group that is installed in part accepts no ordinary line",
     (outages.simulate, 30): "its members do not vote, so it delivers no alarm",
-    (hardship.simulate, 310002037): "confirmed lines on two branches come in the wrong order",
+    (simulate, 99): "confirmed lines on two branches come in the wrong order",
     (hardship.simulate, 310000150): "a start does not ask the removed members that know its past",
     (hardship.simulate, 310001647): "the same, for an ordinary line",
     (hardship.simulate, 310001235): "a line that a peer has shown is a second delivery",
