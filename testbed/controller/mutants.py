@@ -111,6 +111,50 @@ MUTANTS = {
     "trust-the-folder": [first("reader:Reader._doubts", "return False")],
 }
 
+# Each takes out one of the rules that keep a confirmed line from being lost or outranked.
+UNDONE = {
+    "turn-when-there-is-room": [
+        Patch("origin:Origin.broadcast", "time = turn", "time = turn._replace(time=self._stamp(None)[1])")
+    ],
+    "version-without-run": [Patch("batches:version", "{header.run:016x}", "")],
+    "always-informed": [first("settling:Settling._uninformed", "return")],
+    "confirm-unsettled": [Patch("confirming:Confirming._lasts", "self._settling.is_settled and ", "")],
+    "early-is-not-judged": [first("confirming:Confirming._judge", "return")],
+    "never-suspect": [first("settling:Settling.suspect", "return")],
+    "sign-at-any-place": [first("origin:Origin._has_place", "return True")],
+    "sign-in-a-closed-epoch": [first("settling:Settling.may_sign.fget", "return self._is_usable")],
+    "any-quorum-confirms": [first("quorums:Quorums.is_lasting", "return self.is_quorum(members)")],
+    "first-start-is-believed": [first("reader:Readers.doubt_first_start", "return")],
+    "nobody-looks-new": [first("settling:Settling.looks_new.fget", "return False")],
+    "own-clock-only": [first("settling:Settling._keep_time", "return")],
+    "no-joins": [Patch("joining:Joining.base", "tuple(sorted(ready)[-MAX_JOINS:])", "()")],
+    "early-fork-is-confirmed": [first("settling:Settling.disown", "return")],
+    "uninformed-word-is-final": [first("positions:Word.shows_new", "return True")],
+    "new-key-overtakes": [first("succession:await_earlier_keys", "return")],
+    "silence-is-evidence": [first("skipping:has_evidence", "return True")],
+    "skip-alone": [first("skipping:concede", "return True")],
+    "one-hole-ends-a-fill": [
+        Patch(
+            "delivery:Deliveries._fill",
+            "if self._chains.record(lane, ref):",
+            "if not self._chains.record(lane, ref): break\n        else:",
+        )
+    ],
+    "leave-at-once": [first("leaving:Leaving._awaited", "return 0")],
+    "old-history-stays-home": [first("imported:Imported.on_ask", "return")],
+    "totals-are-trusted": [
+        Patch(
+            "delivery:Deliveries._age",
+            "record.header.size < self._context.share",
+            "record.header.size <= self._context.share",
+        )
+    ],
+    "walk-past-a-skip": [without("fetching:Fetching._walk", "lane.is_skipped(")],
+    "redialling-earns-credit": [Patch("sources:Sources.ask", "search.broken.pop(link.peer, None)", "None")],
+    "rounds-without-end": [Patch("epochs:Epochs._sign", "epoch[1] > LAST_ROUND", "False")],
+    "files-are-not-paced": [Patch("pacing:Pacing.charge", "record.weight / _LINE_BYTES - record.count", "0")],
+}
+
 
 def _patched(method, patch):
     source = textwrap.dedent(inspect.getsource(method))
@@ -126,7 +170,7 @@ def _patched(method, patch):
 @contextmanager
 def planted(name):
     with ExitStack() as stack:
-        for patch in MUTANTS[name]:
+        for patch in (MUTANTS | UNDONE)[name]:
             method, defined = resolve_name(f"rbfoundry.controller.machine.{patch.method}"), {}
             exec(_patched(method, patch), method.__globals__, defined)
             stack.callback(setattr, method, "__code__", method.__code__)

@@ -43,6 +43,8 @@ class Batch(NamedTuple):
     count: int  # of lines
     size: int  # what it counts for in a window
     payloads: tuple[bytes, ...] | None = None  # known only of what a liar has made up
+    joins: tuple[bytes, ...] = ()  # the other heads that it follows
+    run: int = 0
 
     @property
     def lane(self):
@@ -116,7 +118,8 @@ class Incarnation:
     shown: dict[tuple, tuple] = field(
         default_factory=dict
     )  # by lane: the highest place that peers showed at once
-    met: dict[tuple, float] = field(default_factory=dict)  # by lane: when it had its origin's word on disk
+    # By lane: when it had its origin's word on disk. By lane and run, if the origin did not yet know its past.
+    met: dict[tuple, float] = field(default_factory=dict)
     heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
 
 
@@ -225,6 +228,15 @@ class Record:
             yield batch
             parent = self.batches.get(batch.parent)
             batch = parent if parent and parent.lane == batch.lane else None
+
+    def brought_by(self, batches):
+        """Their hashes, and those of all that they follow or join."""
+        found, left = set(), [each.hash for each in batches]
+        while left:
+            if (batch := self.batches.get(left.pop())) and batch.hash not in found:
+                found.add(batch.hash)
+                left += [batch.parent, *batch.joins]
+        return found
 
     def before(self, line):
         """The line before this one in its chain, if there is one."""
