@@ -263,11 +263,7 @@ class Member:
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
-        caught = {
-            each
-            for each in self._world.liars
-            if any(x.startswith(f"{each[0]} has sent") for x in self.alarms)
-        }
+        caught = {self._world.labels[key] for key, peer in self.machine.context.peers.items() if peer.liar}
         absent = set(terms.roster) - (spoken - caught) - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):

@@ -174,5 +174,6 @@ def planted(name):
             method, defined = resolve_name(f"rbfoundry.controller.machine.{patch.method}"), {}
             exec(_patched(method, patch), method.__globals__, defined)
             stack.callback(setattr, method, "__code__", method.__code__)
-            method.__code__ = defined[method.__name__].__code__
+            mutant = defined[method.__name__]
+            method.__code__ = (mutant.fget if isinstance(mutant, property) else mutant).__code__
         yield
