@@ -121,7 +121,7 @@ UNDONE = {
     "confirm-unsettled": [Patch("confirming:Confirming._lasts", "self._settling.is_settled and ", "")],
     "early-is-not-judged": [first("confirming:Confirming._judge", "return")],
     "never-suspect": [first("settling:Settling.suspect", "return")],
-    "sign-at-any-place": [first("origin:Origin._has_place", "return True")],
+    "sign-at-any-place": [Patch("joining:Joining.base", "(*epoch, slot) > floor", "True")],
     "sign-in-a-closed-epoch": [first("settling:Settling.may_sign.fget", "return self._is_usable")],
     "any-quorum-confirms": [first("quorums:Quorums.is_lasting", "return self.is_quorum(members)")],
     "first-start-is-believed": [first("reader:Readers.doubt_first_start", "return")],
