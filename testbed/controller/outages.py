@@ -5,7 +5,9 @@ members take new keys on their old folders, are restored from copies, and have f
 """
 
 from collections import Counter
+from random import Random
 
+from testbed.controller.fate import LOSSES
 from testbed.controller.hardship import Hardship
 from testbed.controller.judge.answers import is_held_back
 
@@ -18,6 +20,16 @@ class Outages(Hardship):
         world, random = self.world, self.random
         self._troubles |= {step: weight for step, weight in TROUBLES.items() if random.random() < 0.5}
         world.gives_first_start, world.restores_copies = random.random() < 0.4, random.random() < 0.5
+        clocks = Random(f"clocks {seed}")
+        self._shares_a_clock = clocks.random() < 0.5
+        if self._troubles.keys() & LOSSES and clocks.random() < 0.4:
+            self._troubles |= {Outages.replace_device: 8, Outages.fork_and_die: 3}
+
+    def _set_clock_back(self, label):
+        """A wrong time server leaves no peer that knows better."""
+        super()._set_clock_back(label)
+        for member in self.world.members.values() if self._shares_a_clock else ():
+            member.clock_error = self.world[label].clock_error
 
     def _first_design(self):
         return self.random.choice(LARGE) if self.random.random() < 0.3 else super()._first_design()
@@ -56,6 +68,29 @@ class Outages(Hardship):
     def outage(self):
         if self.world.allows():
             self._live_without(self._most_dead())
+
+    def fork_and_die(self):
+        """An origin hears a bare quorum, goes back to an image, signs for the others, and dies."""
+        world, running = self.world, self._running()
+        if len(running) < 3:
+            return
+        origin, *others = self.random.sample(running, len(running))
+        voters, rest = others[: len(running) // 2], others[len(running) // 2 :]
+        if not world.allows(crashers=[*self._doomed, origin, *voters[1:]]):
+            return
+        image = world[origin].backup()
+        world.cut([origin, *voters], rest)
+        world.hold([origin], voters[:1])
+        world.send(origin, gap=0.1)
+        world.crash([label for label in voters[1:] if world[label].is_running])
+        world.lose_folder(origin, image)
+        world.mend()
+        world.cut(voters)
+        world.start([origin])
+        world.send(origin, gap=3)
+        self._doomed |= {origin, *voters[1:]}
+        if self.random.random() < 0.5:
+            self.rest()
 
     def corrupt_most(self):
         for label in self.random.sample(self.world.honest, len(self.world.honest))[1:]:

@@ -118,7 +118,7 @@ class Incarnation:
     shown: dict[tuple, tuple] = field(
         default_factory=dict
     )  # by lane: the highest place that peers showed at once
-    # By lane: when it had its origin's word on disk. By lane and run, if the origin did not yet know its past.
+    # By lane: when it had its origin's word on disk. By lane and run, if that was not yet informed.
     met: dict[tuple, float] = field(default_factory=dict)
     heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
 
