@@ -141,6 +141,9 @@ UNDONE = {
         )
     ],
     "leave-at-once": [first("leaving:Leaving._awaited", "return 0")],
+    "up-without-the-removed": [first("holdings:Holdings.awaited", "return []")],
+    "leave-with-the-past": [Patch("bequests:Bequests._has", "self._holdings.has_past", "True")],
+    "wait-for-those-that-left": [Patch("skipping:may_bequeath", "peer.is_taken or peer.liar", "False")],
     "old-history-stays-home": [first("imported:Imported.on_ask", "return")],
     "totals-are-trusted": [
         Patch(

@@ -45,8 +45,7 @@ def is_held_back(record, member, correct):
 
 def may_doubt_its_past(record, member, correct):
     """The same, or it began on an empty folder without `--first-start`, and so cannot rule that out."""
-    since, program = record.last_reunion(record.now), record.programs[member]
-    is_blank = any(each.empty and not each.first_start and each.at >= since for each in program.incarnations)
+    is_blank = record.programs[member].was_blank_since(record.last_reunion(record.now))
     return (is_blank or record.is_unrecovered(member, record.now)) and bool(_awaited(record, member, correct))
 
 

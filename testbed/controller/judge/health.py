@@ -47,14 +47,22 @@ def _awaits_a_holder(record, member, correct):
 
 
 def _awaits_a_removed_member(record, member):
-    """Whether it names one that is down, and whose group has had more faults than it could bear."""
-    faulty = {peer for peer, each in record.programs.items() if each.is_down or each.losses()}
-    awaited = {peer for peer, each in record.programs.items() if each.is_down and record.removal(peer)}
-    return any(
-        record.names_any(member, awaited & set(terms.roster))
-        and not terms.faults.allow(crashers=faulty & set(terms.roster))
-        for terms in record.certificates_from(record.certificates[max(record.certificates)].closed_before)
-    )
+    """Whether it names one that is down or lies, and whose group may have had more faults than it can bear."""
+    absent = {peer for peer, each in record.programs.items() if each.is_down} | record.liars
+    for terms in record.certificates_from(record.certificates[max(record.certificates)].closed_before):
+        since = record.last_reunion(terms.at)
+        programs = {peer: record.programs[peer] for peer in terms.roster}
+        forgetful = {
+            peer
+            for peer, each in programs.items()
+            if each.lost_between(since, record.now) or each.was_blank_since(since)
+        }
+        away = absent & programs.keys()
+        if record.names_any(member, filter(record.removal, away)) and not terms.faults.allow(
+            crashers=away | forgetful
+        ):
+            return True
+    return False
 
 
 def all_is_well(record, correct):

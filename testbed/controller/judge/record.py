@@ -156,6 +156,10 @@ class Program:
     def sent_by_this_run(self):
         return [each for each in self.sent if each.incarnation == len(self.incarnations) - 1]
 
+    def was_blank_since(self, at):
+        """Whether it has started on an empty folder without `--first-start`, which looks like a loss."""
+        return any(each.empty and not each.first_start and each.at >= at for each in self.incarnations)
+
     def losses(self):
         return [incarnation for incarnation in self.incarnations if incarnation.kept_until is not None]
 

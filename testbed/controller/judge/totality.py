@@ -91,6 +91,12 @@ def _is_shut_out(record, line, correct):
     )
 
 
+def _was_skipped_before_a_wait(record, member, batch, correct):
+    """Whether what makes it old is undelivered only because the lane rightly waits at a later hole."""
+    old_before = record.old_before(record.lane(batch.lane)).get(batch.lane, ())
+    return batch.place < old_before and record.awaited_place(member, batch.lane, correct) is not None
+
+
 def all_arrive(record, correct):
     """Every line that is owed has reached every correct member, unless it is old, flooded or closed."""
     lines = owed(record, correct)
@@ -104,7 +110,11 @@ def all_arrive(record, correct):
                 lack = f"{member} lacks {record.tell(line)}, which {reason}"
                 if not account.reports(batch.origin):
                     raise Violation("totality", lack)
-                if not (account.may_miss(batch) or _is_shut_out(record, line, correct)):
+                if not (
+                    account.may_miss(batch)
+                    or _was_skipped_before_a_wait(record, member, batch, correct)
+                    or _is_shut_out(record, line, correct)
+                ):
                     raise Violation("needless miss", f"{lack}, and which is neither old, flooded nor closed")
 
 
