@@ -369,7 +369,7 @@ class World:
         self.judge()
         self.record.rests.append(self.now)
         if len(correct) == len(self.honest) and all(
-            self.record.last_health(each).states[each] == "up" for each in correct
+            self.record.last_health(each).states[peer] == "up" for each in correct for peer in correct
         ):
             self.unrecovered -= set(correct)
             self.record.reunions.append(self.now)

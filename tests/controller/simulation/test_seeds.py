@@ -39,8 +39,7 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
-    (hardship.simulate, 310001647): "a start does not ask the removed members that know its past",
+    (simulate, 7102981): "a start does not ask the removed members that know its past",
     (simulate, 300003632): "with no fault, a change makes a short history give up a line that all have",
 }
 
