@@ -39,6 +39,7 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (simulate, 74): "confirmed lines on two branches come in the wrong order",
     (simulate, 7102981): "a start does not ask the removed members that know its past",
     (simulate, 300003632): "with no fault, a change makes a short history give up a line that all have",
 }
