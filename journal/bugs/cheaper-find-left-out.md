@@ -38,3 +38,10 @@ The answer now [names the find](../requests/tasks.md), and its proof can be seen
 The search over crowds then made slow proofs common. With a loose budget at n=24 under `byzantine:5`, its cheapest finds took 10 to 50 s to prove, and the answer came after 15 to 57 s
 where 0.5.0 took 5. So under default options, a find that the search could not check in 0.25 s is again awaited only for 1 s of computing for each 5% that it would save. The answer names it,
 and it enters the atlas when its proof ends. A request with `--time` still waits for the whole proof. Since one slow proof hid all the dearer finds behind it, spare workers now prove four costs at once.
+
+## In 0.7.0
+
+That allowance is gone again: a timer should not decide what an answer holds. The default request above again takes 15 to 57 s, and `--first` is for those who cannot wait.
+
+On networks such a plan was also dropped without a word. Its proof is now awaited for as long as it stays on one worker, and a warning tells of one that did not. Each such proof costs a minute before it is known to need shards, and a search may have 64 finds, so after the first the rest keep the allowance.
+The tests are `test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove` and its twin for plans in test_networks.py.

@@ -8,8 +8,8 @@ Rank 1. Found by the testing of the fixes for requests.
 
 **Cause.** Only `submission` tests for an idle `uniform`, and a request's warnings are stored then. Nothing tests a stored request, open or ended.
 
-**Fix.** The refusal is worked out from the models' spelling, so the catalog can apply it to saved requests. The first command of format 7 ends the open ones as `none-found`, with the refusal as the reason. Ended ones read the same, with their plans' keys as `retracted`.
+**Fix.** The refusal is worked out from the models' spelling, so the catalog can apply it to saved requests. The first command of format 7 ends the open ones as `none-found`, with the refusal as the reason. Ended ones read the same.
 
 **Tests.** `test_a_request_for_uniform_against_liars_alone_gets_the_refusal_and_no_plans` in `tests/coordinator/test_upgraded.py`.
 
-**What is left.** An answer without a network, from a release that still took such a model, reads as it did: see [the open bugs of requests](smaller-bugs-of-requests.md).
+Answers without a network, from the releases that still took such a model, go through the same rule: `test_an_early_answer_for_uniform_against_liars_alone_is_marked` in [test_true_answers.py](../../tests/coordinator/test_true_answers.py).

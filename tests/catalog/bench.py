@@ -100,6 +100,9 @@ class Bench:
     def standing(self, key):
         return self.ask(c.ShowKey(key)).standing
 
+    def position_of(self, key):
+        return next(at for at, one in self.ask(c.ReadVerdicts(0, 1000, "trusted")).verdicts if one.key == key)
+
     def feed(self):
         return [record.key for _, record in self.ask(c.ReadVerdicts(0, 1000, "feed")).verdicts]
 

@@ -332,10 +332,12 @@ def test_after_a_takeover_a_worker_does_not_wait_for_the_reviews_of_other_search
     assert worker.orders.search.problem_id == held
 
 
-def test_slow_proofs_of_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
+def test_once_a_proof_has_outgrown_a_worker_slight_gains_do_not_hold_up_a_request_that_has_a_plan():
     world, network = Networked(), PAIR.replace("}]", '}, { between = ["a4", "b"], price = 19, delay = 10 }]')
     world.search("r", network, origins=("a1",))
     world.find_plan(GOOD, SPREAD, network)
+    world.endless.add(large := f"# large\n{GOOD}")
+    world.find_plan(large, LOCAL, network, checked=False)
     world.quick = (PriceJob, PlansLiveJob)
     world.find_plan(GOOD, LOCAL, network, checked=False)
     latest = world.now + timing.PLAN_TIME_LIMIT

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import PlanJob, PlansLiveJob, PriceJob, ReproveJob, plan_digest
+from rbfoundry.catalog.records import (
+    LiveJob,
+    PlanJob,
+    PlansLiveJob,
+    PriceJob,
+    ReproveJob,
+    ThresholdJob,
+    plan_digest,
+)
 from rbfoundry.check import check
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
@@ -78,8 +86,10 @@ class Networked(World):
     def report(self, name, order):
         job, version, finds = order.job, 0, ()
         if isinstance(job, PlanJob) and job.source in self.endless:
-            return JobReport(order.handed, done=job.local, undecided=job.local)
-        if not isinstance(job, self.quick):
+            return JobReport(
+                order.handed, done=job.local, undecided=job.local, progress={} if job.local else {"shards": 2}
+            )
+        if not isinstance(job, self.quick) or isinstance(job, ThresholdJob | LiveJob):
             return super().report(name, order)
         if order not in self.done:
             if isinstance(job, PriceJob):
@@ -90,6 +100,8 @@ class Networked(World):
                 version = self.do(
                     self.plan_offer(job.source, plans.listing(job.source, job.problem, job.order))
                 ).version
+            elif job.models:
+                self.offer(*(proved(job.source, model) for model in job.models), job=job.id)
             else:
                 self.do(self.plan_offer(job.source, plans.relisting(job.source, job.plan, job.order), job.id))
             self.done[order] = JobReport(order.handed, True, None, version, finds)
@@ -337,6 +349,22 @@ def test_a_proof_that_needs_shards_holds_up_only_a_request_that_has_no_other_pla
     world.find_plan(DEAR)
     world.run(3)
     assert world.prices("r") == everywhere(price(DEAR))
+    assert options.get("first") or "too large for one worker" in world.request("r").warnings[0]
+
+
+@pytest.mark.parametrize("comes_first", [True, False])
+def test_a_default_answer_holds_a_cheaper_plan_that_one_worker_can_prove(comes_first):
+    class Slow(Networked):
+        def report(self, name, order):
+            if isinstance(order.job, PlanJob) and order.job.source == GOOD and self.now < 100:
+                return JobReport(order.handed, awaited=order.awaited, computed=self.now)
+            return super().report(name, order)
+
+    (world := Slow()).search("r")
+    for text in (GOOD, DEAR) if comes_first else (DEAR, GOOD):
+        world.find_plan(text, checked=text == DEAR)
+    world.run(105)
+    assert world.prices("r") == everywhere(price(GOOD))
 
 
 def test_a_cancel_answers_with_what_is_proven_and_frees_the_workers():

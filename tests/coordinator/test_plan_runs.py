@@ -119,7 +119,7 @@ def test_the_atlas_lists_each_design_once_in_pages(monkeypatch):
     assert (sorted(designs), len(first.networks), last.next) == (["r0", "r1", "r2"], 2, None)
     ((origins, (point,)),) = ((front.origins, front.plans) for front in designs["r0"])
     assert (origins, point.key, point.price) == (LOCAL, key, price(GOOD))
-    assert world.ask(c.ShowKey(key)).front.plans == (point,)
+    assert world.ask(c.ShowKey(key)).front.plans == designs["r2"][0].plans
 
 
 def test_a_key_never_loses_a_run_that_it_has_shown(monkeypatch):

@@ -1,4 +1,4 @@
-"""A slow proof holds up no search. A request that has a protocol awaits it for as long as it is worth."""
+"""A slow proof holds up no search. A request that has a protocol awaits it unless it needs shards."""
 
 import pytest
 
@@ -26,9 +26,8 @@ def with_a_background_proof(workers, found_at=15):
     return world
 
 
-@pytest.mark.parametrize(
-    ("options", "checked"), [({}, True), ({"seconds": 3}, True), ({"seconds": 3}, False)]
-)
+@pytest.mark.parametrize("options", [{}, {"seconds": 3}])
+@pytest.mark.parametrize("checked", [True, False])
 @pytest.mark.parametrize("takeover", [True, False])
 def test_a_cheaper_find_is_in_the_answer_though_its_proof_is_slow(options, checked, takeover):
     world = asked(**options)
@@ -57,28 +56,26 @@ def with_unchecked_finds(*finds):
     return world
 
 
-def test_a_default_request_names_a_slightly_cheaper_find_and_does_not_await_its_slow_proof():
+def test_a_default_request_awaits_the_slow_proof_of_a_slightly_cheaper_find_until_that_needs_shards():
     world = with_unchecked_finds(Find(SLOW.source, 47, 3))
-    world.run(timing.SLOW_PROOF)
+    world.run(5 * timing.GAIN_GRACE)
+    assert not world.request("r").closed
+    world.on_shards = True
+    world.run(1)
     assert (world.costs("r"), world.request("r").unproven) == ([(48, 2)], api.Unproven(47, 3))
     assert world.holders(ProveJob)
 
 
-@pytest.mark.parametrize("in_time", [True, False])
 @pytest.mark.parametrize("takeover", [True, False])
-def test_a_much_cheaper_unchecked_find_is_in_the_answer_or_is_named_and_then_saved(in_time, takeover):
+def test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove(takeover):
     world = with_unchecked_finds(Find(FAIR, 30, 2))
     if takeover:
         world.fail_over()
         world.find(FAIR, checked=False)
-    world.run(timing.GAIN_GRACE / 2)
-    assert not world.request("r").closed
-    if not in_time:
-        world.run(timing.GAIN_GRACE / 2)
-        assert (world.costs("r"), world.request("r").unproven) == ([(48, 2)], api.Unproven(30, 2))
+    world.run(2 * timing.GAIN_GRACE)
     world.quick = EVERYTHING
-    world.run(timing.CALM + TICK)
-    assert world.costs("r") == [(30, 2)] if in_time else world.request("r").cheaper.messages == 30
+    world.run(1)
+    assert world.costs("r") == [(30, 2)]
 
 
 def test_a_request_that_needs_no_search_is_not_held_up_by_the_slow_proof_of_idle_workers_find():
@@ -159,12 +156,3 @@ def test_the_crashes_of_a_check_that_is_called_audit_are_counted():
         world.now += TICK
         world.round(TICK)
     assert any(order.give_up for _, order in world.tries)
-
-
-@pytest.mark.xfail(strict=True, reason="a default request gives an unchecked find's proof at most 10 s")
-def test_a_default_answer_holds_a_cheaper_find_that_one_worker_can_prove():
-    world = with_unchecked_finds(Find(FAIR, 30, 2))
-    world.run(2 * timing.GAIN_GRACE)
-    world.quick = EVERYTHING
-    world.run(1)
-    assert world.costs("r") == [(30, 2)]

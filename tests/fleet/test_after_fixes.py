@@ -45,7 +45,6 @@ def test_repeated_header_merges_groups(tmp_path):
     assert keys(read(tmp_path, lines(header, *north, "", header, *south)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused request retracts keys that stand")
 def test_retracted_key_is_served():
     faults = ("byzantine:1,uniform",)
     with (

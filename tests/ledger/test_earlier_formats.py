@@ -73,7 +73,11 @@ class ChangesThen(msgspec.Struct, array_like=True):
 async def same_as_then(catalog: CatalogClient, query: c.Query, answer: bytes) -> None:
     now = await catalog.query(query, timeout=120)
     if isinstance(query, c.ListRequests):
-        assert list(map(as_then, now.requests)) == decode(answer, list[api.Request])
+        for request, then in zip(now.requests, decode(answer, list[api.Request]), strict=True):
+            if then.id == "idle-uniform":  # Its answer was wrong, and is the only one that changes.
+                assert "is not proved to be uniform" in request.answer.reason
+                then = replace(then, front=(), answer=api.Answer("none-found", reason=request.answer.reason))
+            assert as_then(request) == then
     elif isinstance(query, c.GetChanges):
         then = decode(answer, ChangesThen)
         for field in ("leader", "counts", "generation", "withdrawn", "revoked", "jobs", "leases"):

@@ -3,9 +3,10 @@
 import pytest
 
 from rbfoundry.core.model import Model
-from rbfoundry.live import run_live, run_plans
+from rbfoundry.live import OriginPlan, run_live, run_plans
 from testbed.known import source
 from testbed.networks.known import problem_of
+from tests.catalog.bench import committee
 from tests.live.planted import plant
 from tests.live.test_plans import saved
 from tests.live.test_runs import SUBTLE
@@ -63,3 +64,13 @@ def test_a_single_node_is_not_said_to_be_cut_off(tmp_path):
 def test_a_wrong_protocol_that_the_blind_attacks_miss_is_not_confirmed(tmp_path):
     result = run_live(SUBTLE, Model.parse(9, "byzantine:1"), folder=tmp_path, blind=True)
     assert (result.outcome, result.checked) == ("unfinished", "failed")
+
+
+def test_a_liar_is_said_to_be_silent_only_if_it_had_something_to_say(tmp_path):
+    problem, seen = problem_of("pair-8"), set()
+    plans = [OriginPlan(problem.ranks, committee(8))]
+    for seed in range(5):
+        result = run_plans(plans, problem, folder=tmp_path / str(seed), proven=True, slowest=5, seed=seed)
+        assert result.outcome == "confirmed"
+        seen.add((result.liars[0] in (1, 2), "silence" in result.faults))
+    assert seen == {(True, True), (False, False)}

@@ -5,10 +5,15 @@ from rbfoundry.core.model import Model
 from rbfoundry.recheck import recheck
 from rbfoundry.recheck.export import cnf
 from rbfoundry.recheck.export.claims import claim_files
-from rbfoundry.recheck.export.cnf import LARGEST_CYCLE, TooLargeError, claim
+from rbfoundry.recheck.export.cnf import claim
 from rbfoundry.recheck.reader import Faults
 from testbed import cyclic, per_node
 from testbed.known import ANSWERS, source
+
+
+@pytest.fixture(params=[cnf.MOST_IN_PAIRS, 0], ids=["in pairs", "in binary"])
+def either_order(request, monkeypatch):
+    monkeypatch.setattr(cnf, "MOST_IN_PAIRS", request.param)
 
 
 def outcome(text, model):
@@ -22,7 +27,7 @@ def test_the_claim_has_a_solution_exactly_for_the_known_failures(part):
         assert outcome(case["source"], Model.parse(case["n"], case["fault"])) == case["verdict"], case
 
 
-def test_the_claim_agrees_with_the_recheck_on_edited_records():
+def test_the_claim_agrees_with_the_recheck_on_edited_records(either_order):
     outcomes = set()
     for number in range(3):
         for text, model, answer in per_node.walk(f"cnf/{number}", 10, most_nodes=7):
@@ -31,7 +36,7 @@ def test_the_claim_agrees_with_the_recheck_on_edited_records():
     assert outcomes == {"verified", "failed"}
 
 
-def test_the_claim_agrees_with_the_recheck_on_protocols_rich_in_cycles():
+def test_the_claim_agrees_with_the_recheck_on_protocols_rich_in_cycles(either_order):
     for number in range(3):
         for text, n, faults in cyclic.walk(f"cnf/{number}", 30):
             assert outcome(text, Model(n, *faults)) == recheck(text, n, *faults).outcome, (n, faults, text)
@@ -43,19 +48,8 @@ def one_cycle(types):
     return "\n".join(["protocol cycle", "on broadcast: send T0 to all", "on T0 from all: deliver", *rules])
 
 
-def test_a_cycle_past_the_limit_is_refused_and_leaves_no_sat_files():
-    text, faults = one_cycle(LARGEST_CYCLE // 16 + 1), Faults(0, 1, False)
-    with pytest.raises(TooLargeError):
-        claim(text, 16, faults)
-    assert claim_files(text, 16, faults, 30) == {}
-
-
-def test_a_cycle_at_the_limit_is_written(monkeypatch):
-    monkeypatch.setattr(cnf, "LARGEST_CYCLE", 12)
-    assert outcome(one_cycle(3), Model.parse(4, "crash:1")) == "verified"
-    monkeypatch.setattr(cnf, "LARGEST_CYCLE", 11)
-    with pytest.raises(TooLargeError, match="12 sends and locks"):
-        outcome(one_cycle(3), Model.parse(4, "crash:1"))
+def test_a_protocol_with_a_long_cycle_gets_a_cnf_and_a_proof():
+    assert {"claim.cnf", "proof.drat"} <= claim_files(one_cycle(7), 32, Faults(0, 1, False), 600).keys()
 
 
 def test_a_large_symmetric_group_has_a_short_proof():

@@ -98,19 +98,13 @@ def test_nothing_is_written_without_a_pass(tmp_path, arguments, code):
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize("limit", ["claims.MOST_SECONDS_FOR_A_PROOF", "cnf.LARGEST_CYCLE"])
-def test_a_proof_that_is_left_out_is_reported(tmp_path, monkeypatch, limit):
+def test_a_proof_that_is_left_out_is_reported(tmp_path, monkeypatch):
     assert "left out" not in export(*BRACHA, "--out", tmp_path / "whole").stderr
-    monkeypatch.setattr(f"rbfoundry.recheck.export.{limit}", 0)
+    limits = []
+    monkeypatch.setattr("rbfoundry.recheck.export.claims._proof", lambda _, seconds: limits.append(seconds))
     result = export(*BRACHA, "--out", tmp_path / "part")
     assert result.exit_code == 0 and "left out" in result.stderr
-    assert "proof.drat" not in contents(tmp_path / "part")
-
-
-def test_the_script_for_several_models_gives_no_answer_without_a_cnf(tmp_path, monkeypatch):
-    monkeypatch.setattr("rbfoundry.recheck.export.cnf.LARGEST_CYCLE", 0)
-    assert export(*BRACHA, "--fault", "crash:1", "--out", tmp_path).exit_code == 0
-    assert sat(tmp_path) == NO_ANSWER
+    assert "proof.drat" not in contents(tmp_path / "part") and limits == [600]
 
 
 def test_a_folder_in_use_is_left_alone(tmp_path):

@@ -24,11 +24,9 @@ from rbfoundry.search.searcher import Searcher
 from testbed.records import RECORDS, read_records
 from tests.search.support import CROSSED_RELAYS, first_found, gather, goal_for
 
-UNFITTING = "byzantine2-n8-76-at-2"  # a node of it needs more signals than a net has room for
 SHIPPED = [
     one for one in read_records(Path(__file__).parents[2] / "examples/records") if one.models[0].n <= 10
 ]
-FITTING = [record for record in RECORDS + SHIPPED if record.name != UNFITTING]
 TWO_ROUNDS = """protocol p
 on broadcast: send A to all
 on A from origin: send B to all
@@ -56,19 +54,11 @@ def verdicts(net, models):
     return [check(protocol, model) for model in models]
 
 
-@pytest.mark.parametrize("record", FITTING, ids=lambda record: record.name)
+@pytest.mark.parametrize("record", RECORDS + SHIPPED, ids=lambda record: record.name)
 def test_a_record_is_the_same_protocol_after_being_a_net(record):
     for verdict in verdicts(to_net(parse(record.source, record.models[0])), record.models):
         assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
         assert verdict.steps <= record.steps
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of a net has at most seven signals")
-def test_a_protocol_whose_node_needs_more_than_seven_signals_is_the_same_after_being_a_net():
-    [record] = (one for one in RECORDS if one.name == UNFITTING)
-    net = to_net(parse(record.source, record.models[0]))
-    [verdict] = verdicts(net, record.models)
-    assert (verdict.outcome, verdict.messages) == ("verified", record.messages)
 
 
 @pytest.mark.parametrize("name", ["byzantine1-crash1-n9-44-at-3", "byzantine2-n9-50-at-3"])

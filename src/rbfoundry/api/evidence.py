@@ -103,7 +103,7 @@ class KeyReport(Struct, frozen=True):
 
     A plan's `source` is a text that was checked, and its `problem` has the network and the ranks of that
     check. The key holds on any network with the same placements, whatever its links. If it is in the
-    atlas, `front` is its origin's, on the network for which it was first proved there.
+    atlas, `front` is its origin's, on the network of the latest answer that holds it, or else of its proof.
     """
 
     key: str

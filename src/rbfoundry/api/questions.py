@@ -5,7 +5,7 @@ from functools import lru_cache
 from typing import Literal, get_args
 
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from rbfoundry.api.errors import require_within
 from rbfoundry.core.adversary import Kind, require_quick_to_list
@@ -44,17 +44,25 @@ class Engineer(Struct, frozen=True):
     operator: bool = False
 
 
-class InstalledPlan(Struct, frozen=True):
-    """A plan that a group runs today. `ranks` are the nodes' names, the origin first."""
+class _Text(Struct, frozen=True, forbid_unknown_fields=True):
+    """A protocol's text reads the same with a byte order mark as without."""
 
     source: str
+
+    def __post_init__(self) -> None:
+        if isinstance(self.source, str):
+            force_setattr(self, "source", self.source.lstrip("\ufeff"))
+
+
+class InstalledPlan(_Text, frozen=True):
+    """A plan that a group runs today. `ranks` are the nodes' names, the origin first."""
+
     ranks: tuple[str, ...]
 
 
-class OfferedProtocol(Struct, frozen=True, forbid_unknown_fields=True):
+class OfferedProtocol(_Text, frozen=True):
     """An engineer's own protocol. `n` is the group size that it was written for, if its text does not say."""
 
-    source: str
     name: str = ""
     n: int | None = None
 
@@ -170,11 +178,15 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError("origins, installed plans and limits on delay or sends need a network")
         for fault in self.faults:
             require_within("the fault model's length", len(fault), 0, MAX_FAULT)
-        uniform = [model for model in self.models() if model.uniform]
-        for model in uniform if not any(model.crashes for model in uniform) else ():
-            if model.liars:
-                lying, crashing = Model(self.n, model.liars).fault, f"crash:{model.liars}"
-                raise InputError(_not_uniform(model.fault, lying, crashing))
+        if refusal := self.refusal:
+            raise InputError(refusal)
+
+    @property
+    def refusal(self) -> str | None:
+        """Why a saved question, which an earlier release took, has no answer. It reads no network."""
+        return uniform_refusal(
+            self.faults if self.is_on_network else tuple(one.fault for one in self.models())
+        )
 
     def askable_problem(self) -> Problem:
         """That of a new question, with the tests that need its network. Raises InputError."""
@@ -187,7 +199,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def uniform_refusal(faults: tuple[str, ...]) -> str | None:
-    """Why these models on a network cannot be asked for, if `uniform` would have no effect against liars.
+    """Why these models cannot be asked for, if `uniform` would have no effect against liars.
 
     They are spelt as in a `Problem` or a saved request. It reads no network, so a replica can afford it.
     """
@@ -242,14 +254,13 @@ def _on_network(text: str, n: int | None, faults: tuple[str, ...], ranks: tuple[
     return problem
 
 
-class CheckQuestion(Struct, frozen=True, forbid_unknown_fields=True):
+class CheckQuestion(_Text, frozen=True):
     """One file to check on the cluster. Without `shards`, it moves to shards if it outgrows a worker.
 
     With the text of a `network` file it is a plan. Then `fault` may be several models, `n` may be left out,
     and `ranks` are the nodes in the plan's order: by default those in its comment, or else the network's.
     """
 
-    source: str
     n: int | None = None
     fault: str | tuple[str, ...] = ()
     reduce: str | None = None

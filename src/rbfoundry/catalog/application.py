@@ -191,12 +191,12 @@ def _write(tables: Tables, command: _Write) -> c.Receipt:
         case Vetted():
             return batches.save(tables, command.stamp.worker, command.parcels)
         case c.Offer():
-            return c.Receipt(proven=_offer(tables, command), version=tables.next_version)
+            return _receipt(tables, _offer(tables, command), command.evidence)
         case c.OfferPlan():
-            proven = plans.offer(tables, command)
+            proven, evidence = plans.offer(tables, command), (command.evidence,) if command.evidence else ()
             if proven or command.evidence or standing.is_ruled_out(tables, command.key):
-                _end_reproof(tables, command.job, (command.evidence,) if command.evidence else ())
-            return c.Receipt(proven=proven, version=tables.next_version)
+                _end_reproof(tables, command.job, evidence)
+            return _receipt(tables, proven, evidence)
         case c.SaveOffers():
             requests.save_offers(tables, command)
         case c.SaveLive():
@@ -226,9 +226,17 @@ def _verdicts_in(command: _Write) -> int:
     return 0
 
 
-def _end_reproof(tables: Tables, job: str | None, evidence: tuple[Evidence, ...]) -> None:
+def _receipt(tables: Tables, proven: bool, evidence: tuple[Evidence, ...]) -> c.Receipt:
+    return c.Receipt(proven=proven, version=tables.next_version, withdrawn=_is_withdrawn(tables, evidence))
+
+
+def _is_withdrawn(tables: Tables, evidence: tuple[Evidence, ...]) -> bool:
     builds = {made.build for piece in evidence for made in (piece.verdict, piece.recheck) if made}
-    if job is not None and job.startswith("reprove/") and builds.isdisjoint(tables.meta.withdrawn):
+    return not builds.isdisjoint(tables.meta.withdrawn)
+
+
+def _end_reproof(tables: Tables, job: str | None, evidence: tuple[Evidence, ...]) -> None:
+    if job is not None and job.startswith("reprove/") and not _is_withdrawn(tables, evidence):
         jobs.dequeue(tables, job)
 
 

@@ -1,5 +1,7 @@
 """How far each audit has got, and what its findings do. Workers do the auditing."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -28,7 +30,10 @@ def start(tables: Tables, audit_id: str, engineer: str | None) -> api.Audit:
     api.require_name("the audit's id", audit_id)
     if audit_id == BACKGROUND_AUDIT:
         raise api.Conflict(f"the id {audit_id} names the audit that idle workers do")
-    if tables.audits.get(audit_id) is None:
+    earlier = tables.audits.get(audit_id)
+    if earlier and tables.format >= 7 and earlier.engineer not in (None, engineer):
+        raise api.Conflict(f"the id {audit_id} already names another engineer's audit")
+    if earlier is None:
         if len(tables.meta.auditing) >= MAX_OPEN:
             raise api.Overloaded(f"{MAX_OPEN} audits are running, the limit: wait for one to finish")
         total = tables.counts.verdicts
@@ -62,7 +67,8 @@ def save(tables: Tables, command: SaveAudit) -> None:
             # A pass from before a restore does not count again on the re-checker's word alone.
             era = tables.meta.restored_at if finding.position >= tables.meta.restored_verdicts else 0.0
             standing.save_recheck(tables, verdict, finding.recheck, "audit", era)
-            if finding.recheck.outcome == "inconclusive":
+            is_void = tables.format >= 7 and finding.recheck.build in tables.meta.withdrawn
+            if is_void or finding.recheck.outcome == "inconclusive":
                 undecided += tables.format < 7 or not _is_audited(tables, audit, finding.position)
         if is_disputed(tables, verdict.key):
             disputed[verdict.key] = None
@@ -76,10 +82,27 @@ def save(tables: Tables, command: SaveAudit) -> None:
     done = audited == audit.total and audit.id != BACKGROUND_AUDIT
     if done and audit.id in tables.meta.auditing:
         tables.meta.auditing.remove(audit.id)
+        audit = _with_earlier_disputes(tables, audit) if tables.format >= 7 else audit
     tables.audits.put(
         audit.id, replace(audit, audited=audited, undecided=audit.undecided + undecided, done=done)
     )
     tables.touch("audit", audit.id)
+
+
+def _with_earlier_disputes(tables: Tables, audit: api.Audit) -> api.Audit:
+    """Workers are not given the verdicts of a disputed key. Those do not hold either."""
+    earlier = (key for key, _ in tables.disputes.items() if tables.keys[key][0].position < audit.total)
+    disputed = dict.fromkeys([*audit.disputed, *islice(earlier, MAX_LISTED)])
+    return replace(audit, disputed=tuple(disputed)[:MAX_LISTED])
+
+
+def begin_again(tables: Tables) -> None:
+    """What idle workers have audited with a build that is now withdrawn is not audited."""
+    for name, _ in list(tables.audited.items(f"{BACKGROUND_AUDIT}/")):
+        tables.audited.delete(name)
+    tables.audits.put(BACKGROUND_AUDIT, replace(load(tables, BACKGROUND_AUDIT), audited=0, undecided=0))
+    tables.counts.audited = 0
+    tables.touch("audit", BACKGROUND_AUDIT)
 
 
 def _is_audited(tables: Tables, audit: api.Audit, position: int) -> bool:

@@ -40,6 +40,8 @@ def tables_for_command(store: Store, context: Context) -> Tables:
         _close_the_refused(tables)
         # The review of answers notes their ranks, mends their prices, and has them run live again.
         tables.meta.winners_reviewed = None
+        if next(tables.checks.items(), None) and (tables.meta.reviewing or ("",))[0] != "text":
+            tables.meta.reviewing = "check", ""  # That review indexes their passes.
     return tables
 
 

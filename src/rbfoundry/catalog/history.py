@@ -1,11 +1,12 @@
 """How a request's best cost fell during its search.
 
 Each entry of an index says when it arrived, so an open request's history outlasts any restart, and shows only
-what is still proven. It is stored when the request closes.
+what is still proven. It is stored when the request closes, and then loses the gains that no longer stand.
 """
 
+import math
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import chain, groupby
 from operator import itemgetter
 
 from rbfoundry import api
@@ -21,6 +22,15 @@ MOST_GAINS = 50
 
 def of_protocols(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
     question, problem = record.question, record.question.problem()
+    if record.closed:
+        return tuple(
+            gain
+            for gain in record.history
+            if any(
+                (one.messages, one.steps) == (gain.cost, gain.time) and fronts.stands(one, problem)
+                for one in fronts.indexed(problem)
+            )
+        )
     began = (record.searched - record.effort).seconds
 
     def rank(one: Indexed) -> tuple[int, ...]:
@@ -41,10 +51,19 @@ def of_protocols(fronts: Fronts, record: RequestRecord) -> tuple[api.Gain, ...]:
 
 
 def of_plans(tables: Tables, record: RequestRecord, origins: Origins) -> tuple[api.Gain, ...]:
-    return _gains(record, _best_plans(tables, record.question, origins))
+    if not record.closed:
+        return _gains(record, _best_plans(tables, record.question, origins, tables.format))
+    if not (record.history and tables.meta.generation):
+        return record.history
+    held = chain(*record.fronts.values(), (one.plan for one in origins.each if one.plan))
+    newest = max((one.number for one in held), default=0)
+    standing = set(map(_figures, _best_plans(tables, record.question, origins, record.format, newest)))
+    return tuple(gain for gain in record.history if _figures(gain) in standing)
 
 
-def _best_plans(tables: Tables, question: api.Question, origins: Origins) -> Iterator[api.Gain]:
+def _best_plans(
+    tables: Tables, question: api.Question, origins: Origins, format: int, newest: float = math.inf
+) -> Iterator[api.Gain]:
     """The figures that the answer would have had at each arrival, once every origin had some plan.
 
     Until one fits the budget they are those of the cheapest. Log entries from before format 7 must come out
@@ -59,7 +78,7 @@ def _best_plans(tables: Tables, question: api.Question, origins: Origins) -> Ite
         name: [
             (_since(alike[name][0].began.seconds, one.arrival), one)
             for one in plans.standing(tables, name)
-            if limits._replace(budget=None).admit(one.charges)
+            if one.number <= newest and limits._replace(budget=None).admit(one.charges)
         ]
         for name in alike
     }
@@ -69,7 +88,7 @@ def _best_plans(tables: Tables, question: api.Question, origins: Origins) -> Ite
         for _, name in new:
             known = [one for at, one in entries[name] if at <= seconds]
             best |= dict.fromkeys((origin.name for origin in alike[name]), min(known, key=rank))
-            if tables.format >= 7:
+            if format >= 7:
                 chosen |= {origin.name: plans.chosen(known, question, origin) for origin in alike[name]}
         if len(best) == len(origins.each):
             served = list(filter(None, chosen.values())) or list(best.values())
@@ -82,8 +101,12 @@ def _since(began: float, arrival: float) -> float:
     return round(max(0.0, arrival - began), 1)
 
 
+def _figures(gain: api.Gain) -> tuple[float, int, int]:
+    return gain.cost, gain.time, gain.unserved
+
+
 def _gains(record: RequestRecord, bests: Iterator[api.Gain]) -> tuple[api.Gain, ...]:
     if not record.has_history or record.offers_job:
         return ()
-    gains = [next(same) for _, same in groupby(bests, lambda one: (one.cost, one.time, one.unserved))]
+    gains = [next(same) for _, same in groupby(bests, _figures)]
     return (*gains[:1], *gains[1:][1 - MOST_GAINS :])

@@ -6,7 +6,7 @@ A job stays in the queue until the command that saves its result takes it out, s
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import fronts
+from rbfoundry.catalog import checked, fronts
 from rbfoundry.catalog.commands import CancelCheck, SaveCheck
 from rbfoundry.catalog.records import (
     AnyJob,
@@ -110,6 +110,7 @@ def save_check(tables: Tables, command: SaveCheck) -> None:
     if key:
         tables.handed.put(f"{key}/{command.job}", command.job)
     done = CheckRecord(record.job, "done", key, command.body, builds, tables.meta.restored_at)
+    checked.note(tables, done)
     _close_check(tables, replace(done, charges=plan.charges if plan else None))
 
 

@@ -19,7 +19,7 @@ from rbfoundry.catalog.records import (
 )
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.standing import is_ruled_out
-from rbfoundry.core.problem import Problem
+from rbfoundry.core.problem import Problem, ProblemId
 
 ATLAS_PAGE = 16
 NETWORKS = "networks/"
@@ -69,7 +69,21 @@ def answered(tables: Tables, record: RequestRecord) -> RequestRecord:
         given_up = (why for name in origins.by_problem() for why in problems.load(tables, name).given_up)
         record = replace(record, origins=origins, history=gains, given_up=tuple(dict.fromkeys(given_up)))
         starts.note_shown(tables, origins, is_new=True)
+        _note_homes(tables, origins)
     return with_fronts(tables, record)
+
+
+def _note_homes(tables: Tables, origins: Origins) -> None:
+    """A key has a price under each tariff. Its report shows those of the latest answer that holds it."""
+    homes = dict[str, dict[str, ProblemId]]()
+    for one in origins.each if tables.format >= 7 else ():
+        if one.plan:
+            homes.setdefault(tables.texts[one.plan.digest].proofs[0].key, {})[one.name] = one.problem_id
+    for key, by_origin in homes.items():
+        earlier = tables.plan_homes.get(key)
+        origin = earlier[1] if earlier and earlier[1] in by_origin else next(iter(by_origin))
+        if earlier != (home := (by_origin[origin], origin)):
+            tables.plan_homes.put(key, home)
 
 
 def reopened(tables: Tables, origins: Origins) -> Origins:
@@ -138,7 +152,7 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
     unserved = tuple(one.name for one in origins.each if one.name not in served)
     outcome, reason = record.outcome or "none-found", record.reason
     if retracted:
-        outcome, reason = "none-found", plan_runs.refusal(tables, record) or RETRACTED
+        outcome, reason = "none-found", RETRACTED
     elif outcome == "none-found" and reason is None:
         reason = _why_none(record, unserved)
     answer = api.Answer(
@@ -159,7 +173,7 @@ def view(tables: Tables, record: RequestRecord, origins: Origins) -> api.Request
         warnings=origins.warnings,
         fronts=_fronts(tables, record, as_closed=record.closed),
         offers=record.offers,
-        history=record.history if record.closed else history.of_plans(tables, record, origins),
+        history=history.of_plans(tables, record, origins),
     )
 
 

@@ -6,7 +6,6 @@ under a key of its own, made of all its plans with their problems and ranks. A r
 
 from collections.abc import Sequence
 
-from rbfoundry.api.questions import uniform_refusal
 from rbfoundry.catalog import plans, runs
 from rbfoundry.catalog.commands import SavePlansLive
 from rbfoundry.catalog.jobs import enqueue
@@ -20,8 +19,8 @@ LISTED_RUNS = 8
 
 
 def refusal(tables: Tables, record: RequestRecord) -> str | None:
-    """Why no plan answers a request that an earlier release took, and that would be refused today."""
-    return uniform_refusal(record.question.faults) if record.origins and tables.format >= 7 else None
+    """Why nothing answers a request that an earlier release took, and that would be refused today."""
+    return record.question.refusal if tables.format >= 7 else None
 
 
 def standing(tables: Tables, record: RequestRecord) -> list[Origin]:

@@ -23,6 +23,8 @@ WORTH_A_CHANGE = 5
 """The percent by which a plan must beat an installed one in what the question prefers, to take its place."""
 LATEST_PLANS = 128
 """Of a family, that are tried under a new tariff."""
+LONGEST_SEED, SEED_BYTES = 32 << 10, 1 << 20
+"""The characters of a plan from which a search may start, and the bytes of all that a coordinator is sent."""
 
 
 def offer(tables: Tables, command: OfferPlan) -> bool:
@@ -161,6 +163,11 @@ def shown_front(
 
 
 def state(tables: Tables, problem_id: ProblemId) -> PlanState:
-    texts = tuple((entry, tables.texts[entry.digest].source) for entry in front_of(tables, problem_id))
-    offered = tuple(entry.digest for entry, _ in texts if tables.texts[entry.digest].offered)
-    return PlanState(problems.load(tables, problem_id), texts, offered)
+    texts, offered, size = [], [], 0
+    for entry in front_of(tables, problem_id):
+        text = tables.texts[entry.digest]
+        source = text.source if len(text.source) <= LONGEST_SEED and size < SEED_BYTES else ""
+        size += len(source.encode())
+        texts.append((entry, source))
+        offered += [entry.digest] * text.offered
+    return PlanState(problems.load(tables, problem_id), tuple(texts), tuple(offered))

@@ -15,7 +15,7 @@ from itertools import islice, starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import history, jobs, plan_requests, plan_runs, problems, repeats, runs
+from rbfoundry.catalog import checked, history, jobs, plan_requests, plan_runs, problems, repeats, runs
 from rbfoundry.catalog.commands import Cancel, SaveOffers, Submit
 from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.preferences import goals, winner_of
@@ -278,6 +278,8 @@ class Requests:
                 record, outcome="none-found", texts=(), nearest=nearest[0].digest if nearest else None
             )
             record = replace(record, given_up=self._search(question.problem()).given_up)
+        fewest = admitted[0].messages if admitted else None
+        record = replace(record, checked=checked.better(self._tables, question, fewest))
         winner = self._winner(question)
         for text in dict.fromkeys(filter(None, (*record.texts, record.simplest, record.nearest))):
             if protocol := self._fronts.found(text, models):

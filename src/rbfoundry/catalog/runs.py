@@ -4,8 +4,8 @@ An answer's winner is the best of its texts that stand, so it changes with a dis
 restore. Each of those starts a review of all answers, which goes on by one page in each coordinator's report.
 """
 
+import sys
 from collections.abc import Sequence
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -22,7 +22,7 @@ from rbfoundry.core.errors import InputError
 
 EARLIER_ATTEMPTS = 3
 """Up to format 4, this many unfinished runs settled a key."""
-REVIEW_PAGE = 256
+REVIEW_PAGE, REVIEW_BYTES = 256, 2 << 20
 
 
 def live_job_id(key: str) -> str:
@@ -85,8 +85,8 @@ def next_reviewed(tables: Tables) -> list[RequestRecord]:
         meta.winners_reviewed, meta.next_winner = (meta.generation, redoing), ""
     if meta.next_winner is None:
         return []
-    page = list(islice(tables.requests.values(start=meta.next_winner), REVIEW_PAGE + 1))
-    meta.next_winner = page.pop().id if len(page) > REVIEW_PAGE else None
+    most_bytes = REVIEW_BYTES if tables.format >= 7 else sys.maxsize
+    page, meta.next_winner = tables.requests.page(meta.next_winner, REVIEW_PAGE, most_bytes)
     return page
 
 

@@ -18,7 +18,7 @@ SHOWN_PLANS = 16
 """Of one origin, that are tried under a new tariff."""
 PAGE_BYTES, PAGE_FAMILIES = 2 << 20, 32
 
-_Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models] | None]
+_Item = tuple[tuple[str | None, str], PlanStart | tuple[str, Models, bool] | None]
 """The `start` that asks for it, and a plan, a protocol, or nothing at the start of a family."""
 
 
@@ -66,7 +66,7 @@ def _items(tables: Tables, query: GetStarts) -> Iterator[_Item]:
             for digest in sorted({one.digest for one in proven.indexed(problem) if one.digest >= first}):
                 text = tables.texts[digest]
                 if not any(is_ruled_out(tables, one.key) for one in text.proofs if one.model in models):
-                    yield (after, digest), (text.source, models)
+                    yield (after, digest), (text.source, models, fronts.teaches(tables, digest))
         after, first = some.family, ""
 
 
@@ -84,4 +84,5 @@ def _plans(tables: Tables, query: GetStarts, first: str) -> Iterator[_Item]:
     for digest in sorted(one for one in {*bearings, *names, *orders} if one >= first):
         text = tables.texts[digest]
         if not is_ruled_out(tables, key := text.proofs[0].key):
-            yield (None, digest), PlanStart(text.source, key, bearings[digest], names[digest], orders[digest])
+            hinted = bearings[digest], names[digest], orders[digest]
+            yield (None, digest), PlanStart(text.source, key, *hinted, fronts.teaches(tables, digest))

@@ -74,6 +74,16 @@ class Table(Generic[T]):
     def values(self, prefix: str = "", start: str | None = None, reverse: bool = False) -> Iterator[T]:
         return (value for _, value in self.items(prefix, start, reverse))
 
+    def page(self, start: str, most: int, most_bytes: int) -> tuple[list[T], str | None]:
+        """The values from `start` on, until either limit is reached, and the key at which to go on."""
+        values, size = list[T](), 0
+        for key, data in self._reader.scan(self.prefix, start=self.prefix + start.encode()):
+            if len(values) >= most or size >= most_bytes:
+                return values, key[len(self.prefix) :].decode()
+            values.append(decode(data, self._kind))
+            size += len(data)
+        return values, None
+
     def put(self, key: str, value: T) -> None:
         cast(Store, self._reader).put(self.prefix + key.encode(), encode(value))
 
@@ -123,7 +133,7 @@ class Tables:
     planned = _Declared[int]("planned")  # family: how many plans were indexed, from format 7 on
     falls_with = _Declared[str]("falls-with")  # key/other: a key that is disputed when the first is
     plan_runs = _Declared[list[str]]("plan-run")  # a plan's key: the keys of its live runs
-    plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its first problem and origin
+    plan_homes = _Declared[tuple[ProblemId, str]]("plan-home")  # a plan's key: its latest problem and origin
     designs = _Declared[str]("design")  # a digest of a request's problems: the latest such request
     handed = _Declared[str]("handed")  # key/id: a request or check that got the key
     numbered = _Declared[str]("numbered")  # engineer or "*"/number: a request
@@ -144,6 +154,7 @@ class Tables:
     load = _Declared[int]("load")  # engineer: their open requests and checks
     jobs = _Declared[AnyJob]("job")
     checks = _Declared[CheckRecord]("check")
+    checked = _Declared[tuple[str, int, int]]("checked")  # model/n/messages/digest: a pass's key and costs
     check_numbers = _Declared[CheckNumber]("check-number")  # by id, from format 6 on
     numbered_checks = _Declared[str]("numbered-check")  # as `numbered`
     check_count = _Declared[tuple[int, bool]](

@@ -62,11 +62,17 @@ def _subjects(tables: Tables, problem_id: str, job_id: str) -> Iterator[tuple[li
 
 
 def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
-    """Work of several kinds may share an id. It then means the first that has not ended."""
+    """Work of several kinds may share an id. It then means the caller's own, and the first that is open."""
     name, by = command.id, command.by
     request, check = tables.requests.get(name), tables.checks.get(name)
     audit = None if name == BACKGROUND_AUDIT else tables.audits.get(name)
     subject = command.subject or tables.cancelled.get(name)
+    if tables.format >= 7 and any(
+        one and one.engineer == by.name for one in (request, check and check.job, audit)
+    ):
+        request = request if request and request.engineer == by.name else None
+        check = check if check and check.job.engineer == by.name else None
+        audit = audit if audit and audit.engineer == by.name else None
     has_open_check = check is not None and check.state == "queued"
     has_other = bool(subject) or (audit is not None and not audit.done)
     if request and not (request.closed and (has_open_check or has_other)):

@@ -7,7 +7,7 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog import conversion, history, plan_requests, problems, requests, runs
+from rbfoundry.catalog import checked, conversion, history, plan_requests, plan_runs, problems, requests, runs
 from rbfoundry.catalog.commands import Listing, ListRequests, Submitted
 from rbfoundry.catalog.fronts import Fronts, latest_run
 from rbfoundry.catalog.preferences import winner_of
@@ -34,7 +34,19 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
             answer = replace(answer, reason=f"{answer.reason}. But {'; and '.join(record.given_up)}")
         warnings = (f"This answer may lack something better, since {why}." for why in record.given_up)
         request = replace(request, answer=answer, warnings=(*request.warnings, *warnings))
+    if record.checked and checked.stands(tables, record.checked):
+        request = replace(request, warnings=(*request.warnings, checked.warning(record.checked)))
+    if record.outcome != "impossible" and (refusal := plan_runs.refusal(tables, record)):
+        return _refused(request, record, refusal)
     return request
+
+
+def _refused(request: api.Request, record: RequestRecord, reason: str) -> api.Request:
+    """What it was given is no answer to it. The keys are sound for other requests, so none is retracted."""
+    if record.texts or (record.origins and any(one.plan for one in record.origins.each)):
+        reason = f"what an earlier release answered is not proved to be uniform: {reason}"
+    answer = request.answer and api.Answer("none-found", reason=reason, searched=record.searched)
+    return replace(request, answer=answer, front=(), cheaper=None, unproven=None, history=())
 
 
 def _offer_today(tables: Tables, result: api.OfferResult) -> api.OfferResult:
@@ -64,7 +76,7 @@ def _of_size(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Reque
         )
 
     in_time = [entry for entry in fronts.front(problem) if question.in_time(entry.steps)]
-    gains = record.history if record.closed else history.of_protocols(fronts, record)
+    gains = history.of_protocols(fronts, record)
     blank = api.Request(
         "", "", question, "queued", 0.0, lower_bound=least, offers=record.offers, history=gains
     )

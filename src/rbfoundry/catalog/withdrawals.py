@@ -7,7 +7,7 @@ need a scan of the whole ledger, which is done a page at a time.
 from collections.abc import Iterator
 
 from rbfoundry import api
-from rbfoundry.catalog import jobs, plans
+from rbfoundry.catalog import audits, checked, jobs, plans
 from rbfoundry.catalog.commands import Reliance, Withdraw
 from rbfoundry.catalog.fronts import proof_stands
 from rbfoundry.catalog.records import CheckRecord, ReproveJob, Text
@@ -34,6 +34,8 @@ def withdraw(tables: Tables, command: Withdraw) -> api.Withdrawal:
         raise_alarm(tables, "withdrawal", message, None, answers, {"build": command.build})
         tables.meta.reviewing = _START
         review(tables)
+        if tables.format >= 7:
+            audits.begin_again(tables)
     return reliance.withdrawal
 
 
@@ -57,6 +59,7 @@ def review(tables: Tables) -> None:
             return
         size += _size(record)
         if isinstance(record, CheckRecord):
+            checked.note(tables, record)
             if jobs.is_doubted(tables, record):
                 if tables.format >= 5:
                     tables.relied.put(name, _keys_by_build(tables, record))

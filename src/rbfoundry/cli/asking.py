@@ -177,6 +177,8 @@ def _print_answer(request: Request) -> None:
     click.echo(f"{click.style(answer.outcome.upper(), fg=colour, bold=True)}: {verdict}")
     if answer.outcome == "none-found":
         paragraph(" ".join(answers.none_found(request)))
+    elif request.warnings:
+        paragraph(" ".join(request.warnings))
     if cheaper := answers.cheaper_in_words(request):
         paragraph(cheaper)
     if unproven := answers.unproven_in_words(request):

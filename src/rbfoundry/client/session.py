@@ -69,7 +69,7 @@ class Session:
                 f"no token is known for {places[0]}: set RBFOUNDRY_TOKEN, "
                 "or run `rbfoundry login --cluster ADDRESS`"
             )
-        self.token = token.strip()
+        self.token = token.strip().removeprefix("\ufeff")
         if not (self.token.isascii() and self.token.isprintable()):
             raise api.Unauthorized("the token holds characters that no token has: copy it again")
         self.endpoints = [_with_scheme(place, has_authority=bool(ca_file)) for place in places]

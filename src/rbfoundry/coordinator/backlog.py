@@ -92,7 +92,7 @@ class Backlog:
     def update(self, changes: Changes, now: float) -> None:
         if changes.fresh:
             for name in list(self._audits):
-                self._end_audit(name)
+                self.end_audit(name)
         gone: dict[str, r.AnyJob | None] = dict.fromkeys(self.stored if changes.fresh else ())
         for job_id, job in (gone | changes.jobs).items():
             if job is None:
@@ -104,7 +104,7 @@ class Backlog:
             self._file(job_id)
         for audit in changes.audits.values():
             if audit.done:
-                self._end_audit(audit.id)
+                self.end_audit(audit.id)
             elif audit.id not in self._audits or self._audits[audit.id].audit != audit:
                 self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
                 self._cut(audit.id)
@@ -244,7 +244,7 @@ class Backlog:
             ranges.append(r.AuditJob(f"{source}/{start}", name, start, cutter.next))
         self.want(source, map(Want, ranges))
 
-    def _end_audit(self, name: str) -> None:
+    def end_audit(self, name: str) -> None:
         self._audits.pop(name, None)
         self._served.pop((Kind.AUDIT, name), None)
         self.want(f"audit/{name}", ())

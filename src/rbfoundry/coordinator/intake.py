@@ -34,17 +34,19 @@ class Intake:
             self._senders.add(asyncio.create_task(self._send()))
         return saved
 
-    def _batch(self) -> list[_Waiting]:
-        batch, size = list[_Waiting](), 0
+    def _fill(self, batch: list[_Waiting]) -> None:
+        size = 0
         while self._queue and len(batch) < MOST_IN_A_BATCH and size < BATCH_BYTES:
             batch.append(self._queue.popleft())
             size += len(encode(batch[-1][0]))
-        return batch
 
     async def _send(self) -> None:
-        while batch := self._batch():
+        """Nobody awaits this, so any error goes to the callers."""
+        while self._queue:
+            batch: list[_Waiting] = []
             try:
-                saved = await self._save(SubmitAll(tuple(command for command, _ in batch)))
+                self._fill(batch)
+                _reply(batch, await self._save(SubmitAll(tuple(command for command, _ in batch))))
             except Exception as error:
                 # Those behind it have waited as long for the ledger, and may as well hear so now.
                 while self._queue and isinstance(error, api.Unavailable):
@@ -52,11 +54,13 @@ class Intake:
                 for _, waiting in batch:
                     if not waiting.done():
                         waiting.set_exception(error)
-                continue
-            for (_, waiting), result in zip(batch, saved.results, strict=True):
-                if waiting.done():
-                    continue
-                if isinstance(result, str):
-                    waiting.set_exception(error_of(result))
-                else:
-                    waiting.set_result(completed(result[0], saved.views[result[1]]))
+
+
+def _reply(batch: list[_Waiting], saved: Submitted) -> None:
+    for (_, waiting), result in zip(batch, saved.results, strict=True):
+        if waiting.done():
+            continue
+        if isinstance(result, str):
+            waiting.set_exception(error_of(result))
+        else:
+            waiting.set_result(completed(result[0], saved.views[result[1]]))

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from rbfoundry.api import Effort
 from rbfoundry.catalog.commands import PlanState
-from rbfoundry.catalog.plans import is_beaten, rank
+from rbfoundry.catalog.plans import LONGEST_SEED, is_beaten, rank
 from rbfoundry.catalog.problems import current
 from rbfoundry.catalog.records import (
     Aim,
@@ -68,6 +68,7 @@ class Candidate:
     """The version of the catalog that shows what came of its job."""
     computed: float = 0.0
     """The seconds of computing that its proof has had, in the try that got furthest."""
+    is_on_shards: bool = False
     note: bytes | None = b""
 
 
@@ -141,6 +142,8 @@ class PlanSearch(Search[PlanWaiter]):
         self._proved_at = Effort()
         self._staffed = Effort()
         """The seconds that workers were given to it, and the CPU time that they got in those."""
+        self._outgrown: list[Charges] = []
+        """Of the finds whose proofs were too large for one worker."""
         self._is_known = self._has_begun = self._was_begun = False
 
     @property
@@ -185,7 +188,9 @@ class PlanSearch(Search[PlanWaiter]):
         )
         self.waiters[record.id] = waiter
         sources = {plan.ranks[0]: plan.source for plan in question.installed or ()}
-        waiter.installed = [Candidate(sources[o.name], o.installed[1], None) for o in origins if o.installed]
+        waiter.installed = [
+            Candidate(sources[o.name], o.installed[1], None, note=None) for o in origins if o.installed
+        ]
 
     def _pricing(self, record: RequestRecord, origins: list[Origin], again: str = "") -> PriceJob:
         question, nodes = record.question, record.origins.nodes if record.origins else ()
@@ -275,13 +280,16 @@ class PlanSearch(Search[PlanWaiter]):
                 for waiter in (waiter for waiter in self.waiters.values() if waiter.finds_until is not None):
                     waiter.computed += max(0.0, report.computed - one.computed)
                 one.computed = max(one.computed, report.computed)
+                one.is_on_shards |= report.phase == "sharded"
             return
         for waiter in (waiter for waiter in self.waiters.values() if waiter.pricing == job):
             waiter.pricing = None
             for find in report.finds:
                 waiter.start = find.source, find.order
                 if waiter.record.question.prefer == "simplest" and waiter.start not in self.rejected:
-                    waiter.installed.append(Candidate(*waiter.start, find.charges, checked=True))
+                    waiter.installed.append(
+                        Candidate(*waiter.start, find.charges, checked=True, note=find.note)
+                    )
                 else:
                     self._add(find, -math.inf)
         is_cut_short = report.undecided and not report.why and isinstance(job, PlanJob) and job.local
@@ -290,6 +298,8 @@ class PlanSearch(Search[PlanWaiter]):
                 one.job, one.checked = None, False  # It may be somebody's only plan, and so gets shards.
             else:
                 one.saved_at = report.version
+                if is_cut_short and one.charges:
+                    self._outgrown = [*self._outgrown, one.charges][-MOST_REJECTED:]
 
     # What comes out
 
@@ -359,8 +369,21 @@ class PlanSearch(Search[PlanWaiter]):
             for one in self._fitting(waiter)
             if one.found_at <= until
             and all(waiter.rank(one.charges) < waiter.rank(charges) for charges in proven)
-            if one.checked or not has_plan or _is_worth_waiting(waiter, one, min(map(waiter.rank, proven))[1])
         ]
+        cost = min(map(waiter.rank, proven))[1] if has_plan else 0
+        left_out = [one for one in hopeful if has_plan and not self._is_awaited(waiter, one, cost)]
+        hopeful = [one for one in hopeful if one not in left_out]
+        if (
+            waiter.finds_until is not None
+            and not hopeful
+            and any(
+                one
+                and waiter.limits.admit(one)
+                and all(waiter.rank(one) < waiter.rank(other) for other in proven)
+                for one in (*self._outgrown, *(one.charges for one in left_out))
+            )
+        ):
+            self._note_given_up("the proof of a find was too large for one worker")
         since = self.record.effort - self._proved_at
         is_default = waiter.record.question.seconds is None
         may_wait = moment.has_backlog and is_default and all(one.checked for one in hopeful[:1])
@@ -382,6 +405,16 @@ class PlanSearch(Search[PlanWaiter]):
         for one in (one for one in waiter.installed if not one.job):
             self._start(one, local=one.checked)
         return hopeful
+
+    def _is_awaited(self, waiter: PlanWaiter, one: Candidate, cost: int) -> bool:
+        """By a request that has a proven plan at that price, or with that delay if it wants speed.
+
+        Once one proof has outgrown a worker, dozens more may, at a minute each. They share an allowance.
+        """
+        if one.checked or one.is_on_shards:
+            return one.checked
+        gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(one.charges)[1] / max(1, cost)
+        return not self._outgrown or waiter.computed < time_limits.for_proofs(gain)
 
     def _has_plan(self, waiter: PlanWaiter) -> bool:
         return any(waiter.limits.admit(charges) for charges, _ in self.front or ())
@@ -425,7 +458,7 @@ class PlanSearch(Search[PlanWaiter]):
             self._advice = PlanAdvice(
                 self.id,
                 tuple(charges for charges, _ in self.best),
-                tuple(dict.fromkeys(seeds))[:MOST_SEEDS],
+                tuple(dict.fromkeys(one for one in seeds if 0 < len(one[0]) <= LONGEST_SEED))[:MOST_SEEDS],
                 targets,
                 tuple(text_digest(source)[:16] for source, _ in self.rejected),
             )
@@ -489,7 +522,7 @@ class PlanSearch(Search[PlanWaiter]):
         if has_lost and self._lost.seconds_left(question, waiter.fits, met, self.record.effort.seconds):
             return True
         if question.seconds is not None:
-            return self._time_left(waiter, question.seconds) > 0
+            return self._time_left(waiter, question.seconds, met) > 0
         return not (aim.spent or (met and aim.ripe))
 
     def _with_gain(self, name: int, aim: Aim, price: int | None) -> Aim:
@@ -520,9 +553,7 @@ class PlanSearch(Search[PlanWaiter]):
     def _start(self, one: Candidate, local: bool) -> None:
         if self.problem:
             name = f"plan/{self.id[-16:]}/{text_digest(f'{one.source}{one.order}{one.charges}{local}')[:32]}"
-            one.job = PlanJob(
-                name, self.id, self.problem, one.source, one.order, local, bool(one.charges), one.note
-            )
+            one.job = PlanJob(name, self.id, self.problem, one.source, one.order, local, note=one.note)
 
     def _prune(self, version: int) -> None:
         proven = [charges for charges, _ in self.front or ()]
@@ -552,12 +583,6 @@ class PlanSearch(Search[PlanWaiter]):
 
     def _all_candidates(self) -> list[Candidate]:
         return [*self._candidates.values(), *(one for w in self.waiters.values() for one in w.installed)]
-
-
-def _is_worth_waiting(waiter: PlanWaiter, unchecked: Candidate, cost: int) -> bool:
-    """For a request that has a proven plan at that price, or with that delay if it wants speed."""
-    gain = 1.0 if waiter.record.question.seconds else 1 - waiter.rank(unchecked.charges)[1] / max(1, cost)
-    return (unchecked.job is None or unchecked.job.local) and waiter.computed < time_limits.for_proofs(gain)
 
 
 def _costs(charges: Charges) -> Costs:

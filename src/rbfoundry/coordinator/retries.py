@@ -1,7 +1,8 @@
 """Which worker gets a job that others did not finish, and when the fault is the job's. Pure; knows no job.
 
 A worker's own trouble never counts against a job, however long it lasts. Only crashes of the computation do,
-and deaths that follow the job from worker to worker while no other worker dies.
+and deaths that follow the job from worker to worker while no other worker dies. A rolling restart may follow
+it too, but ends each worker only once.
 """
 
 import math
@@ -36,9 +37,15 @@ class _History:
     crashes: list[tuple[str, str]] = field(default_factory=list)
     deaths: list[tuple[str, str]] = field(default_factory=list)
     """The workers and machines of each. These deaths had no other job beside them."""
+    may_be_restarts: bool = True
+    """Each of those was the end of another worker."""
     suspicion: int = 0
     rest_until: float = -math.inf
     host_died_at: float = -math.inf
+
+    def add_death(self, worker: str, machine: str, may_be_restart: bool = False) -> None:
+        self.may_be_restarts = may_be_restart and (self.may_be_restarts or not self.deaths)
+        self.deaths = [*self.deaths[-MOST_DEATHS:], (worker, machine)]
 
 
 class Retries:
@@ -58,7 +65,7 @@ class Retries:
         if setback == "crashed":
             history.crashes = [*history.crashes[-MOST_DEATHS:], (worker, machine)]
         elif setback == "killed":
-            history.deaths = [*history.deaths[-MOST_DEATHS:], (worker, machine)]
+            history.add_death(worker, machine)
 
     def died(self, jobs: Collection[str], worker: str, machine: str, now: float) -> None:
         """A worker's process has ended while it held these. If none is suspect, workers die anyway."""
@@ -66,8 +73,10 @@ class Retries:
             for job in self._jobs.keys() - set(jobs):
                 self._jobs[job].deaths, self._jobs[job].suspicion = [], 0
         for job in jobs:
-            self.note(job, worker, machine, now, "killed" if len(jobs) == 1 else None)
+            self.note(job, worker, machine, now)
             history = self._jobs[job]
+            if len(jobs) == 1:
+                history.add_death(worker, machine, may_be_restart=(worker, machine) not in history.deaths)
             history.suspicion += 1
             if self.is_suspect(job):
                 history.why = f"{history.suspicion} workers in a row died while they held it"
@@ -82,7 +91,7 @@ class Retries:
         is_first = job not in self._jobs
         history = self._jobs.setdefault(job, _History(now))
         if (is_first or born >= history.since) and now >= history.host_died_at + TOGETHER_SECONDS:
-            history.deaths = [*history.deaths[-MOST_DEATHS:], (worker, machine)]
+            history.add_death(worker, machine)
             history.host_died_at = now
             if len(history.deaths) >= SUSPECT_DEATHS:
                 history.why = (
@@ -116,6 +125,9 @@ class Retries:
             return next(iter(free), None)
         if now < history.rest_until and not ending:
             return None
+        if history.may_be_restarts and len(history.deaths) >= MOST_DEATHS - 1:
+            for worker in (worker for worker, _ in history.deaths if worker in free):
+                return worker
         if fresh := [worker for worker in free if worker not in history.workers]:
             return min(fresh, key=lambda worker: free[worker] in history.machines)
         rested = min(free, key=history.workers.__getitem__)
@@ -126,7 +138,8 @@ class Retries:
         history = self._jobs.get(job)
         if history is None:
             return ""
-        for failures, most in ((history.crashes, MOST_CRASHES), (history.deaths, MOST_DEATHS)):
+        deaths = [] if history.may_be_restarts else history.deaths
+        for failures, most in ((history.crashes, MOST_CRASHES), (deaths, MOST_DEATHS)):
             machines = len({machine for _, machine in failures})
             if len(failures) >= most and machines >= min(2, len(set(workers.values()))):
                 return f"it was given up after {len(failures)} tries: {history.why}"

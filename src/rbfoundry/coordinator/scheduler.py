@@ -29,7 +29,16 @@ from itertools import chain
 from typing import TypeVar
 
 from rbfoundry.catalog.commands import Changes, Report
-from rbfoundry.catalog.records import AuditJob, CheckJob, ProblemJob, ProveJob, Staff, Stamp, text_digest
+from rbfoundry.catalog.records import (
+    BACKGROUND_AUDIT,
+    AuditJob,
+    CheckJob,
+    ProblemJob,
+    ProveJob,
+    Staff,
+    Stamp,
+    text_digest,
+)
 from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.placing import Placing
@@ -100,6 +109,7 @@ class Scheduler:
         self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
+            self.backlog.end_audit(BACKGROUND_AUDIT)  # The ledger has begun it again.
             for worker in self.workers.values():
                 self._note(worker)
         self.backlog.update(changes, now)

@@ -28,6 +28,7 @@ from rbfoundry.catalog.records import (
     aim_of,
     encode,
 )
+from rbfoundry.coordinator import time_limits
 from rbfoundry.coordinator.lost_finds import Costs, LostFinds
 from rbfoundry.coordinator.shares import Claim
 from rbfoundry.core.problem import Problem, ProblemId
@@ -200,10 +201,11 @@ class Search(ABC, Generic[W]):
             case _:
                 return
         if not self.is_loading:
-            notes = dict.fromkeys(
-                [*self.record.given_up, f"{what} did not finish: {why or 'it was too large'}"]
-            )
-            self.change(given_up=tuple(notes)[-MOST_GIVEN_UP:])
+            self._note_given_up(f"{what} did not finish: {why or 'it was too large'}")
+
+    def _note_given_up(self, note: str) -> None:
+        if note not in self.record.given_up:
+            self.change(given_up=(*self.record.given_up, note)[-MOST_GIVEN_UP:])
 
     def _predates(self, aim: Aim, arrivals: Iterable[float]) -> bool:
         """Whether it was searched before an engineer's offer arrived as its best, which is a new start."""
@@ -232,10 +234,10 @@ class Search(ABC, Generic[W]):
             return aim.cpu_seconds
         return max(0.0, self.record.effort.cpu_seconds - waiter.began.cpu_seconds)
 
-    def _time_left(self, waiter: W, seconds: float) -> float:
+    def _time_left(self, waiter: W, seconds: float, has_answer: bool) -> float:
         """Of the time that a request has asked for."""
         own = self.record.effort - waiter.began
-        tried = own.cpu_seconds >= min(seconds, 1.0) * timing.TIMED_CPU
+        tried = own.cpu_seconds >= time_limits.owed_for(seconds, has_answer)
         return max(seconds - own.seconds, 0.0 if tried else timing.PULSE)
 
     def _order(self, problem: Problem, advice: Advice | PlanAdvice, *name: str) -> SearchOrder:

@@ -4,9 +4,8 @@ A request waits for four things in turn, and `assess` finds out where each stand
 
 1. Search, until its front is optimal, its own `--time` is up, or its time limit is over (time_limits.py).
 2. The proofs of the candidates that it is owed. It waits however long they take for one that would be its
-   only protocol. So it does for one that fits, was found in its time and needs no shards, if the search could
-   check it or the request has a `--time`. Any other is allowed so much computing, and time in the queue for a
-   worker is none.
+   only protocol. So it does for one that fits, was found in its time and needs no shards. Any other is
+   allowed so much computing, and time in the queue for a worker is none.
 3. The protocols of other sizes that might do better, each resized and proved.
 4. The live run of its winner.
 """
@@ -315,7 +314,8 @@ class ThresholdSearch(Search[ThresholdWaiter]):
         if question.seconds == 0 or (met and (question.first or self._is_optimal_for(question))):
             return 0.0
         if question.seconds is not None:
-            return self._time_left(waiter, question.seconds)
+            has_answer = any(waiter.record.question.admits(*point) for point in self._best)
+            return self._time_left(waiter, question.seconds, has_answer)
         aim = self.record.aims.get(steps := aim_of(question), Aim())
         if aim.is_over(question.most_messages, met):
             return 0.0
@@ -369,9 +369,6 @@ class ThresholdSearch(Search[ThresholdWaiter]):
                 return waited < grace and not (slight and grace == timing.SLIGHT_GRACE)
             has_turn = one.checked or one.resized or one.held or entry in in_line
             is_due = fits and waiter.searched and not one.large
-            if is_due and winner and not (one.checked or one.resized or self._is_patient(question, entry)):
-                worth = timing.SLIGHT_GRACE * _gain(question, entry, winner) / SLIGHT_GAIN
-                return has_turn and one.computed < min(max(worth, timing.HEAD_START), timing.GAIN_GRACE)
             return has_turn and (is_due or one.computed_since(waiter.in_time.get(entry, {})) < grace)
 
         return [one.entry for one in self.candidates if one.owed and is_awaited(one)]
@@ -382,14 +379,11 @@ class ThresholdSearch(Search[ThresholdWaiter]):
             return timing.SLIGHT_GRACE
         if not question.admits(entry.messages, entry.steps):
             return 0.0
-        if self._is_patient(question, entry):
+        if question.seconds is not None or (entry.messages, entry.steps) in self._bounds:
             return timing.GAIN_GRACE
         return min(
             timing.SLIGHT_GRACE * max(1.0, _gain(question, entry, winner) / SLIGHT_GAIN), timing.GAIN_GRACE
         )
-
-    def _is_patient(self, question: Question, entry: Indexed) -> bool:
-        return question.seconds is not None or (entry.messages, entry.steps) in self._bounds
 
     def proof_id(self, find: Candidate) -> str:
         return f"prove/{self.id}/{find.entry.digest}"

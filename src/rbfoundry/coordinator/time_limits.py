@@ -44,6 +44,11 @@ def left(aim: Aim, time_limit: float) -> float:
     return max(time_limit - aim.seconds, timing.PULSE if aim.cpu_seconds < timing.TIME_LIMIT_CPU else 0.0)
 
 
+def owed_for(seconds: float, has_answer: bool) -> float:
+    """The least CPU time for a `--time`. Its clock runs on in a backlog, which must not make it find none."""
+    return min(seconds, 1.0) * timing.TIMED_CPU if has_answer else seconds * WHOLE_CORE
+
+
 def matured(aim: Aim, cheapest: int | None, optimal: bool, improved: bool) -> Aim:
     gaining = aim.gained_at > aim.cpu_seconds / 2
     grown = aim.seconds >= timing.YOUNG and aim.cpu_seconds >= timing.YOUNG_CPU

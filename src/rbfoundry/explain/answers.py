@@ -56,6 +56,7 @@ def answer_json(request: Request) -> dict[str, object]:
         "unproven": request.unproven,
         "cheapest_over_budget": entry(over) if over else None,
         "retracted": answer.retracted if answer else (),
+        "warnings": request.warnings,
         "textbook": [published._asdict() for published in textbook(models)],
         **plans.request_json(request),
     }
@@ -206,6 +207,8 @@ def live_result(found: Found) -> str:
 def none_found(request: Request, time_option: str = "--time") -> list[str]:
     """What was searched when the request closed, what the atlas held, and what to try next."""
     question, answer = request.question, request.answer or Answer("none-found")
+    if question.refusal and answer.reason:
+        return [f"It would be refused today: {answer.reason}."]
     effort = answer.searched if answer.searched.proposed else request.effort
     if question.seconds == 0:
         sentences = ["No search was asked for, and the atlas held no protocol within these limits."]
@@ -217,6 +220,7 @@ def none_found(request: Request, time_option: str = "--time") -> list[str]:
         ]
     if request.state == "cancelled":
         sentences.append("Then the request was cancelled.")
+    sentences += request.warnings
     if answer.retracted:
         sentences.append("What it found has since been disputed or withdrawn, or awaits a new proof.")
     sentences.append(

@@ -21,7 +21,7 @@ STANDINGS = {
     "unconfirmed": (
         "The exhaustive check passed it, but no independent re-check backs that yet. Do not rely on it."
     ),
-    "disputed": "Two results for it conflict, so it is kept out of every answer. Do not use it.",
+    "disputed": "Its verdict has been contradicted, so it is kept out of every answer. Do not use it.",
     "withdrawn": "Its verdicts came from a build that has been withdrawn. Do not rely on them.",
 }
 

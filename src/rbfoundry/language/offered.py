@@ -61,7 +61,7 @@ def protocols_from(source: str, n: int | None, models: Sequence[Model]) -> list[
     raise UselessError(
         "unfit",
         f"it is for n={readings[0].n}, and at n={size} it would lack nodes that it needs, leave some without "
-        f"a delivery, or send fewer than the {lower_bound(models):,} messages that these faults require",
+        f"a delivery, or send fewer than the {lower_bound(models) or 0:,} messages that these faults require",
     )
 
 

@@ -198,7 +198,7 @@ class Actor(Controller):
             case orders.Do("Attack") if machine.liar:
                 machine.withholds_votes = True
                 machine.liar.attack()
-                machine.voting.log_faults(*sorted(machine.liar.made), "silence")
+                machine.voting.log_faults(*sorted(machine.liar.made))
             case orders.Do("Straddle") if machine.liar:
                 machine.liar.straddle_epochs()
             case orders.Step() if isinstance(machine, SteeredMachine):

@@ -167,6 +167,19 @@ class DisturbedMachine(Machine):
             self.prices[message.lane >> 1] += self.tariff[self._index[peer]]
             slow = self._slow_senders[message.lane] >> self._index[peer] & 1
             (self._parked if slow else self._held).append((peer, message))
+        elif self.liar is not None and self._would_answer(peer, message):
+            self.voting.log_faults("silence")
+
+    def _would_answer(self, peer: bytes, vote: Vote) -> bool:
+        """Whether the vote counts towards a rule by which this node sends to another."""
+        plan = self.context.running.plans[vote.lane >> 1]
+        me, sender = plan.ranks.index(self._me), plan.ranks.index(self._index[peer])
+        return any(
+            test.type == vote.type and test.senders >> sender & 1
+            for rule in plan.protocol.rules
+            if rule.at >> me & 1 and rule.targets(me) & ~(1 << me)
+            for test in rule.tests
+        )
 
     def park(self, order: Park) -> None:
         if self._parked:

@@ -17,7 +17,7 @@ from rbfoundry.language.offered import UselessError, Way, plans_from, protocols_
 from rbfoundry.language.parse import parse
 from rbfoundry.language.resize import savings
 from rbfoundry.worker import plans
-from rbfoundry.worker.offload import ChildFailed, Refusal
+from rbfoundry.worker.offload import ChildFailed, Refusal, Unable
 from rbfoundry.worker.proving import Prover, is_decided
 from rbfoundry.worker.session import Session
 
@@ -88,7 +88,9 @@ def prepare(question: api.Question) -> _Prepared:
         ranked = problem.ranked(way.ranks)
         nodes = ranked.identity.ranks
         order = tuple(map(nodes.index, way.ranks))
-        return PlanJob("", ranked.id, problem.ranked(nodes), way.source, order, local=True, discovered=False)
+        return PlanJob(
+            "", ranked.id, problem.ranked(nodes), way.source, order, local=True, offered=True, note=None
+        )
 
     for number, one in enumerate(question.offered or ()):
         try:
@@ -132,11 +134,13 @@ def _result(
     if receipt.proven or evidence is None:
         costs = f"a price of {cost:,} and {time:,} ms" if way.ranks else f"{cost:,}@{time}"
         return api.OfferResult("", "proven", f"{place}, it is proven with {costs}", key)
+    if receipt.withdrawn:
+        raise Unable("this worker's build has been withdrawn")
     if violation := evidence.verdict.result().violation:
         fault = " or ".join(question.faults) if way.ranks else evidence.verdict.model.fault
         return api.OfferResult(
             "", "failed", f"{place}, it violates {violation} under {fault}"[:LONGEST_DETAIL], key
         )
     if is_decided(evidence):
-        return api.OfferResult("", "failed", f"{place}, its proof is disputed or withdrawn", key)
+        return api.OfferResult("", "failed", f"{place}, its proof is disputed", key)
     return api.OfferResult("", "undecided", f"{place}, its proof is too large for one worker", key)

@@ -65,7 +65,8 @@ def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
         costs = charged.price, charged.delay or 0, len(source.splitlines())
         return rank_of(question, limits.admit(charged), *costs)
 
-    for source, order, key in dict.fromkeys(_starts(job, pages)):
+    notes = {start: b"" if teaches else None for start, teaches in _starts(job, pages)}
+    for source, order, key in notes:
         with suppress(InputError):  # It needs a link that this network lacks.
             ranked = _ranked(job.problem, order)
             protocol = parse(source, ranked.adversary)
@@ -84,20 +85,28 @@ def best_start(job: PriceJob, pages: list[c.Starts]) -> tuple[Find, ...]:
                 protocol, ranked.adversary
             ):
                 messages, steps = cost(protocol, ranked.adversary)
-                best = rank(charged, source), Find(source, messages, steps or 0, True, False, order, charged)
+                find = Find(
+                    source, messages, steps or 0, True, False, order, charged, notes[source, order, key]
+                )
+                best = rank(charged, source), find
     return (best[1],) if best else ()
 
 
-def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[str, Order, str | None]]:
-    """A plan comes with the key that its proof holds for. A covering protocol is right in any ranks."""
+def _starts(job: PriceJob, pages: list[c.Starts]) -> Iterator[tuple[tuple[str, Order, str | None], bool]]:
+    """A plan comes with the key that its proof holds for. A covering protocol is right in any ranks.
+
+    Each also says whether the learner may have it.
+    """
     problem, orders = job.problem, _orders(job.problem)
     for page in pages:
         for plan in page.plans:
-            yield from ((plan.source, order, plan.key) for order in _hinted(plan, problem, orders))
-        for source, models in page.protocols:
+            yield from (
+                ((plan.source, order, plan.key), plan.teaches) for order in _hinted(plan, problem, orders)
+            )
+        for source, models, teaches in page.protocols:
             if problem.adversary.is_covered_by(*models):
                 without_f = render(parse(source, models[0]))
-                yield from ((without_f, order, None) for order in job.rotations)
+                yield from (((without_f, order, None), teaches) for order in job.rotations)
 
 
 def _hinted(plan: c.PlanStart, problem: Problem, orders: tuple[tuple[str, ...], ...]) -> Iterator[Order]:
@@ -203,10 +212,8 @@ async def save(
     if receipt := await save_if_proven(session, job.source, listed):
         return receipt, listed.key, None
     ranked = _ranked(job.problem, job.order)
-    evidence = await prover.evidence(
-        job.source, ranked, job.note if job.discovered else None, nice=nice, local=job.local
-    )
-    offer = offer_of(session, job.source, listed, evidence, offered=not job.discovered)
+    evidence = await prover.evidence(job.source, ranked, job.note, nice=nice, local=job.local)
+    offer = offer_of(session, job.source, listed, evidence, offered=job.offered)
     return await session.write(offer), listed.key, evidence
 
 

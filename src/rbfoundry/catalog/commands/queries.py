@@ -73,13 +73,14 @@ class PlanStart(Record, frozen=True):
     bearings: list[Bearings]
     names: list[tuple[str, ...]]
     orders: list[Order]
+    teaches: bool
 
 
 class Starts(Record, frozen=True):
-    """Texts that are proven, or await a new proof: plans, and protocols, each with its models."""
+    """Texts that are proven, or await a new proof. A protocol has its models, and whether it teaches."""
 
     plans: list[PlanStart]
-    protocols: list[tuple[str, tuple[Model, ...]]]
+    protocols: list[tuple[str, tuple[Model, ...], bool]]
     next: tuple[str | None, str] | None
 
 
@@ -226,7 +227,10 @@ class ProblemState(Record, frozen=True):
 
 
 class PlanState(Record, frozen=True):
-    """A problem on a network, with the plans that stand and that no other beats, each with its text."""
+    """A problem on a network, with the plans that stand and that no other beats.
+
+    Each has its text, as a start for the search, or "" if there was no room for it.
+    """
 
     record: SearchRecord
     front: tuple[tuple[IndexedPlan, str], ...]

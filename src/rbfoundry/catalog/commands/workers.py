@@ -40,6 +40,8 @@ class Receipt(Record, frozen=True):
     stale: bool = False
     proven: bool = False
     version: int = 0
+    withdrawn: bool = False
+    """An offer's evidence is from a withdrawn build, and so says nothing."""
 
 
 class Write(Command[Receipt], frozen=True):

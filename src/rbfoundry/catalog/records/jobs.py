@@ -129,14 +129,17 @@ class PriceJob(Job, frozen=True):
 
 
 class PlanJob(Job, frozen=True):
-    """Put a plan in a problem's index, with a new proof unless one stands, and without shards if `local`."""
+    """Put a plan in a problem's index, with a new proof unless one stands, and without shards if `local`.
+
+    The `note` is None unless the search made the plan. One that is installed was not `offered`.
+    """
 
     problem_id: ProblemId
     problem: Problem
     source: str
     order: Order
     local: bool = False
-    discovered: bool = True
+    offered: bool = False
     note: bytes | None = b""
 
 

@@ -135,6 +135,8 @@ class RequestRecord(Record, frozen=True):
     """These three are fixed as it closes. Only a request on a network has `fronts`."""
     format: int = 6
     """The ledger's when it was submitted, and then as it closed. It shows the live runs that counted then."""
+    checked: str | None = None
+    """The key of a file that was only checked, and beat the answer."""
 
     @property
     def offers_job(self) -> str | None:

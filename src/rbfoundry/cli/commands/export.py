@@ -33,7 +33,7 @@ from rbfoundry.language.canonical import KeyTooHard, canonical, key_of
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import charges
 from rbfoundry.proof.prove import PlanVerdict, confirm, confirm_plan, prove, prove_plan
-from rbfoundry.recheck.export.claims import MOST_SECONDS_FOR_A_PROOF, RefutedError
+from rbfoundry.recheck.export.claims import RefutedError
 from rbfoundry.recheck.export.folder import Evidence, OnNetwork, evidence_files, write_folder
 
 FAILED = 10
@@ -124,8 +124,7 @@ def command(
             which = f"from {evidence.plan.ranks[0]}" if evidence.plan else f"under {evidence.fault}"
             _refuse(verdict.outcome, f"{why}, {which}" if results[1:] else why, as_json)
     if sys.stderr.isatty():
-        limit = min(seconds, MOST_SECONDS_FOR_A_PROOF)
-        click.echo(f"Seeking a SAT proof, for up to {limit:g} s for each fault model or plan.", err=True)
+        click.echo(f"Seeking a SAT proof, for up to {seconds:g} s for each fault model or plan.", err=True)
     try:
         files = evidence_files([evidence for _, evidence in results], seconds)
     except RefutedError as error:
@@ -139,9 +138,7 @@ def command(
     except OSError as error:
         raise InputError(f"cannot write {str(folder)!r}: {error.strerror}") from error
     if sum(Path(name).name == "proof.drat" for name in files) < len(results):
-        click.echo(
-            "A SAT proof was left out, as it was too slow or too large. The README says more.", err=True
-        )
+        click.echo("A SAT proof was left out, as it needs more than --time. The README says more.", err=True)
     if as_json:
         print_json({"verdict": "verified", "key": key, "folder": str(folder), "files": sorted(files)})
     else:

@@ -44,6 +44,7 @@ def command(client: Client, key: str, as_json: bool) -> None:
     if report.front:
         points = (f"{charges_in_words(one)}: {one.key[:12]}" for one in report.front.plans)
         bullets(
-            f"The atlas's plans from {report.front.origins[0]}, where this one was first proved", list(points)
+            f"The atlas's plans from {report.front.origins[0]}, on the network that last got this one",
+            list(points),
         )
     bullets("On record", saved.records(report, protocol, model))

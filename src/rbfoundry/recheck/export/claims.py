@@ -6,7 +6,7 @@ from pathlib import Path
 
 from pysat.solvers import Cadical195
 
-from rbfoundry.recheck.export.cnf import TooLargeError, claim, dimacs
+from rbfoundry.recheck.export.cnf import claim, dimacs
 from rbfoundry.recheck.export.models import TEMPLATES
 from rbfoundry.recheck.reader import Faults, Listed
 
@@ -20,8 +20,6 @@ ENCODER = (
     "clauses.py",
     "export/cnf.py",
 )
-# A proof grows by a few MB a second, so a longer one would be of no use in a folder.
-MOST_SECONDS_FOR_A_PROOF = 30.0
 CONFLICTS_BETWEEN_CLOCK_CHECKS = 5_000
 
 
@@ -55,11 +53,8 @@ def _encoder() -> dict[str, str]:
 
 
 def claim_files(text: str, n: int, faults: Faults | Listed, seconds: float) -> dict[str, str]:
-    """By file name. There is no proof if it takes too long, and nothing at all if the CNF is too large."""
-    try:
-        clauses = claim(text, n, faults)
-    except TooLargeError:
-        return {}
+    """By file name. There is no proof if it takes longer than `seconds`."""
+    clauses = claim(text, n, faults)
     arguments = "network.toml plan.json"
     if isinstance(faults, Faults):
         arguments = f"{n} {faults.liars} {faults.crashes} {faults.uniform:d}"
@@ -68,6 +63,6 @@ def claim_files(text: str, n: int, faults: Faults | Listed, seconds: float) -> d
         for name in ("ENCODING.md", "run-sat.sh")
     }
     files["claim.cnf"] = dimacs(clauses)
-    if (proof := _proof(clauses, min(seconds, MOST_SECONDS_FOR_A_PROOF))) is not None:
+    if (proof := _proof(clauses, seconds)) is not None:
         files["proof.drat"] = proof
     return files | _encoder()

@@ -18,17 +18,13 @@ from rbfoundry.recheck.program import FALSE, Program
 from rbfoundry.recheck.reader import Faults, Listed, read
 from rbfoundry.recheck.wiring import Wiring
 
-# Ordering a cycle takes a third of the cube of its size in clauses.
-LARGEST_CYCLE = 200
+# Ordering a cycle pair by pair takes a third of the cube of its size in clauses.
+MOST_IN_PAIRS = 200
 SMALLEST_FAMILY = 3
 
 
-class TooLargeError(Exception):
-    """The formula would have millions of clauses."""
-
-
-def _rests_on(program: Program, fact: int) -> set[int]:
-    """The literals that can take part in deriving a fact."""
+def _rests_on(program: Program, fact: int, *, directly: bool = False) -> set[int]:
+    """The literals that can take part in deriving a fact, or do so `directly`, through no other fact."""
     seen: set[int] = set()
     stack = [fact]
     while stack:
@@ -36,7 +32,7 @@ def _rests_on(program: Program, fact: int) -> set[int]:
         gate = program.gates.get(atom)
         fresh = set(gate.body + gate.number if gate else program.facts.get(atom, ())) - seen
         seen |= fresh
-        stack += fresh
+        stack += fresh & program.gates.keys() if directly else fresh
     return seen
 
 
@@ -50,18 +46,35 @@ def _order(program: Program, members: list[int]) -> None:
         program.forbid(before[a, b], before[b, c], before[c, a])
         program.forbid(before[b, a], before[c, b], before[a, c])
     for fact in members:
-        earlier = {other: program.all([other, before[other, fact]]) for other in members}
-        program.forbid(fact, -program.follow([fact], earlier)[0])
+        _require_reasons(program, fact, {other: before[other, fact] for other in members})
+
+
+def _number(program: Program, members: list[int]) -> None:
+    """As `_order`, by giving each fact its place in binary. That is smaller, but harder to refute."""
+    places = {fact: [program.choice() for _ in range(len(members).bit_length())] for fact in members}
+
+    def is_lower(a: int, b: int) -> int:
+        lower = FALSE
+        for x, y in zip(places[a], places[b], strict=True) if a != b else ():  # from the lowest digit
+            lower = program.at_least([-x, y, lower], 2)
+        return lower
+
+    for fact in members:
+        reasons = sorted(_rests_on(program, fact, directly=True) & places.keys())
+        _require_reasons(program, fact, {other: is_lower(other, fact) for other in reasons})
+
+
+def _require_reasons(program: Program, fact: int, before: dict[int, int]) -> None:
+    earlier = {other: program.all([other, is_before]) for other, is_before in before.items()}
+    program.forbid(fact, -program.follow([fact], earlier)[0])
 
 
 def _order_cycles(program: Program) -> None:
     below = {fact: _rests_on(program, fact) for fact in program.facts}
     for fact in program.facts:
         members = [other for other in program.facts if other in below[fact] and fact in below[other]]
-        if len(members) > LARGEST_CYCLE:
-            raise TooLargeError(f"{len(members)} sends and locks depend on each other")
         if members and members[0] == fact:
-            _order(program, members)
+            (_order if len(members) <= MOST_IN_PAIRS else _number)(program, members)
 
 
 def claim(text: str, n: int, faults: Faults | Listed) -> list[list[int]]:

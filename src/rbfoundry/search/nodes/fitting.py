@@ -6,7 +6,7 @@ back, by covering the gate's truth table with larger quorums.
 
 from collections import Counter, defaultdict
 from functools import cache, reduce
-from itertools import chain, combinations, islice, pairwise, product
+from itertools import chain, combinations, islice, pairwise, permutations, product
 from math import comb
 from operator import and_, or_
 
@@ -27,6 +27,9 @@ from rbfoundry.search.nodes.net import (
 _MOST_INPUTS = 14  # of a gate whose truth table is worked out
 _MOST_CASES = 32  # into which a term of three or more quorums is split
 
+_Signal = tuple[int, int, tuple[int, ...]]
+"""A sender, a type, and the rules that send it."""
+
 
 def to_net(protocol: Protocol, *, share_locks: bool = True, doubling: bool = False) -> Net | None:
     """None if some node could never deliver.
@@ -45,19 +48,24 @@ def to_net(protocol: Protocol, *, share_locks: bool = True, doubling: bool = Fal
                 causes[sender, rule.type, receiver].append(index)
 
     # Messages of one sender and type that have the same causes are one signal.
-    signals: dict[tuple[int, int, tuple[int, ...]], int] = {}
+    signals: dict[_Signal, int] = {}
     carrier: dict[tuple[int, int, int], int] = {}
     next_slot, hears_broadcast = [WIDTH * node + (node == 0) for node in range(protocol.n)], set()
+    receivers: dict[_Signal, list[int]] = defaultdict(list)
     for (sender, kind, receiver), indices in sorted(causes.items()):
         if receiver not in hears_broadcast and any(not rules[index].tests for index in indices):
             hears_broadcast.add(receiver)
             carrier[sender, kind, receiver] = 0
-            continue
-        if (key := (sender, kind, tuple(indices))) not in signals and next_slot[sender] < delivery(sender):
+        else:
+            receivers[sender, kind, tuple(indices)].append(receiver)
+    for sender in range(protocol.n):
+        _make_room(receivers, sender, delivery(sender) - next_slot[sender])
+    for key, nodes in receivers.items():
+        sender, kind, _ = key
+        if next_slot[sender] < delivery(sender):
             signals[key] = next_slot[sender]
             next_slot[sender] += 1
-        if key in signals:
-            carrier[sender, kind, receiver] = signals[key]
+            carrier |= {(sender, kind, node): signals[key] for node in nodes}
 
     def gate_at(node: int, indices: tuple[int, ...]) -> Gate:
         terms = []
@@ -82,6 +90,21 @@ def to_net(protocol: Protocol, *, share_locks: bool = True, doubling: bool = Fal
         if share_locks and slot in gates and uses[sender, kind] > 1:
             gates[slot] = tuple(term._replace(lock=kind + 1) for term in gates[slot])
     return without_dead_gates(Net(protocol.n, gates))
+
+
+def _make_room(receivers: dict[_Signal, list[int]], sender: int, room: int) -> None:
+    """Let the most alike signals of one type stand in for each other, so that no message is left out."""
+    while len(own := [key for key in receivers if key[0] == sender]) > room:
+        pairs = [(one, other) for one, other in permutations(own, 2) if one[1] == other[1]]
+        if not pairs:
+            return
+        gone, kept = min(pairs, key=lambda pair: (*_unlikeness(*pair), len(receivers[pair[0]])))
+        receivers[kept] += receivers.pop(gone)
+
+
+def _unlikeness(gone: _Signal, kept: _Signal) -> tuple[int, int]:
+    """The causes that its receivers would lose, and those that they would gain."""
+    return len({*gone[2]} - {*kept[2]}), len({*kept[2]} - {*gone[2]})
 
 
 def without_dead_gates(net: Net) -> Net | None:
