@@ -1,4 +1,4 @@
-"""The same questions get the same answers, whatever failovers, restores and changes of tariff come between."""
+"""The same questions get the same answers, through failovers, restores and changes of tariff."""
 
 from functools import cache
 from random import Random
