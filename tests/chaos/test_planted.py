@@ -79,6 +79,28 @@ ON_NETWORKS = {
     "running one origin": Bug(
         "catalog/plan_runs.py", "tuple(run)", "tuple(run)[:1]", "kill", 17, "counted other origins"
     ),
+    "taking uniform with liars alone": Bug(
+        "api/questions.py",
+        "if self.is_on_network and (refusal",
+        "if False and (refusal",
+        "kill",
+        17,
+        "it was taken",
+    ),
+    "forgetting the other tariffs": Bug(
+        "catalog/starts.py", "yield from _plans(tables, query, first)", "pass", "kill", 17, "has lost a plan"
+    ),
+    "keeping the plan of a disputed protocol": Bug(
+        "catalog/plans.py", "tie(tables, twin.key, command.key)", "pass", "kill", 16, "and shown at"
+    ),
+    "sharing the results of offers in a batch": Bug(
+        "catalog/views.py",
+        "encode((replace(record, number=0, **dict.fromkeys(_OWN + _OWN_IF_CLOSED)), question, fitting))",
+        "encode((record.texts, record.searched, replace(question, offered=()), fitting))",
+        "kill",
+        18,
+        "has changed what came of its offers",
+    ),
 }
 
 IN_TRAINING = {

@@ -1,6 +1,7 @@
 """The same questions get the same answers, through failovers, restores and changes of tariff."""
 
 from functools import cache
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
-from rbfoundry.catalog.records import LiveJob, ProveJob, ResizeJob
+from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ReproveJob, ResizeJob
 from rbfoundry.core.problem import Problem
 from rbfoundry.language.cost import cost
 from rbfoundry.language.parse import parse
@@ -40,6 +41,7 @@ class Busy(Networked):
     """Each search has one thing to find, and each job takes a moment, in which trouble may come.
 
     Idle workers get nothing done, so that no answer depends on how long the cluster has run.
+    Proofs are redone only once no request is open, as if they stood in a long queue.
     """
 
     def __init__(self):
@@ -55,7 +57,9 @@ class Busy(Networked):
 
     def report(self, name, order):
         is_idle = isinstance(order.job, ResizeJob) and not order.awaited
-        if is_idle or self.computed[name, order.handed] < 2 * TICK:
+        is_idle |= isinstance(order.job, ReproveJob) and bool(self.scheduler.searches.requests)
+        seconds = 2 if isinstance(order.job, PlanJob | ProveJob) else 2 * TICK
+        if is_idle or self.computed[name, order.handed] < seconds:
             return JobReport(order.handed, awaited=order.awaited)
         return super().report(name, order)
 
@@ -101,7 +105,7 @@ def outcomes(seed, *troubles):
         world.do(
             submission(name, "ada", asked) if asked.is_on_network else c.Submit(name, "ada", asked, None)
         )
-        moments = {random.randrange(most) for most in (1, 4, 8, 24) if random.random() < 0.5}
+        moments = {random.randrange(*span) for span in pairwise((0, 1, 5, 9, 24)) if random.random() < 0.5}
         for tick in range(600):
             if world.request(name).closed:
                 break

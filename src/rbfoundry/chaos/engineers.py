@@ -2,8 +2,10 @@
 
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import cycle
+from functools import partial
+from itertools import count, cycle
 from random import Random
 
 from msgspec.structs import replace
@@ -26,7 +28,8 @@ from rbfoundry.chaos.writers import WITHDRAWN_BUILD
 from rbfoundry.client import Client
 
 PAUSE_SECONDS, SURVEY_SECONDS = 0.2, 1.0
-MAX_OPEN = 2
+TARIFF_SECONDS = 5.0
+MAX_OPEN, REPEATS = 2, 3
 MAX_AUDITED = 2000
 """An audit covers the whole ledger, so none is started after one that was this large."""
 
@@ -97,11 +100,28 @@ class Engineer:
             self.follow()
             self._look_back()
 
+    def maintain(self) -> None:
+        """Get a group's plans, and ask again as its tariff changes. Also ask what must be refused."""
+        answered = self._request(samples.network_question(self._random, plain=True))
+        for turn in count() if answered and answered.plans else ():
+            self._call(_Job(f"{self.name}-refused", samples.REFUSED, doomed=False), "submit")
+            if not (answered and self._request(samples.follow_up(self._random, answered, turn))):
+                return
+            self._stop.wait(min(turn, TARIFF_SECONDS))
+
     def steer(self) -> None:
-        """Offer protocols, and prefer the simplest, the fastest and the cheapest in turn."""
+        """Offer protocols, prefer the simplest, the fastest and the cheapest in turn, and repeat it all.
+
+        The repeats go at once, so that a coordinator saves them in one batch.
+        """
         preferences = cycle(reversed(api.PREFERENCES))
         while not self._stop.wait(SURVEY_SECONDS):
-            self._answer(samples.steered_question(self._random, next(preferences)))
+            question, first = samples.steered_question(self._random, next(preferences)), len(self._jobs)
+            for one in question, *samples.with_other_files(question):
+                self._answer(one)
+            if repeats := [job for job in self._jobs[first:] if job not in self._open] * REPEATS:
+                with ThreadPoolExecutor(len(repeats)) as threads:
+                    list(threads.map(partial(self._call, action="submit"), repeats))
 
     def survey(self) -> None:
         """Read the atlas, and ask at the edges of the theorems."""
@@ -111,14 +131,17 @@ class Engineer:
             self._answer(samples.borderline_question(self._random))
 
     def doubt(self, dispute: Callable[[api.Found], None]) -> None:
-        """Have a real winner disputed, and then keep reading its request and asking the same again."""
-        doubted = None
+        """Have a real winner disputed, once it is a plan too. Then keep reading both, and asking again."""
+        doubted: list[_Job] = []
         while not self._stop.wait(SURVEY_SECONDS):
             if doubted:
-                self._call(doubted, "read")
+                read, *_ = (self._call(job, "read").got for job in doubted)
                 self._answer(replace(samples.DOUBTED, seconds=self._random.choice([None, 0])))
+                if isinstance(read, api.Request) and read.answer and read.answer.retracted:
+                    self._answer(samples.DOUBTED_PLAN)
             elif protocols := self._answer(samples.DOUBTED):
-                doubted = self._jobs[-1]
+                self._answer(samples.DOUBTED_PLAN)
+                doubted = self._jobs[-2:]
                 dispute(protocols[0])
 
     def operate(self, show: Callable[[api.Status], None]) -> None:
@@ -169,13 +192,17 @@ class Engineer:
 
     def _answer(self, question: api.Question) -> tuple[api.Found, ...]:
         """Its protocols, unless `stop` comes first."""
-        if self._stop.is_set():
-            return ()
-        job = self.begin(question)
-        while not self.follow() and not self._stop.wait(PAUSE_SECONDS):
-            pass
-        request = self._call(job, "read").got
-        return request.answer.protocols if isinstance(request, api.Request) and request.answer else ()
+        request = self._request(question)
+        return request.answer.protocols if request and request.answer else ()
+
+    def _request(self, question: api.Question) -> api.Request | None:
+        """As it has ended, unless `stop` comes first."""
+        job = None if self._stop.is_set() else self.begin(question)
+        while job:
+            got = self._call(job, "read").got if self.follow() else None
+            if isinstance(got, api.Request) or self._stop.wait(PAUSE_SECONDS):
+                return got if isinstance(got, api.Request) else None
+        return None
 
     def _has_ended(self, got: api.Request | api.Check | api.Audit | None) -> bool:
         """Also notes what it has shown."""

@@ -4,6 +4,7 @@ Writers use only `crash:1,uniform` and `crash:2,uniform`, and engineers never do
 dispute on purpose are in no engineer's answer. The exception is the winner for `DOUBTED`.
 """
 
+import re
 from dataclasses import replace
 from random import Random
 from typing import Any
@@ -20,6 +21,7 @@ from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Reason, Verdict
 from rbfoundry.language.canonical import canonical
 from rbfoundry.language.parse import parse
+from rbfoundry.language.stated_ranks import with_ranks
 from rbfoundry.language.theorems import lower_bound
 from rbfoundry.worker.proving import record_of
 
@@ -32,7 +34,10 @@ _HOPELESS_BUDGET = 45
 ENDLESS = api.Question(10, ("byzantine:2",), _HOPELESS_BUDGET, seconds=api.MAX_SECONDS)
 """It stays open until it is cancelled."""
 DOUBTED = api.Question(7, ("crash:5",), 100)
-"""No other question has its fault model."""
+"""No other question has its fault model, but for the next, whose plan is made from that winner."""
+_ONE_SITE = f"lan = {{ price = 1, delay = 1 }}\n[sites]\na = {[f'a{number}' for number in range(7)]}\n"
+DOUBTED_PLAN = api.Question(7, DOUBTED.faults, seconds=0, network=_ONE_SITE, origins=("a0",))
+REFUSED = api.Question(7, ("byzantine:1,uniform",), seconds=0, network=_ONE_SITE)
 STRIKERS_SIZES = (7, 7)
 """For verdicts that no writer of the load can have."""
 _SMALLEST_GROUPS = {
@@ -88,8 +93,29 @@ def network_question(random: Random, *, plain: bool) -> api.Question:
         {"max_delay": 20, "seconds": 0.5},
         {"budget": price},
         {"prefer": "fastest", "seconds": 0.5},
+        {"prefer": "simplest", "seconds": 0.5},
     ]
     return api.Question(len(names), (fault,), network=text, **({} if plain else random.choice(options)))
+
+
+def follow_up(random: Random, answered: api.Request, turn: int) -> api.Question:
+    """The same design under a new tariff, with no search. In turn, its plans are installed and offered."""
+    asked, plans = answered.question, answered.plans
+    network = re.sub(r"price = \d+, delay = 4", f"price = {30 + turn}, delay = 4", asked.network or "")
+    files = {"right.rbp": with_ranks(plans[0].source, plans[0].ranks), "notes.rbp": _OFFERED["notes.rbp"]}
+    options: list[dict[str, Any]] = [
+        {},
+        {"installed": tuple(api.InstalledPlan(plan.source, plan.ranks) for plan in plans)},
+        {"offered": tuple(api.OfferedProtocol(source, name) for name, source in files.items())},
+    ]
+    prefer = random.choice(api.PREFERENCES)
+    return api.Question(asked.n, asked.faults, seconds=0, network=network, prefer=prefer, **options[turn % 3])
+
+
+def with_other_files(question: api.Question) -> list[api.Question]:
+    """These get one answer, and differ only in what comes of their offers."""
+    files = (api.OfferedProtocol(_OFFERED[name], name) for name in ("wrong.rbp", "notes.rbp"))
+    return [msgspec.structs.replace(question, seconds=0, offered=(one,)) for one in files]
 
 
 def steered_question(random: Random, prefer: api.Preference) -> api.Question:

@@ -275,9 +275,7 @@ def judge(events):
                 and "absent" not in question["network"]
                 and not any(question.get(k) for k in ("budget", "max_delay", "max_sends"))
             )
-            # A --time is owed only 0.25 CPU-seconds, so on a crowded cluster it may end before any find.
-            has_had_a_chance = last["effort"]["verified"] or last["effort"]["cpu_seconds"] > 5
-            if question["seconds"] is None or (question["seconds"] and has_had_a_chance):
+            if question["seconds"] != 0:
                 expect(
                     "J10 a small mesh with no limits gets plans",
                     not is_easy,

@@ -6,6 +6,8 @@ import json
 import re
 from collections import Counter, defaultdict
 
+from . import reference
+
 CLOSED = ("done", "cancelled")
 
 
@@ -13,6 +15,15 @@ def model(text):
     """Liars, crashers, uniform."""
     counts = dict(re.findall(r"(\w+):(\d+)", text))
     return int(counts.get("byzantine", 0)), int(counts.get("crash", 0)), "uniform" in text
+
+
+def lets_all_fail(body):
+    text = (body or {}).get("network")
+    return text and any(
+        len(liars | crashers) == len(reference.network(text)[0])
+        for fault in body.get("faults", ())
+        for liars, crashers in reference.placements(text, fault)
+    )
 
 
 def fewest(n, faults, steps):
@@ -121,14 +132,14 @@ def judge(events):
     seen, lists, statuses, atlases = defaultdict(list), [], [], [e for e in events if e["kind"] == "atlas"]
     for call in calls:
         path, _, call["query"] = call["path"].partition("?")
+        if call["method"] == "PUT" and call["status"] in (200, 400) and lets_all_fail(call["body"]):
+            is_refused = call["status"] == 400 and "no node is correct" in str(call["reply"])
+            expect("W4 a model that leaves no node correct is refused", is_refused, path, call["reply"])
+            continue
         expect(
             "J22 no internal or unexpected error",
             call["status"] in (0, 200, 403, 404, 409, 503)
-            or (
-                call["status"] == 400
-                and call["method"] == "PUT"
-                and re.search("expected|no node is correct", str(call["reply"]))
-            ),
+            or (call["status"] == 400 and call["method"] == "PUT" and "expected" in str(call["reply"])),
             during(call["t"]),
             path,
             call["reply"],

@@ -3,6 +3,7 @@
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cache
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -13,6 +14,7 @@ from rbfoundry.chaos.history import (
     HealthCall,
     History,
     Mark,
+    PlansCall,
     RequestCall,
     ShowCall,
     StatusCall,
@@ -22,6 +24,8 @@ from rbfoundry.chaos.history import (
     WriteCall,
 )
 from rbfoundry.core.model import Model
+from rbfoundry.language.canonical import key_of
+from rbfoundry.language.parse import parse
 
 SILENT_SECONDS = 1.5
 
@@ -40,6 +44,18 @@ def as_written(request: api.Request) -> tuple[object, ...]:
     keys = {found.key for found in in_answer(request.answer)} | {plan.key for plan in request.plans}
     keys |= set(request.answer.retracted if request.answer else ())
     return request.question, request.state, request.finished, request.effort, request.failures, keys
+
+
+def _twins(request: api.Request) -> Iterable[tuple[str, str]]:
+    n, (fault, *others) = request.question.n, request.question.faults
+    return (
+        () if others or "@" in fault else ((plan.key, _key(plan.source, n, fault)) for plan in request.plans)
+    )
+
+
+@cache
+def _key(source: str, n: int, fault: str) -> str:
+    return key_of(parse(source, model := Model.parse(n, fault)), model)
 
 
 class Highest:
@@ -86,6 +102,10 @@ class Facts:
         for found in (found for request in self.requests for found in shown_in(request)):
             outcomes[found.key].add("verified")
         self.contradicted = {key for key, said in outcomes.items() if said >= {"verified", "failed"}}
+        self.plan_calls = history.of(PlansCall)
+        self.made_from = {key: twin for call in self.plan_calls if call.got for key, twin in _twins(call.got)}
+        """For a plan under a model that names no domain, the key of the same rules without a network."""
+        self.contradicted |= {key for key, twin in self.made_from.items() if twin in self.contradicted}
         self.passes = {mark.key for mark in self.positions if mark.outcome == "verified"} | self.contradicted
         self.last_reports = {
             call.key: call.got for call in history.of(ShowCall) if self.end and call.started >= self.end.since

@@ -10,6 +10,7 @@ from rbfoundry import api
 from rbfoundry.chaos.history import AuditCall, BarredCall, Call, CheckCall, PlansCall, RequestCall, Stuck
 from rbfoundry.chaos.judge.facts import Facts, in_answer
 from rbfoundry.chaos.judge.findings import Finding
+from rbfoundry.chaos.judge.plans import is_idly_uniform
 
 _Job = api.Request | api.Check | api.Audit
 _JobCall = RequestCall | PlansCall | CheckCall | AuditCall
@@ -93,7 +94,8 @@ def _is_unchanged(ended: _Job, now: _Job) -> bool:
         and now.answer
         and now.answer.retracted
     ):
-        ended, now = replace(ended, answer=None), replace(now, answer=None)
+        kept = tuple(plan for plan in ended.plans if plan.key not in now.answer.retracted)
+        ended, now = replace(ended, answer=None, plans=kept), replace(now, answer=None)
     return _result(ended) == _result(now)
 
 
@@ -126,6 +128,8 @@ def service_returns(facts: Facts, finding: Finding) -> None:
     for call in facts.history.of(Call):
         expected = call.error.startswith((*_UNANSWERED, *_JUDGED_ELSEWHERE))
         expected |= isinstance(call, BarredCall)
+        if isinstance(call, PlansCall) and call.question and is_idly_uniform(call.question):
+            expected |= call.error.startswith("InputError")
         finding.demand(expected or not call.error, f"a {type(call).__name__} ended in {call.error}")
     for status in facts.statuses:
         finding.demand(status.writable or status.warnings, "status said that writes wait, and not why")

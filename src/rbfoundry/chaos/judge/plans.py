@@ -17,6 +17,9 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import Charges
 from rbfoundry.recheck import recheck_plan
 
+DRILLS = 8000
+WORTH_A_CHANGE = 0.95
+
 _Held = dict[Problem, dict[Charges, float]]
 """For each origin on each network, when a plan with these charges was first shown."""
 
@@ -29,8 +32,9 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
     for call in calls:
         if call.id not in open_at or (call.got and not call.got.closed):
             open_at[call.id] = call.started
-        for origin, charges in _charges(call.got).items() if call.got else ():
-            held[origin][charges] = min(call.ended, held[origin].get(charges, math.inf))
+        if call.got and facts.contradicted.isdisjoint(plan.key for plan in call.got.plans):
+            for origin, charges in _charges(call.got).items():
+                held[origin][charges] = min(call.ended, held[origin].get(charges, math.inf))
     for request in views:
         finding.breaches += (f"request {request.id}: {wrong}" for wrong in _in_plans(request))
     answered = {request.id: request for request in reversed(views) if request.closed}
@@ -41,12 +45,18 @@ def plans_are_right(facts: Facts, finding: Finding) -> None:
         keys |= {point.key for one in atlas.networks for front in one.fronts for point in front.plans}
     for key in keys - facts.passes if facts.end else ():
         finding.breaches.append(f"the pass for {key[:16]} was handed out, and is not saved")
+    _tariffs_lose_nothing(facts, finding)
     _runs_are_shared(facts, finding, views)
     _doubted_plans_leave(facts, finding)
     finding.rests_on(len(keys), "plans shown")
     finding.rests_on(sum(map(_waits_for_run, answered.values())), "answers that waited for a live run")
     finding.rests_on(facts.faults("coordinator"), "faults of coordinators")
     finding.rests_on(facts.faults("worker"), "faults of workers")
+
+
+def is_idly_uniform(question: api.Question) -> bool:
+    """Of those that the recorder asks, whether its `uniform` could have no effect, so that it is refused."""
+    return question.faults == ("byzantine:1,uniform",)
 
 
 def _charges(request: api.Request) -> dict[Problem, Charges]:
@@ -64,6 +74,11 @@ def _in_plans(request: api.Request) -> Iterator[str]:
     asked = [name for name in problem.ranks if name in (question.origins or problem.ranks)]
     if [plan.ranks[0] for plan in request.plans] != [name for name in asked if name not in request.unserved]:
         yield "its plans and its unserved origins are not the origins that it asked for"
+    if is_idly_uniform(question):
+        yield "it was taken, though no plan would be held to its `uniform`"
+    installed = {(plan.source, plan.ranks) for plan in question.installed or ()}
+    if any(plan.kept and (plan.source, plan.ranks) not in installed for plan in request.plans):
+        yield "a plan is called kept, and is not installed"
     if not all(map(question.limits.admit, _charges(request).values())):
         yield "a plan is over its limits"
     for plan in request.plans:
@@ -80,8 +95,15 @@ def _in_plans(request: api.Request) -> Iterator[str]:
             yield f"the live run in {run.folder} on {run.worker}: {run.report}"
         elif run.report["prices"] != {one.origin: one.price for one in request.plans}:
             yield f"its live run counted other origins or prices: {run.report['prices']}"
-        elif run.report["placements_covered"] != len(problem.adversary.placements):
+        elif (
+            run.report["placements_covered"] != len(problem.adversary.placements)
+            or run.report["drills"] < DRILLS
+        ):
             yield "its live run was confirmed without all its drills"
+        elif "fork" in run.report["faults"] and not any(
+            run.report["nodes"][liar] in run.report["prices"] for liar in run.report["liars"]
+        ):
+            yield "its live run names a fork, though no liar had a plan"
 
 
 @cache
@@ -118,8 +140,49 @@ def _in_answer(request: api.Request, held: _Held, written_after: float) -> Itera
         if answer.outcome == "impossible":
             if known and name == answer.origin:
                 yield f"it is called impossible, though {name} has a plan within its limits"
-        elif earlier and (origin not in own or min(earlier) < rank(own[origin])):
-            yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
+        elif earlier and (origin not in own or question.prefer != "simplest"):
+            plan = next((plan for plan in request.plans if plan.origin == name), None)
+            if plan is None or _beats(min(earlier), rank(own[origin]), plan.kept):
+                yield f"{name} got {own.get(origin)}, though the ledger held {min(earlier)}"
+
+
+def _beats(rival: tuple[int, ...], own: tuple[int, ...], is_installed: bool) -> bool:
+    return rival[0] <= WORTH_A_CHANGE * own[0] if is_installed else rival < own
+
+
+def _tariffs_lose_nothing(facts: Facts, finding: Finding) -> None:
+    """An answer is as good as any plan that its design was given before it was asked, at today's prices."""
+    given: dict[object, dict[tuple[str, tuple[str, ...]], float]] = defaultdict(dict)
+    asked_at, judged, compared = dict[str, float](), set[str](), 0
+    for call in facts.plan_calls:
+        asked_at.setdefault(call.id, call.started)
+        if (request := call.got) is None or request.state != "done" or call.id in judged:
+            continue
+        judged.add(call.id)
+        question, problem = request.question, request.question.problem()
+        plans, design = {plan.origin: plan for plan in request.plans}, given[problem.faults, problem.ranks]
+        for (source, ranks), at in design.items():
+            if at >= asked_at[call.id] or ranks[0] not in request.lower_bounds:
+                continue
+            match _decided(source, ranks, problem):
+                case ("verified", _, int(price), int(delay), int(sends), _, _) if question.limits.admit(
+                    Charges(price, delay, sends)
+                ):
+                    compared, own = compared + 1, plans.get(ranks[0])
+                    rival = _rank(question, price, delay, source)
+                    finding.demand(
+                        own
+                        and not _beats(rival, _rank(question, own.price, own.delay, own.source), own.kept),
+                        f"request {call.id}: {ranks[0]} has lost a plan that it had, which now ranks {rival}",
+                    )
+        for plan in (plan for plan in request.plans if plan.key not in facts.contradicted):
+            design.setdefault((plan.source, plan.ranks), call.ended)
+    finding.rests_on(compared, "plans compared with earlier ones")
+
+
+def _rank(question: api.Question, price: int, delay: int, source: str) -> tuple[int, int]:
+    by_preference = {"fastest": (delay, price), "simplest": (len(source.splitlines()), price)}
+    return by_preference.get(question.preference, (price, delay))
 
 
 def _runs_are_shared(facts: Facts, finding: Finding, views: list[api.Request]) -> None:

@@ -10,6 +10,10 @@ def disputed_protocols_leave(facts: Facts, finding: Finding) -> None:
     views = [(call.started, call.got) for call in facts.history.of(RequestCall) if call.got]
     views += [(facts.end.since, request) for request in facts.end.requests] if facts.end else []
     shown = [(at, found.key) for at, request in views for found in shown_in(request)]
+    since |= {key: since[twin] for key, twin in facts.made_from.items() if twin in since}
+    views += [(call.started, call.got) for call in facts.plan_calls if call.got]
+    shown += [(at, plan.key) for at, request in views for plan in request.plans]
+    planned = {(request.id, plan.key) for _, request in views for plan in request.plans}
     for call in facts.history.of(AtlasCall):
         shown += (
             [(call.started, one.key) for cell in call.got.cells for one in cell.front] if call.got else []
@@ -29,6 +33,7 @@ def disputed_protocols_leave(facts: Facts, finding: Finding) -> None:
         finding.demand(whole, f"request {request.id} has lost or gained more than it calls retracted")
         for key in answer.retracted:
             held = key in (*first.retracted, *(found.key for found in in_answer(first)))
+            held &= not request.question.is_on_network or (request.id, key) in planned
             finding.demand(
                 held and key in facts.contradicted, f"request {request.id} retracts {key[:16]} needlessly"
             )

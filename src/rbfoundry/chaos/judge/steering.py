@@ -1,9 +1,10 @@
 """The promise about offered protocols and preferences. Promises 15 and 17 cover that no winner is beaten."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from rbfoundry import api
-from rbfoundry.chaos.history import PlansCall
+from rbfoundry.chaos.history import PlansCall, RequestCall
 from rbfoundry.chaos.judge import textbook
 from rbfoundry.chaos.judge.facts import Facts, in_answer, shown_in
 from rbfoundry.chaos.judge.findings import Finding
@@ -25,6 +26,17 @@ def steering_is_obeyed(facts: Facts, finding: Finding) -> None:
             marked = any(found.offered for found in shown_in(request))
             finding.demand(not marked, f"request {request.id} shows as offered what nobody offered")
     plans = {call.id: call.got for call in facts.history.of(PlansCall) if call.got and call.got.closed}
+    for request in (call.got for call in facts.plan_calls if call.got and call.got.state == "done"):
+        # On a network, the recorder offers a plan that it was given, and an unreadable file.
+        known = [(one.name, one.name == "right.rbp") for one in request.question.offered or ()]
+        said = [(one.name, one.outcome == "proven" and one.key is not None) for one in request.offers]
+        finding.demand(said == known, f"request {request.id}: its offered plans came back {request.offers}")
+    repeats = Counter(
+        call.id for call in facts.history.of(RequestCall) if call.question and call.got and call.got.offers
+    )
+    finding.rests_on(repeats.total() - len(repeats), "offers sent again")
+    finding.rests_on(sum(bool(r.offers) for r in plans.values()), "answers to offered plans", 0)
+    finding.rests_on(sum(plan.kept for r in plans.values() for plan in r.plans), "installed plans kept", 0)
     finding.rests_on(sum(bool(request.offers) for request in done), "answers to offers")
     finding.rests_on(sum(bool(r.front and r.question.prefer) for r in done), "answers with a preference")
     finding.rests_on(sum(bool(r.plans and r.question.prefer) for r in plans.values()), "on networks", 0)
