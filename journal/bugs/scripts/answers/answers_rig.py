@@ -25,8 +25,8 @@ def ask(*args, **options):
     return json.loads(run(*args, "--data", "data", "--json", **options).stdout)
 
 
-def up(exe=RBF):
-    run("up", "--data", "data", "--workers", 2, exe=exe)
+def up(exe=RBF, workers=2):
+    run("up", "--data", "data", "--workers", workers, exe=exe)
 
 
 def down(exe=RBF):
