@@ -1,8 +1,8 @@
 """Does a pause at the end of a live run's drills make a verified protocol `violated`?
 
 A whole cluster is stopped for 35 s, as on a frozen machine, when the first node logs its drills. The nodes
-stop a moment later than their run, and go on first. With --command, `rbfoundry live` is stopped, as by Ctrl-Z.
-With --control the pause is 5 s.
+stop a moment later than their run, and go on first. With --command, `rbfoundry live` is stopped,
+as by Ctrl-Z. With --control the pause is 5 s.
 """
 
 import contextlib
