@@ -1,6 +1,6 @@
 # A pause of 35 s makes a live run call a verified protocol `violated`
 
-Status: Open
+Status: fixed
 
 Rank 1. Found by the testing of answers and live runs.
 
@@ -9,5 +9,11 @@ Rank 1. Found by the testing of answers and live runs.
 **Promise.** A pause may cost time, never a right answer. On a cluster, a violation disputes the key for good.
 
 **Cause.** A live node sends no heartbeats, yet `Links._close_silent_channels` closes a connection after 30 s of real time. The nodes connect again and send their votes again. `Script._calm` tests for a reset before `_audit`, whose `stage.logs()` then asks every node for a new status. `_count` adds up the votes of those later statuses.
+
+**Fix.** The count uses the statuses of the moment at which no reset was seen. Logs are read again until no node has stirred during the reading, since logs of different moments could also show a false lack. No real-time limit closes a live node's connection.
+
+**Test.** `test_connections_that_are_reset_as_the_logs_are_read_accuse_nobody` in tests/live/test_false_alarms.py.
+
+**Cost.** None. A key that an earlier release disputed in this way stays disputed.
 
 **Script.** `journal/bugs/scripts/answers/pause_disputes_sound_protocol.py`, with `--command` for the first case.

@@ -1,9 +1,11 @@
 """Only whole logs of a finished act accuse a protocol, and n - 1 faults blur no outcome."""
 
+import asyncio
+
 import pytest
 
 from rbfoundry.core.model import Model
-from rbfoundry.live import LocalHost, run_live, run_live_async
+from rbfoundry.live import LocalHost, orders, run_live, run_live_async
 from rbfoundry.live.stage import NodeLost, Stage
 from rbfoundry.proof.prove import prove
 from testbed.known import source
@@ -88,3 +90,18 @@ def test_the_drills_leave_two_correct_nodes_to_disagree(tmp_path, n, fault):
     result = run_live(NAIVE, Model.parse(n, fault), folder=tmp_path, blind=True)
     assert result.outcome == "violated"
     assert "in drill" in result.reason
+
+
+def test_connections_that_are_reset_as_the_logs_are_read_accuse_nobody(tmp_path, monkeypatch):
+    read = Stage.logs
+
+    async def logs(stage):
+        if len(stage.alive) == len(stage.nodes):
+            for peers in [1, 2, 3], []:
+                await stage._about(orders.Tell(stage._run, 0, [orders.Cut(peers)]))
+            await asyncio.sleep(1)
+        return await read(stage)
+
+    monkeypatch.setattr(Stage, "logs", logs)
+    result = run_live(source("bracha"), Model(4, 1), folder=tmp_path, faulty=[3], proven=True)
+    assert (result.outcome, result.messages) == ("confirmed", result.expected_messages), result.summary()

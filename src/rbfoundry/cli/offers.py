@@ -54,6 +54,9 @@ def print_offers(results: Sequence[api.OfferResult]) -> None:
     refused = steering.refused(results)
     for one in refused[:_MOST_SHOWN]:
         shown = f" (`rbfoundry show {one.key[:12]}`)" if one.key else ""
-        paragraph(f"{one.name}: {one.outcome}: {one.detail}{shown}.", "- ")
+        detail, *excerpt = one.detail.split("\n")
+        paragraph(f"{one.name}: {one.outcome}: {detail}{shown}.", "- ")
+        for line in excerpt:
+            click.echo(f"  {printable(line)}")
     if more := len(refused[_MOST_SHOWN:]):
         paragraph(f"--json has the reasons for {more:,} more.", "- ")

@@ -35,7 +35,7 @@ def slips(protocol: Protocol, model: Faults) -> list[str]:
         found.append(f"no rule delivers at {set_text(protocol, left_out)}")
     if floodable(protocol, model):
         found.append(
-            "liars alone can trigger a 'relay' rule and flood the group, so nodes refuse this protocol"
+            "liars alone can trigger a 'relay' rule, which may flood the group, so nodes refuse this protocol"
         )
     if _is_idly_uniform(model):
         found.append("'uniform' adds nothing here, because the model has no crashers")

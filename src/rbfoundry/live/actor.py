@@ -11,7 +11,6 @@ import traceback
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
 from operator import lt
 from pathlib import Path
@@ -43,10 +42,11 @@ from rbfoundry.system.durable import write_file
 
 LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 
-# The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats.
+# The quotas are small enough for a short flood to fill. A node whose clock stands still sends no heartbeats,
+# so no silence may close a connection.
 # No node asks for a round, since that would free a broadcast that a wrong protocol has left stuck.
 _TIMING = Timing(pace=0, lag=0, redial=0.01, stuck=math.inf)
-_LIMITS = Limits(window=WINDOW, vote_bytes=128 << 10, silence_seconds=30, timing=_TIMING)
+_LIMITS = Limits(window=WINDOW, vote_bytes=128 << 10, silence_seconds=1e9, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
 
 _decode_setup = msgspec.msgpack.Decoder(Setup).decode
@@ -76,7 +76,7 @@ class Actor(Controller):
             folder / DATA,
             first_start=setup.disk is None,
             listening=listening,
-            limits=_limits(setup),
+            limits=_LIMITS,
             on_alarm=lambda text: _complain(f"alarm: {text}\n"),
         )
 
@@ -288,12 +288,6 @@ class Actor(Controller):
             votes=sum(traffic.votes_received for traffic in machine.traffic.values()),
             prices=machine.prices,
         )
-
-
-def _limits(setup: Setup) -> Limits:
-    """A connection may be silent for as long as slow links keep the rest of the group busy."""
-    has_delays = any(link and link.delay for link in setup.links)
-    return replace(_LIMITS, silence_seconds=86_400) if has_delays else _LIMITS
 
 
 def _line_of(event: Event) -> Delivered:

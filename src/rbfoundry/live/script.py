@@ -165,12 +165,13 @@ class Script:
         await stage.settle()
         if reconnections != stage.reconnections:
             raise NodeLost("a connection was reset during the drills, which may have lost their messages")
+        counted = list(stage.statuses.values())  # A later reset would have votes sent again.
         if await self._audit(drills=placed):
-            self._count(talkers)
+            self._count(talkers, counted)
         return not self.findings
 
-    def _count(self, talkers: list[int]) -> None:
-        subject, statuses = self._subject, self._stage.statuses.values()
+    def _count(self, talkers: list[int], statuses: list[orders.Status]) -> None:
+        subject = self._subject
         total, expected = (
             sum(status.votes for status in statuses),
             sum(subject.messages[at] for at in talkers),

@@ -188,7 +188,10 @@ class Stage:
         return [node for node in sorted(self.alive - self._lying) if self.statuses[node].midway]
 
     async def logs(self) -> list[bytes]:
-        """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards."""
+        """A power loss cuts a log short, so it is known to be whole only if its node answers afterwards.
+
+        The logs are of one moment only if no node has stirred since the group settled. A reset may stir it.
+        """
 
         async def read(node: int) -> bytes:
             log = await self._about(orders.ReadLog(self._run, node, "log"), insist=True)
@@ -196,7 +199,12 @@ class Stage:
                 await self.tell(node)
             return log
 
-        return await together(map(read, self.nodes))
+        while True:
+            settled = dict(self.statuses)
+            logs = await together(map(read, self.nodes))
+            if self.statuses == settled:
+                return logs
+            await self.settle()
 
     async def close(self) -> dict[tuple[int, str], bytes]:
         """End every node. Returns the files that could be fetched, by node and name."""

@@ -112,7 +112,9 @@ def _show_policy(learning: Learning) -> None:
             f"Advantage  {earlier}now {advantage_in_words(known[-1])}; `status --learning` explains it"
         )
     for family in (family for family in learning.families if not family.on):
-        click.echo(f"Guard      the policy is off for {printable(family.name)}, where it lost")
+        click.echo(
+            f"Guard      the policy is off for {printable(family.name)}, where it lost here or before it came"
+        )
 
 
 def _show_learning(status: Status) -> None:
