@@ -9,6 +9,7 @@ from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.origins import submission
 from rbfoundry.catalog.records import OffersJob, PlanJob, PlansLiveJob, PriceJob, ResizeJob, encode, task_id
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.ledger.application import Rejected
@@ -251,3 +252,51 @@ def test_the_unproven_find_of_a_cancelled_request_does_not_prolong_a_timed_one()
     world.search("r", seconds=0.5)
     world.run(2)
     assert world.request("r").closed and world.request("r").effort.seconds < 1
+
+
+def test_a_withdrawal_during_the_live_run_of_a_timed_request_costs_it_no_plan():
+    world = Networked()
+    world.quick, world.build = (PlanJob, PriceJob), "faulty"
+    world.search("r", seconds=1)
+    world.find_plan(GOOD)
+    world.run(3)
+    assert world.request("r").state == "confirming"
+    world.do(c.Withdraw("faulty", "olga"))
+    world.quick, world.build = BUT_REPEATED_PROOFS, None
+    world.run(3)
+    assert world.prices("r") == everywhere(price(GOOD))
+
+
+@pytest.mark.parametrize("prefer", api.PREFERENCES)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_plan_that_is_lost_after_a_spent_search_does_not_bar_later_searches(prefer, is_cancelled):
+    (world := Networked()).quick = (PriceJob,)
+    world.search("first", prefer=prefer)
+    world.find_plan(GOOD, checked=False)
+    world.run(LONG)
+    assert not world.sizes()
+    if is_cancelled:
+        world.do(c.Cancel("first", api.Engineer("ada")))
+        world.run(1)
+    world.fail_over()
+    world.search("r", prefer=prefer)
+    world.run(3)
+    assert world.sizes() and not world.request("r").closed
+
+
+def test_a_group_that_was_answered_from_an_alike_one_keeps_its_plans_under_a_new_tariff(monkeypatch):
+    monkeypatch.setattr("rbfoundry.catalog.plans.LATEST_PLANS", 0)
+    (world := Networked()).solved()
+    for name, network in ("alike", PAIR), ("r", tariff(30)):
+        world.search(name, network.replace('"a1"', '"z"'), seconds=0)
+    assert (
+        set(world.prices("r").values()) == {price(GOOD, network=tariff(30))}
+        and not world.request("r").unserved
+    )
+
+
+def test_an_idle_uniform_is_refused_in_any_spelling():
+    for fault in "byzantine:1,uniform", "byzantine:1,crash:0,uniform", "crash:0,byzantine:1,uniform":
+        for question in api.Question(7, (fault,), 99), api.Question(faults=(fault,), network=PAIR):
+            with pytest.raises(InputError):
+                question.askable_problem()
