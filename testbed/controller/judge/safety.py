@@ -226,7 +226,8 @@ def positions(record):
     """Positions rise, each names one event, and a folder refuses none that it gave out."""
     for member, program in record.honest():
         for index, incarnation in enumerate(program.incarnations):
-            giver = next((event for event in reversed(program.events) if event.incarnation < index), None)
+            given = (event for event in program.imported + program.events if event.incarnation < index)
+            giver = max(given, key=lambda event: event.at, default=None)
             if incarnation.refused and not (giver and program.lost_between(giver.at, incarnation.at)):
                 raise Violation("positions", f"{member} refused a position that its own folder gave out")
         named, incarnation, last = {}, None, None
@@ -297,7 +298,7 @@ def closing_is_final(record):
         if any(each.lost_between(terms.at, record.now) for each in programs):
             continue
         open_batches = (batch for batch in record.batches.values() if batch.place[0] >= terms.closed_before)
-        brought = {each.hash for batch in open_batches for each in record.ancestry(batch)}
+        brought = record.brought_by(open_batches)
         for member, _, batch in record.lines():
             if member in terms.roster and batch.at > closed_at and batch.hash not in brought:
                 raise Violation(
