@@ -428,6 +428,22 @@ def a_run_that_skips_an_origin(history: h.History) -> None:
     planned(history).got.plans[0].proof.live.report["prices"].popitem()
 
 
+@shows_as(17, "without all its drills")
+def a_run_with_half_its_drills(history: h.History) -> None:
+    planned(history).got.plans[0].proof.live.report["drills"] = 4461
+
+
+@shows_as(17, "though no liar had a plan")
+def a_fork_that_nobody_made(history: h.History) -> None:
+    planned(history).got.plans[0].proof.live.report.update(faults=["fork"], liars=[])
+
+
+@shows_as(8, "it found none in only")
+def a_search_whose_time_passed_in_a_backlog(history: h.History) -> None:
+    call = first_answer(history, lambda r: r.answer.outcome == "none-found" and r.question.seconds)
+    call.got = replace(call.got, effort=replace(call.got.effort, cpu_seconds=0.01))
+
+
 @shows_as(17, "had its own run")
 def a_repeated_run(history: h.History) -> None:
     change_run(history, folder="another")

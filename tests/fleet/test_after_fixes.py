@@ -3,8 +3,6 @@
 
 from unittest.mock import patch
 
-import pytest
-
 from rbfoundry import api
 from tests.coordinator.test_networks import GOOD, Networked
 from tests.coordinator.test_outcomes_last import hold

@@ -216,3 +216,14 @@ def test_the_curve_stays_short_and_its_intervals_hold_the_truth():
     curve = [point.advantage for point in trial.curve()]
     assert (len(curve), sum(one.wins for one in curve)) == (MOST_POINTS, 19_000)
     assert sum(one.low <= 1.5 <= one.high < 2.5 for one in curve) >= 21
+
+
+def test_what_was_noted_under_another_starting_policy_is_not_learned():
+    def under(lineage):
+        parsed = ((one, Finder.named_in(one.note) or Note.from_bytes(one.note)) for one in noted())
+        return calm([replace(one, note=replace(own, lineage=lineage).to_bytes()) for one, own in parsed])
+
+    own, other = under(UNTRAINED.lineage), under("another").progress()
+    assert own.progress().rounds and own.progress().curve and not own.progress().stale
+    assert Policy.from_bytes(own.policy().tables).lineage == UNTRAINED.lineage
+    assert other.stale and not (other.notes or other.rounds or other.curve)

@@ -88,7 +88,9 @@ def test_a_whole_note_rides_once_on_the_next_failure_though_the_allowance_ends_m
 
     assert step(True, notes=[stub], checked=checked) == [b""]
     assert step(False, checked=checked) == step(False, notes=[whole]) == []
-    assert step(False, checked=checked * 2) == [whole]
+    assert step(False, checked=checked * 2) == [
+        replace(Note.from_bytes(whole), lineage=shipped().lineage).to_bytes()
+    ]
     assert step(False, checked=checked) == []
     searcher.take_notes.assert_called_with(None)
     for _ in range(MOST_WASTED):

@@ -50,6 +50,7 @@ class Learner:
         basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
         trial = Trial({family: Guard(is_on=False) for family in first.switched_off})
         self._state, self._trainer = _State(basis, trial=trial), Trainer(first, HEADS)
+        self._lineage = first.lineage if training.is_on else ""
         self._first_rounds = sum(table.rounds for table in first.tables.values())
         if weights is None:
             return
@@ -73,7 +74,10 @@ class Learner:
 
     def policy(self) -> Policy:
         """What workers need. Most verdicts leave it as it was, and then it is not sent to them again."""
-        tables = replace(self._trainer.policy(), switched_off=self._state.trial.switched_off).to_bytes()
+        off = self._state.trial.switched_off
+        tables = replace(
+            self._trainer.policy(), switched_off=off, source=self._lineage or msgspec.UNSET
+        ).to_bytes()
         trains = self._training.is_on
         is_young = (
             self._training.start == "tuned" and self._notes(Folded.LEARNED, Folded.CLOSED) < YOUNG_NOTES
@@ -103,14 +107,14 @@ class Learner:
             return
         finder = Finder.named_in(note)
         if note and not finder:  # So had the millions of passes that early releases saved unasked.
-            folded = self._trainer.fold(note)
+            folded = self._trainer.fold(note, self._lineage)
             state.notes[folded] = state.notes.get(folded, 0) + 1
         elif record.outcome == "verified":
             if record.plan:
                 problem = record.plan.problem
                 name = short_digest(repr((problem.network_text, problem.faults, problem.ranks[:1])).encode())
                 finder = state.trial.winner_after(name, finder)
-            if finder:
+            if finder and finder.lineage in ("", self._lineage):
                 state.trial.count(finder, self._rounds())
             if self._training.keeps_library:
                 self._add_example(record)

@@ -43,7 +43,7 @@ class Trainee:
         self._published: messages.Policy | None = None
         self._is_trained = self._is_noting = self._owes_a_note = self._has_just_begun = False
         self._note: Note | None = None
-        self._wasted, self.finder = 0, b""
+        self._wasted, self.finder, self._lineage = 0, b"", ""
 
     def prepare(self, searcher: "Searcher | PlanSearcher", published: messages.Policy) -> None:
         """Call it before each step. A note that was begun is finished, whatever the allowance."""
@@ -62,7 +62,7 @@ class Trainee:
     def records(self, harvest: Harvest) -> list[VerdictRecord]:
         """Of that step's failures. Notes are gathered into one until there is a failure to carry it."""
         for note in () if self._has_just_begun else harvest.notes:  # Or it would hold only one step.
-            self._note = _gathered(self._note, Note.from_bytes(note))
+            self._note = _gathered(self._note, replace(Note.from_bytes(note), lineage=self._lineage))
         self._wasted += len(harvest.notes)
         records = []
         for one in harvest.checked:
@@ -83,12 +83,14 @@ class Trainee:
         if not published.trains:
             self._is_trained, self._note, self.finder = False, None, b""
             return UNTRAINED
-        problem, policy = self._problem, _decoded(published.tables)
+        problem, (policy, self._lineage) = self._problem, _decoded(published.tables)
         is_threshold = problem.is_threshold
         family = threshold_family(problem.thresholds) if is_threshold else network_family(problem.adversary)
         self._is_trained = self._is_control == (family in policy.switched_off)
         if self._order.has_rival:
-            self.finder = Finder(self._id, family, self._is_control, self._is_trained).to_bytes()
+            self.finder = Finder(
+                self._id, family, self._is_control, self._is_trained, self._lineage
+            ).to_bytes()
         return Policy(policy.tables) if self._is_trained else UNTRAINED
 
 
@@ -106,5 +108,6 @@ def _gathered(earlier: Note | None, note: Note) -> Note | None:
 
 
 @lru_cache(maxsize=2)
-def _decoded(tables: bytes) -> Policy:
-    return Policy.from_bytes(tables) if tables else shipped()
+def _decoded(tables: bytes) -> tuple[Policy, str]:
+    policy = Policy.from_bytes(tables) if tables else shipped()
+    return policy, policy.lineage

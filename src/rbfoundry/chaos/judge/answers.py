@@ -67,6 +67,8 @@ def _problem(request: api.Request, answer: api.Answer) -> str | None:
     )
     if not optimal and request.effort.seconds < (question.seconds or 0):
         return f"it had only {request.effort.seconds:.2f} s of its search"
+    if answer.outcome == "none-found" and request.effort.cpu_seconds < 0.79 * (question.seconds or 0):
+        return f"it found none in only {request.effort.cpu_seconds:.2f} CPU-seconds"
     return None
 
 

@@ -27,6 +27,7 @@ class Finder(Struct, frozen=True, array_like=True):
     family: Annotated[str, Meta(max_length=64)]
     is_control: bool
     is_trained: bool
+    lineage: str = ""  # as a note's
 
     def to_bytes(self) -> bytes:
         return _PREFIX + msgspec.msgpack.encode(self)

@@ -55,6 +55,7 @@ class Note(Struct, frozen=True, array_like=True):
     gains: Count  # how often in that time it improved on all that it knew of
     cost: Count  # the least that it has found for this request, seeds aside, or 0
     lessons: tuple[Lesson, ...] = ()
+    lineage: Name = ""  # of the search's policy, from release 0.7.0 on
 
     def to_bytes(self) -> bytes:
         return _FORMAT + msgspec.msgpack.encode(self)

@@ -21,7 +21,7 @@ class Folded(Enum):
     CLOSED = "closed"  # it was learned and closed a round, so the policy is new
     LEARNED = "learned"
     UNUSED = "unused"  # it has no lesson, or its request has had its share of the round
-    STALE = "stale"  # its weights are more than one round old
+    STALE = "stale"  # its weights are more than one round old, or of another lineage
     MALFORMED = "malformed"
 
 
@@ -72,7 +72,7 @@ class Trainer:
             for name, head in self._heads.items()
         }
 
-    def fold(self, data: bytes) -> Folded:
+    def fold(self, data: bytes, lineage: str = "") -> Folded:
         """Takes microseconds, or up to a few seconds when it closes a round."""
         try:
             note = Note.from_bytes(data)
@@ -80,6 +80,8 @@ class Trainer:
             return Folded.MALFORMED
         if not all(map(self._fits, note.lessons)):
             return Folded.MALFORMED
+        if lineage and note.lineage not in ("", lineage):
+            return Folded.STALE
         results = [self._learn(note.request, lesson) for lesson in note.lessons]
         return next((result for result in Folded if result in results), Folded.UNUSED)
 

@@ -5,7 +5,7 @@ from functools import cache
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.search.policy import plan_heads, threshold_heads
@@ -29,10 +29,16 @@ class Policy(Struct, frozen=True):
 
     tables: dict[str, Table] = field(default_factory=dict)
     switched_off: tuple[str, ...] = ()  # the families of requests that are to be searched untrained
+    source: str | UnsetType = UNSET  # the version of the tables that these were trained from, if they were
 
     @property
     def version(self) -> str:
         return hashlib.sha256(self.to_bytes()).hexdigest()[:16]
+
+    @property
+    def lineage(self) -> str:
+        """Rounds are counted within it, so a note from another one says nothing of these tables."""
+        return self.source or Policy(self.tables).version
 
     def rounds(self, head: str) -> int:
         return self.tables[head].rounds if head in self.tables else 0
