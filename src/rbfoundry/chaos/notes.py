@@ -30,7 +30,8 @@ class Notes:
         if random.random() < 0.1:
             return random.choice([b"", random.randbytes(20)])
         if outcome == "verified":
-            return Finder(random.randrange(_SEARCHES), FAMILY, *random.choices([True, False], k=2)).to_bytes()
+            is_control, is_trained = random.choices([True, False], k=2)
+            return Finder(random.randrange(_SEARCHES), FAMILY, is_control, is_trained).to_bytes()
         head = random.choice(HEADS)
         samples = tuple(
             Sample.of({random.randrange(head.features): _FAINT}, random.randint(0, 1))
