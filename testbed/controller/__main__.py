@@ -12,7 +12,7 @@ import click
 
 from testbed.controller import fate, hardship, outages
 from testbed.controller.judge.record import Violation
-from testbed.controller.mutants import MUTANTS, planted
+from testbed.controller.mutants import MUTANTS, UNDONE, planted
 
 
 def attempt(simulate, seed):
@@ -55,7 +55,7 @@ def run(simulate, seeds, processes):
 @click.option("--seeds", default=1000, show_default=True, type=click.IntRange(1))
 @click.option("--processes", default=os.cpu_count(), show_default=True)
 @click.option("--show", type=int, metavar="SEED", help="Print this seed's transcript.")
-@click.option("--mutant", type=click.Choice(list(MUTANTS)), metavar="NAME", help="Plant this first.")
+@click.option("--mutant", type=click.Choice([*MUTANTS, *UNDONE]), metavar="NAME", help="Plant this first.")
 @click.option("--frames", is_flag=True, help="Include every frame in the transcript.")
 @click.option("--hard", "kind", flag_value="hard", help="Add the troubles of hardship.py.")
 @click.option("--outages", "kind", flag_value="outages", help="Add those of outages.py too.")

@@ -41,7 +41,17 @@ class Tap:
         before = header.parent and header.parent.hash
         joins = tuple(join.ref.hash for join in header.joins)
         batch = facts.Batch(
-            ref.hash, at, label, bool(header.lane & 1), ref.place, before, count, size, payloads, joins
+            ref.hash,
+            at,
+            label,
+            bool(header.lane & 1),
+            ref.place,
+            before,
+            count,
+            size,
+            payloads,
+            joins,
+            header.run,
         )
         self._record.batches[ref.hash] = batch
         self._timeline.note(f"{label} signs {batch} on {self.name(before)}: {count} lines, {size} bytes")

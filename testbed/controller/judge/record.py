@@ -44,6 +44,7 @@ class Batch(NamedTuple):
     size: int  # what it counts for in a window
     payloads: tuple[bytes, ...] | None = None  # known only of what a liar has made up
     joins: tuple[bytes, ...] = ()  # the other heads that it follows
+    run: int = 0
 
     @property
     def lane(self):
@@ -117,7 +118,8 @@ class Incarnation:
     shown: dict[tuple, tuple] = field(
         default_factory=dict
     )  # by lane: the highest place that peers showed at once
-    met: dict[tuple, float] = field(default_factory=dict)  # by lane: when it had its origin's word on disk
+    # By lane: when it had its origin's word on disk. By lane and run, if that was not yet informed.
+    met: dict[tuple, float] = field(default_factory=dict)
     heard: dict[str, float] = field(default_factory=dict)  # by peer: when its first status came
 
 
@@ -153,6 +155,10 @@ class Program:
 
     def sent_by_this_run(self):
         return [each for each in self.sent if each.incarnation == len(self.incarnations) - 1]
+
+    def was_blank_since(self, at):
+        """Whether it has started on an empty folder without `--first-start`, which looks like a loss."""
+        return any(each.empty and not each.first_start and each.at >= at for each in self.incarnations)
 
     def losses(self):
         return [incarnation for incarnation in self.incarnations if incarnation.kept_until is not None]
@@ -333,6 +339,14 @@ class Record:
     def awaits_a_holder(self, waiter, batch, correct):
         place = self.awaited_place(waiter, batch.lane, correct)
         return place is not None and place <= batch.place
+
+    def holders(self, line):
+        """The honest members that have delivered it on the folders which they still have."""
+        return {
+            member
+            for member, program in self.honest()
+            if any(event.line == line and program.still_has(event.at) for event in program.events)
+        }
 
     def has_had(self, member, batch):
         """Whether it has signed, acknowledged or delivered the batch. Its peers cannot see a later loss."""

@@ -254,7 +254,7 @@ def replays(record):
             raise Violation("replayed", f"{batch} is a delivery at {member} after its key was removed")
         if event.kind == REPLAYED and not (predates or (removal and removal.at <= event.at)):
             until = _doubtful_until(
-                record.programs[member].incarnations[: event.incarnation + 1], member, batch.lane
+                record.programs[member].incarnations[: event.incarnation + 1], member, batch
             )
             if until is not None and batch.origin in record.liars:
                 continue
@@ -264,7 +264,7 @@ def replays(record):
                 raise Violation("replayed", f"{batch} is new to {member}, and yet was replayed")
 
 
-def _doubtful_until(incarnations, member, lane):
+def _doubtful_until(incarnations, member, batch):
     """What was signed after this time is new for certain. None if the program has always had a position."""
     doubts = [
         index
@@ -273,12 +273,10 @@ def _doubtful_until(incarnations, member, lane):
     ]
     if not doubts:
         return None
-    if lane[0] == member:
+    if batch.origin == member:
         return incarnations[doubts[-1]].at
-    return next(
-        (incarnation.met[lane] for incarnation in incarnations[doubts[-1] :] if lane in incarnation.met),
-        NEVER,
-    )
+    words = batch.lane, (*batch.lane, batch.run)
+    return min(each.met.get(word, NEVER) for each in incarnations[doubts[-1] :] for word in words)
 
 
 def closing_is_final(record):
