@@ -177,6 +177,25 @@ def test_a_fork_that_only_a_lagging_member_delivers_is_counted():
     assert all(accounted(world, label, "d") >= len(lines) for label in "bc")
 
 
+def test_a_later_runs_line_is_not_taken_for_one_of_those_that_are_skipped():
+    """Only d has b's first lines, and prunes them. It is removed before it sees the other branch."""
+    world = short("crash-4")
+    world.change("crash-3", "bcd")
+    backup = world["b"].backup()
+    world.cut("c")
+    world.send("b", 12)
+    world.run(1)
+    world.lose_folder("b", backup)
+    world.mend()
+    world.cut("d")
+    world.start("b")
+    world.send("b", gap=5)
+    world.change("crash-3", "bce")
+    world.mend()
+    world.run(60)
+    assert [accounted(world, label, "b") for label in "ce"] == [13] * 2
+
+
 def test_a_liar_cannot_bring_a_correct_origins_missed_line_after_its_later_ones():
     world = short("liar-4")
     world.stop("c")

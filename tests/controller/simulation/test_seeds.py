@@ -98,7 +98,6 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
-    "a later run's line was taken for an ancestor of skipped ones": 7102981,
     "a removed member did not hand over closed epochs": 7103528,
     "it left while new members lacked them": 4727,
     "a lane waited for a removed member that had handed over": 4997,
