@@ -119,6 +119,7 @@ class Driver:
 
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
+        self._failure, self._syncing, self._turn_due = None, False, False  # it may have run before
         try:
             try:
                 self._start(self._first_start)

@@ -11,6 +11,7 @@ from click.testing import CliRunner
 
 from rbfoundry.cli.commands import attest
 from rbfoundry.controller.client import NodeClient
+from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.listener import Listener, bound
@@ -63,3 +64,13 @@ async def test_callers_are_told_of_a_broadcast_that_will_not_be_confirmed(tmp_pa
         assert [type(each) for each in await waiting] == [NotConfirmed] * 2
         with pytest.raises(NotConfirmed, match="too few members"):
             await node.confirmed(first)
+
+
+async def test_a_controller_that_has_failed_works_when_it_is_entered_again(tmp_path):
+    async with Rig(tmp_path, "eager", "a", "crash:0") as rig:
+        await rig.stop("a")
+        node = Controller(*rig.files("a"), tmp_path / "a", listening="127.0.0.1:0")
+        async with node:
+            node.fail(OSError("no space left on device"))
+        async with node, asyncio.timeout(60):
+            await node.confirmed(await node.broadcast(b"again"))

@@ -9,6 +9,7 @@ from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
 from rbfoundry.core.errors import InputError
 from testbed.controller import hardship
 from testbed.controller.designs import DESIGNS, EAGER, Design
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, is_a, liar_in, short
 
@@ -359,6 +360,40 @@ def test_a_new_keys_lines_come_after_the_old_keys(design):
     assert world.got("c") == lines
 
 
+@pytest.mark.parametrize("away", [0, 30])
+def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(away):
+    world = World.running("liar-4")
+    world.stop("c")
+    lines = world.send("d", 20, 50_000, confirm=True)
+    world.change(roster=["a", "b", "c", "d2"])
+    world.run(10)
+    lines += world.send("d2", gap=5)
+    world.throttle(["a", "b", "d2"], "c", Throttle(200_000))
+    world.start("c")
+    world.run(3)
+    world.cut("c")
+    world.run(away)
+    world.rest()
+    assert world.got("c") == lines
+
+
+def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing():
+    world = World.running("liar-4")
+    lines = world.send("a", 20, 50_000)
+    for key in "a2", "a3":
+        world.change(roster=[key, *"bcd"])
+        world.rest()
+        lines += world.send(key, *((20, 50_000) if key == "a2" else ()))
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    lines += world.send("a3")
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.rest()
+    assert world.got("b")[before:] == lines
+
+
 def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
     world = World.running("lying-pair")
     liar, machine = liar_in(world, "b", quiet=False), world["a"].machine
@@ -515,3 +550,13 @@ def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
     world.rest()
     world.run(30)
     assert by_version(world, "b") == lines
+
+
+def test_a_removed_member_that_cannot_leave_gives_up_its_lines():
+    world = World.running("crash-3")
+    world.hold("a", "bc")
+    [line] = world.send("a", confirm=True)
+    world.change("pair", "bc", via="b")
+    world.run(12)
+    assert world["a"].is_running
+    assert fate(world, line) == "failed"

@@ -315,6 +315,10 @@ class Handovers:
             vouch and not vouch.settled and (not self._is_closed(ref) or quorums.is_quorum(vouch.vouchers))
         )
 
+    def highest(self, lane: Lane) -> list[Ref]:
+        """The top of this member's list, if that is not empty."""
+        return [ref for ref, _ in self._list(lane, limit=1)]
+
     def is_settled(self, lane: Lane, ref: Ref) -> bool:
         """Whether a head of an earlier epoch is stable in this one, and has been delivered or skipped."""
         vouch = self._find(lane, ref)

@@ -96,7 +96,7 @@ class Rules:
         self.handovers = Handovers(
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )
-        self.deliveries.await_turn = partial(await_earlier_keys, context, self.handovers)
+        self.deliveries.await_turn = partial(await_earlier_keys, context, chains, self.handovers)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
         parts = chains, self.fetching, self.vouching, self.handovers, self.settling
         joining = partial(Joining, context, *parts)

@@ -6,6 +6,7 @@ A new key is also the cure for a lane that is stuck, so it does not wait for an 
 
 from collections.abc import Iterator
 
+from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane
@@ -14,7 +15,7 @@ from rbfoundry.controller.machine.wire import NOWHERE, Ref
 _LOOKS = 8  # in the time of one retry
 
 
-def await_earlier_keys(context: Context, handovers: Handovers, lane: Lane) -> Iterator[bool]:
+def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, lane: Lane) -> Iterator[bool]:
     """A step of a delivery."""
     if lane.state.delivered != NOWHERE:
         return
@@ -24,8 +25,20 @@ def await_earlier_keys(context: Context, handovers: Handovers, lane: Lane) -> It
                 yield _wait(context, lane)
             if earlier := context.lanes.get(2 * number + lane.urgent):
                 for ref in _ends(context, handovers, earlier):
-                    while handovers.is_coming(earlier, ref) and not earlier.awaited:
-                        yield _wait(context, lane)
+                    yield from _await(context, chains, handovers, lane, earlier, ref)
+
+
+def _await(
+    context: Context, chains: Chains, handovers: Handovers, lane: Lane, earlier: Lane, ref: Ref
+) -> Iterator[bool]:
+    """A holder is absent only if a quorum is in reach without it, and it has had the time to dial again."""
+    timing, due = context.timing, context.now
+    while not chains.has_passed(earlier, ref):
+        if not context.is_handed_over() or (handovers.is_coming(earlier, ref) and not earlier.awaited):
+            due = context.now + timing.stall + timing.redial
+        elif context.now >= due:
+            return
+        yield _wait(context, lane)
 
 
 def _wait(context: Context, lane: Lane) -> bool:
@@ -34,8 +47,8 @@ def _wait(context: Context, lane: Lane) -> bool:
 
 
 def _ends(context: Context, handovers: Handovers, lane: Lane) -> list[Ref]:
-    """This member's highest head, and the highest batch that an honest set has reached."""
-    ends, vouchers = [lane.state.highest] if lane.state.highest else [], 0
+    """The highest batch that this member vouches for, and the highest that an honest set has reached."""
+    ends, vouchers = handovers.highest(lane), 0
     named = handovers.named.get(lane, {})
     for ref in sorted(named, reverse=True):
         vouchers |= named[ref].vouchers
