@@ -66,7 +66,7 @@ class Sending:
                 self._let_in(bool(urgent))
 
     def _let_in(self, urgent: bool) -> None:
-        self.cancel(first := next(iter(self._waiting[urgent].values())))
+        self._dequeue(first := next(iter(self._waiting[urgent].values())))
         self._pass_on(first)
 
     def _pass_on(self, one: Broadcast) -> None:
@@ -83,7 +83,12 @@ class Sending:
 
     def cancel(self, one: Broadcast) -> None:
         """If it still lacks room, it is neither sent nor answered."""
-        self._waiting[one.urgent].pop(one.turn, None)
+        if one.turn and self.lacks_room(one):
+            self._machine.drop_turn(one.turn)
+            self._dequeue(one)
+
+    def _dequeue(self, one: Broadcast) -> None:
+        del self._waiting[one.urgent][one.turn]
         if self._last[one.urgent].get(one.on_answer) is one:
             del self._last[one.urgent][one.on_answer]
 

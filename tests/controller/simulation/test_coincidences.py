@@ -178,7 +178,6 @@ def test_lines_that_were_accepted_before_a_change_are_confirmed_once_all_are_up(
     assert all(each.confirmed_at for each in earlier)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all are up while lines still wait for room")
 @pytest.mark.parametrize("changes", [1, 2])
 def test_lines_that_were_overtaken_are_confirmed_once_all_are_up(changes):
     world, _ = overtaken_until_all_are_up(changes)

@@ -377,7 +377,8 @@ def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(aw
     assert world.got("c") == lines
 
 
-def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing():
+@pytest.mark.parametrize("delay", [0.3, 0.34, 0.38, 0.42])
+def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     world = World.running("liar-4")
     lines = world.send("a", 20, 50_000)
     for key in "a2", "a3":
@@ -390,6 +391,9 @@ def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing():
     lines += world.send("a3")
     world.lose_folder("b")
     before = len(world.got("b"))
+    world.throttle(["a3", *"cd"], "b", Throttle(round(1e6 / delay)))
+    world.start("b")
+    world.run(10)
     world.rest()
     assert world.got("b")[before:] == lines
 

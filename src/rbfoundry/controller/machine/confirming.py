@@ -48,6 +48,10 @@ class Window:
         self.unconfirmed = 0  # lines
         self.since = math.inf  # when one last got its verdict, or the first was signed
 
+    def awaits(self, ref: Ref | None) -> bool:
+        """Whether the batch is not stable, and has not been given up."""
+        return ref in self.unstable and not self.unstable[ref].failed
+
 
 class Confirming:
     def __init__(self, context: Context, chains: Chains, settling: Settling) -> None:

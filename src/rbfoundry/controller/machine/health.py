@@ -1,6 +1,7 @@
 """Says how many more faults the group can take, and warns when it may be outside the proof."""
 
 import math
+from collections.abc import Callable
 from hashlib import sha256
 
 from rbfoundry.controller.events import Health
@@ -70,6 +71,7 @@ class Watch:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
         self.started = False
+        self.has_backlog: Callable[[], bool] = bool
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
@@ -118,7 +120,8 @@ class Watch:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
-        return "behind" if hangs or outdated or self._lacks(context.timing.stall) else "up"
+        sends = context.has_quorum() and self.has_backlog()
+        return "behind" if hangs or outdated or sends or self._lacks(context.timing.stall) else "up"
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link

@@ -227,6 +227,9 @@ class Machine(Rules):
         """Fix the version of a broadcast that must wait for room. Keep each lane's in the order of turns."""
         return self.origin.take_turn(time_ns)
 
+    def drop_turn(self, turn: Turn) -> None:
+        self.origin.drop_turn(turn)
+
     def broadcast(
         self,
         payload: bytes,

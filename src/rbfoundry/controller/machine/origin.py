@@ -71,6 +71,7 @@ class _Queue:
         self.waiting_bytes = 0
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
+        self.held_up: Ref | None = None  # the last batch with a line that had waited for a quorum
 
 
 def leave_unsent(
@@ -98,6 +99,7 @@ class Origin:
         self._refuses = False  # then no broadcast need wait for room
         self._tickets = self._time = 0  # the highest that have been given out
         self._signed: dict[int, int] = {}  # the highest ticket under each of this run's numbers
+        self._held_up: set[int] = set()  # the unsigned tickets that were taken with no quorum in reach
         for key, data in context.store.scan(rows.UNSENT):
             payload, urgent, former, time_ns = msgspec.msgpack.decode(data, type=_Unsent)
             line = _Waiting(0, payload, *self._stamp(time_ns), 0, False, rows.UNSENT + key, former=former)
@@ -130,12 +132,25 @@ class Origin:
 
     def take_turn(self, time_ns: int | None) -> Turn:
         self._tickets += 1
+        if self._context.quorum_since == math.inf:
+            self._held_up.add(self._tickets)
         return Turn(self._tickets, *self._stamp(time_ns))
+
+    def drop_turn(self, turn: Turn) -> None:
+        self._held_up.discard(turn.ticket)
+
+    def has_backlog(self) -> bool:
+        """Whether a quorum has yet to get what was given to this member while it was cut off."""
+        return bool(self._held_up) or any(queue.window.awaits(queue.held_up) for queue in self._queues)
 
     def broadcast(
         self, payload: bytes, urgent: bool, turn: Turn, expires_ns: int | None, confirm: bool
     ) -> int:
-        self.check(payload)
+        try:
+            self.check(payload)
+        except InputError:
+            self.drop_turn(turn)
+            raise
         ticket, clock, time = turn
         lifetime = 0 if expires_ns is None else min(max(expires_ns // 1000 - clock, 1), LATEST)
         self._enqueue(_Waiting(ticket, payload, clock, time, lifetime, confirm), urgent)
@@ -229,6 +244,9 @@ class Origin:
         queue.joining.on_signed(ref, header)
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
+        if self._held_up and (held_up := self._held_up.intersection(each.ticket for each in taken)):
+            self._held_up -= held_up
+            queue.held_up = ref
         for index, each in enumerate(taken):
             if each.row:
                 context.store.put(each.row, None)
@@ -283,10 +301,12 @@ class Origin:
             self._context.effects.refused += [(line.ticket, reason) for line in queue.waiting if not line.row]
             queue.waiting, queue.waiting_bytes = deque(), 0
         self._refuses = True
+        self._held_up.clear()
         self._confirming.give_up_all()
 
     def _refuse(self, lane: Lane, line: _Waiting, reason: str) -> None:
         lane.stir()
+        self._held_up.discard(line.ticket)
         if line.row:
             self._context.store.put(line.row, None)
             self._context.alarm(f"a broadcast from before the upgrade was not sent again: {reason}")

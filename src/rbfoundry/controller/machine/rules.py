@@ -125,6 +125,7 @@ class Rules:
         self.leaving = Leaving(context, chains) if self.epochs.removed else None
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
+        self.watch.has_backlog = self.origin.has_backlog
         if epoch := self.epochs.open(self.epochs.proof):
             self._set_epoch(epoch)
             self.vouching.load()
