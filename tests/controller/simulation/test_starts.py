@@ -564,3 +564,28 @@ def test_a_removed_member_that_cannot_leave_gives_up_its_lines():
     world.run(12)
     assert world["a"].is_running
     assert fate(world, line) == "failed"
+
+
+@pytest.mark.parametrize("trouble", ["reset", "cut", "change", "restart"])
+@pytest.mark.parametrize("after", [1, 3])
+@pytest.mark.parametrize("design", ["pair", "crash-3", "liar-4"])
+def test_an_empty_folder_is_not_up_before_it_has_the_history(design, after, trouble):
+    world = World.running(design, share=1_000_000)
+    lines = world.send("a", 30, 100_000, confirm=True, gap=0.1)
+    world.change()
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.throttle("acd", "b", Throttle(500_000))
+    world.start("b")
+    world.run(after)
+    if trouble == "change":
+        world.change()
+    elif trouble == "restart":
+        world.crash("b")
+        world.start("b")
+    else:
+        world.cut("b")
+        world.run(5 * (trouble == "cut"))
+        world.mend()
+    world.run_until(lambda: "up" in (world.shows("a", "b"), world.shows("b", "b")))
+    assert len(world.got("b")[before:]) >= len(lines) - 10  # it holds the last share

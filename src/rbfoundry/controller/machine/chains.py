@@ -206,6 +206,9 @@ class Chains:
         """`anchor` is the nearest ancestor that may be a head."""
         record.held = True
         self.save(lane, ref, record)
+        if anchor and not (self.record(lane, anchor) or self.has_passed(lane, anchor)):
+            lane.state.hole = max((anchor, ref), lane.state.hole or (anchor, ref))
+            lane.changed()
         if ref != lane.ancestor:
             self.add_head(lane, ref, record.header, anchor)
         lane.newly_held.append(ref)

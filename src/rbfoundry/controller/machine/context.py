@@ -137,6 +137,10 @@ class Context:
         present = sum(link.peer.bit for link in self.links if link.common and not link.peer.liar)
         return self.epoch.quorums.is_quorum(present | self.epoch.bit)
 
+    def spoken(self) -> int:
+        """This member, and the peers in reach that have sent a status in this epoch."""
+        return self.running.bit | sum(link.peer.bit for link in self.links if link.introduced)
+
     def is_handed_over(self) -> bool:
         """Whether a quorum has sent its handover in this epoch."""
         spoken = sum(link.peer.bit for link in self.links if link.handed_over)

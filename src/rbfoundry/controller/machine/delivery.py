@@ -175,6 +175,7 @@ class Deliveries:
                 self._age(lane, ref)
                 lane.walks = False
         lane.gap, lane.ancestor, lane.awaited, lane.walks = outer, None, (), True
+        self._context.levels_changed = True
 
     def _skip(self, lane: Lane, ref: Ref, lines: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines)

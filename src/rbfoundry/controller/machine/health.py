@@ -5,10 +5,12 @@ from collections.abc import Callable
 from hashlib import sha256
 
 from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
@@ -23,6 +25,7 @@ UNCOVERED = "part of a site or unit is down, so the proof does not cover the res
 OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
+CUT_SHORT = "this member's folder is empty or old, and it cannot catch up until more of these peers answer: "
 UNSETTLED = "this member confirms nothing until it is attested, or more of these peers answer: "
 UNHELD = "the members that hold a broadcast could all fail, so its confirmation waits for: "
 UNSHARED = "this member has a broadcast that a quorum still lacks"
@@ -60,6 +63,7 @@ class Watch:
     def __init__(
         self,
         context: Context,
+        chains: Chains,
         epochs: Epochs,
         vouching: Vouching,
         handovers: Handovers,
@@ -70,6 +74,7 @@ class Watch:
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
+        self._chains = chains
         self.started = False
         self.has_backlog: Callable[[], bool] = bool
         self.changed = False  # so it should look for new alarms
@@ -121,7 +126,25 @@ class Watch:
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
         sends = context.has_quorum() and self.has_backlog()
-        return "behind" if hangs or outdated or sends or self._lacks(context.timing.stall) else "up"
+        fills = any(map(context.others_have_filled, self.gaps()))
+        return "behind" if hangs or outdated or sends or fills or self._lacks(context.timing.stall) else "up"
+
+    def gaps(self) -> list[Lane]:
+        """The lanes in which it vouches for a batch, and has not delivered or skipped all before its window.
+
+        That outlasts the delivery, which a restart or a change of epoch cuts short.
+        """
+        return [lane for lane in self._context.lanes.values() if lane.gap or self._has_hole(lane)]
+
+    def _has_hole(self, lane: Lane) -> bool:
+        if lane.state.hole is None or self._chains.has_passed(lane, lane.state.hole[0]):
+            return False
+        end, epoch = lane.state.hole[1], self._context.running
+        if end.epoch == epoch.id:
+            return end.slot < self._vouching.tally(lane).own_slots and (
+                end.place > lane.state.delivered or self._vouching.covers(lane, end)
+            )
+        return end.certificate >= epoch.certificate.closed_before or self._handovers.is_coming(lane, end)
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link
@@ -180,6 +203,8 @@ class Watch:
         awaited = settling.awaited()
         if settling.unsettled_since <= due or not any(context.peers[key].link for key in awaited):
             waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited
+        if context.suspect and settling.informed and not context.running.quorums.is_lasting(context.spoken()):
+            waits[CUT_SHORT] = {peer.key for peer in context.running.peers if peer.link is None}
         if self._confirming.waiting_since <= due:
             waits[UNHELD] = self._confirming.awaited()
         return [
@@ -222,7 +247,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, UNSETTLED))
+                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED))
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:

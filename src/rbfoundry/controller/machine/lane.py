@@ -56,6 +56,9 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     believed: int = 0  # the part of `strays` that rests on the peers' word
     conceded: Place = NOWHERE  # it has had evidence that a batch there is gone
     joined: Place = NOWHERE  # of the highest batch that joins other heads
+    hole: tuple[Ref, Ref] | None = (
+        None  # the highest batch that was lacking before a window, and that window's end
+    )
 
 
 class Lane:

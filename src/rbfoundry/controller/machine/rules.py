@@ -113,6 +113,7 @@ class Rules:
         )
         self.watch = Watch(
             context,
+            chains,
             self.epochs,
             self.vouching,
             self.handovers,
@@ -541,6 +542,8 @@ class Rules:
             self._hang_up(link)
 
     def _is_level(self, link: Link) -> bool:
+        if any(lane.id not in link.filling for lane in self.watch.gaps()):
+            return False
         return self.handovers.is_level(link) and not self.imported.is_reading(link)
 
     def _status(self, link: Link) -> Status:
@@ -548,5 +551,5 @@ class Rules:
             return Status([], self.watch.started, False, 0)
         link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
-        filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
+        filling = [lane.id for lane in self.watch.gaps()][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

@@ -64,6 +64,7 @@ class Settling:
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
+        self.is_attested = False  # at any time in this run
         self._judged: object = None
         self.informed = self._has_lost = False
         self.settled = 0  # the last certificate under which it has
@@ -192,7 +193,8 @@ class Settling:
 
     def attest(self) -> None:
         """The operator's word that the absent members know nothing of this key that the others do not."""
-        self._attested, self._judged = not self.is_settled, None
+        self.is_attested, self._attested, self._judged = True, not self.is_settled, None
+        self._context.stir_all()
         self.advance()
 
     # Judging.

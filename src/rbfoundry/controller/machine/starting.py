@@ -25,8 +25,10 @@ from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import CaughtUp, Folder, Hello, Ref
+from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Folder, Hello, Place, Ref
 from rbfoundry.core.errors import InputError
+
+_LOOKS = 8  # in the time of one retry
 
 
 class Identity(msgspec.Struct):
@@ -84,6 +86,7 @@ class Starting:
         self._heard_at = math.inf
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
+        self._ends: dict[Lane, Place] = {}  # the highest place of any goal
         self._announced: dict[Lane, tuple[int, bool]] = {}
         self._deliveries: dict[Lane, int] = {}  # how many had been begun when it caught up
         self._goals: dict[Lane, tuple[object, int, list[Ref]]] = {}  # an epoch, its slots, and named batches
@@ -171,7 +174,7 @@ class Starting:
         context = self._context
         epoch = context.running
         if not context.heard:
-            spoken = epoch.bit | sum(link.peer.bit for link in context.links if link.introduced)
+            spoken = context.spoken()
             if spoken != epoch.quorums.everyone and context.now < self._patient_until:
                 context.wake(self._patient_until)
             elif epoch.quorums.is_quorum(spoken):
@@ -212,6 +215,9 @@ class Starting:
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
+            if not epoch.quorums.is_quorum(context.spoken()):  # an epoch has just begun
+                lane.wake(context.now + context.timing.retry / _LOOKS)
+                return False
             slots = max(
                 (
                     slots
@@ -229,6 +235,8 @@ class Starting:
                 or (lane.own and self._handovers.may_follow(ref, each))
             ]
             self._goals[lane] = epoch, slots, attested
+            places = [ref.place for ref in attested] + [(*epoch.id, slots - 1)] * bool(slots)
+            self._ends[lane] = max([self._ends.get(lane, NOWHERE), *places])
         _, slots, refs = self._goals[lane]
         wants = self._wants.get(lane, {}).values()
         if lane.own and any(want.job for want in wants):
@@ -237,7 +245,8 @@ class Starting:
         if (lags or wants) and context.now < self._patience(lane):
             lane.wake(self._patience(lane))
             return False
-        if lags and insists and not lane.given_up and self._is_on_offer(lane, refs):
+        lags = lags or max(lane.state.reach, lane.state.delivered) < self._ends[lane]
+        if lags and insists and not lane.given_up and self._is_on_offer(lane):
             lane.wake(context.now + context.timing.stall)
             return False
         del self._goals[lane]
@@ -245,11 +254,11 @@ class Starting:
         self._wants.pop(lane, None)
         return True
 
-    def _is_on_offer(self, lane: Lane, refs: list[Ref]) -> bool:
+    def _is_on_offer(self, lane: Lane) -> bool:
         """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""
         context, tally, named = self._context, self._vouching.tally(lane), self._handovers.named.get(lane, {})
-        present = sum(link.peer.bit for link in context.common_links())
+        present, quorums = context.spoken(), context.running.quorums
         ahead = sum(peer.bit for peer, slots in tally.slots.items() if slots > tally.own_slots)
-        offers = [ahead, *(named[ref].vouchers for ref in refs if ref in named)]
-        is_honest = context.running.quorums.is_honest
-        return not context.has_quorum() or any(is_honest(each & present) for each in offers)
+        offers = [ahead, *(each.vouchers for each in named.values())]
+        can_tell = quorums.is_quorum(present) if self._settling.is_attested else quorums.is_lasting(present)
+        return not can_tell or any(quorums.is_honest(each & present) for each in offers)
