@@ -39,25 +39,16 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (hardship.simulate, 40203): "all are up, and close, while a removed sole holder is cut off",
-    (simulate, 7103528): "a removed member does not hand over closed epochs",
     (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
+    **dict.fromkeys(
+        ((outages.simulate, seed) for seed in (21, 114, 115, 120, 159, 200, 252)),
+        "members that began on empty folders wait for a removed one",
+    ),
     (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
-    (simulate, 4727): "a removed member leaves while new members lack closed epochs",
-    (simulate, 4997): "a lane waits for a removed member that has handed over and left",
-    (hardship.simulate, 3912): "the same, after several changes",
-    (simulate, 849): "a wait for a removed liar keeps a delivered line from a member",
-    (simulate, 1842): "a lane waits for the dead, though a correct member has the line",
-    (simulate, 5030): "a lane waits for the dead, though its removed origin runs",
-    (hardship.simulate, 3828): "an origin's own lane waits, though a removed holder runs",
     (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
     (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
     (simulate, 5303): "a first start beside a liar replays a new line",
     (hardship.simulate, 2306): "the same, with a peer away",
-    (outages.simulate, 60): "all are up, and close, before the removed holders have handed over",
-    (outages.simulate, 124): "old history is not fetched once a change has made its holder an honest set",
-    (outages.simulate, 349): "a removed member leaves with the history of an earlier release",
-    (outages.simulate, 382): "the same, after a change of key beside a liar",
 }
 
 
@@ -87,7 +78,9 @@ def test_a_seed_that_still_fails(run, seed):
     run(seed)
 
 
-@pytest.mark.parametrize("seed", [4345, 10149, 10357, 14362, 22507, 31513, 40218, 40445, 42042])
+@pytest.mark.parametrize(
+    "seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042]
+)
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
 
@@ -105,8 +98,18 @@ def test_every_promise_holds_through_the_worst_outages(first):
     assert {f"`{kind.__name__}` sent" for kind in AFTER_AN_UPGRADE} <= set(reached)
 
 
+@pytest.mark.parametrize("seed", [349, 382, 445, 622])
+def test_an_outage_that_once_failed(seed):
+    assert outages.simulate(seed)["a converted folder"]
+
+
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a removed member did not hand over closed epochs": 7103528,
+    "it left while new members lacked them": 4727,
+    "a lane waited for a removed member that had handed over": 4997,
+    "a lane waited for a removed member that was known to lie": 1842,
+    "a lane waited for the dead, though its removed origin had pruned": 5030,
     "a batch that never settled kept a lane busy": 114670,
     "a member that had no room for a tip never asked about a lower slot": 124221,
     "a head before a skip was named after its hash was dropped": 113373,

@@ -589,3 +589,21 @@ def test_an_empty_folder_is_not_up_before_it_has_the_history(design, after, trou
         world.mend()
     world.run_until(lambda: "up" in (world.shows("a", "b"), world.shows("b", "b")))
     assert len(world.got("b")[before:]) >= len(lines) - 10  # it holds the last share
+
+
+def test_a_peers_copy_from_before_a_closing_does_not_make_an_origin_doubt_its_own_run():
+    world = short("crash-3")
+    world.send("a")
+    copy = world["c"].backup()
+    world.send("a", 20)
+    for close in False, True:
+        world.change(close=close)
+        world.rest()
+    world.run(4)
+    world.lose_folder("c", copy)
+    world.hold("b", "a")
+    [line] = world.send("a", confirm=True)
+    world.start("c")
+    world.run(1)
+    world.rest()
+    assert fate(world, line) == "confirmed"

@@ -239,13 +239,18 @@ class Confirming:
         quorums = context.running.quorums
         skipped = sum(bit for bit, receipt in self._receipts(lane) if ref.place <= receipt.skipped)
         if (
-            self._chains.record(lane, ref) is None
+            (self._chains.record(lane, ref) is None and not self._has_receipts_coming(batch))
             or not quorums.is_lasting(quorums.everyone & ~skipped)
             or sum(map(len, window.stable.values())) > _WINDOWS * context.limits.window
         ):
             self._fail(window, ref, batch, CLOSED if self._is_closed(ref) else GONE)
             return True
         return False
+
+    def _has_receipts_coming(self, batch: _Batch) -> bool:
+        epoch = self._context.running
+        present = epoch.bit | sum(link.peer.bit for link in self._context.links)
+        return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
     def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
         """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
@@ -280,6 +285,8 @@ class Confirming:
             return False
         if any(top and chains.descends(lane, top, ref) for top in receipt.ends()):
             return True
+        if receipt.delivered and receipt.delivered > ref and self._are_one_run(lane, ref, receipt.delivered):
+            return True
         if (receipt.delivered or NOWHERE) < lane.state.joined:  # a window has no joined branches
             return False
         if ref.place < lane.state.joined:  # a head that has been joined is one no more
@@ -290,6 +297,16 @@ class Confirming:
             return False
         held, record = chains.record(lane, receipt.held), chains.record(lane, ref)
         return bool(held and record and held.header.size - record.header.size < self._context.share)
+
+    def _are_one_run(self, lane: Lane, stable: Ref, later: Ref) -> bool:
+        """A run's batches that wait form one chain, even once they have been pruned."""
+        window = self.windows[lane.urgent]
+        unstable = window.unstable.get(later)
+        return any(
+            stable in batches and (later in batches or (unstable and unstable.run == run))
+            for run, batches in window.stable.items()
+            if self._settling.is_mine(run)
+        )
 
     def _fail(self, window: Window, ref: Ref, batch: _Batch, reason: str) -> None:
         """It is still sent, since it has been accepted."""

@@ -10,6 +10,7 @@ from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
@@ -31,6 +32,7 @@ UNHELD = "the members that hold a broadcast could all fail, so its confirmation 
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
 AWAITED = "some broadcasts are held up until it can fetch earlier ones from a member that may have them: "
+UNINHERITED = "do not close yet: confirmed broadcasts may be left only at these removed members: "
 HUNG = "this member's disk has not finished a write, so it can accept and deliver nothing"
 MISSED = "broadcasts were missed, because they were older than the history kept"
 FLOODED = "a key has flooded a lane with forks, so nothing more is delivered from it: replace that key"
@@ -71,10 +73,12 @@ class Watch:
         settling: Settling,
         confirming: Confirming,
         log: Log,
+        holdings: Holdings,
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
         self._chains = chains
+        self._holdings = holdings
         self.started = False
         self.has_backlog: Callable[[], bool] = bool
         self.changed = False  # so it should look for new alarms
@@ -126,7 +130,8 @@ class Watch:
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
         sends = context.has_quorum() and self.has_backlog()
-        fills = any(map(context.others_have_filled, self.gaps()))
+        ahead = (link.peer.bit for link in context.links if link.started and self.is_filling_for(link))
+        fills = context.running.quorums.is_honest(sum(ahead))
         return "behind" if hangs or outdated or sends or fills or self._lacks(context.timing.stall) else "up"
 
     def gaps(self) -> list[Lane]:
@@ -135,6 +140,16 @@ class Watch:
         That outlasts the delivery, which a restart or a change of epoch cuts short.
         """
         return [lane for lane in self._context.lanes.values() if lane.gap or self._has_hole(lane)]
+
+    def is_filling_for(self, link: Link) -> bool:
+        """Whether it has a gap that the peer has not. A liar can go on making new ones in earlier epochs."""
+        epoch = self._context.running.id
+        for lane in self.gaps():
+            ends = lane.gap, lane.state.hole[1] if lane.state.hole and self._has_hole(lane) else None
+            is_new = link.told_level and not any(ref and ref.epoch == epoch for ref in ends)
+            if not (is_new or lane.id in link.filling):
+                return True
+        return False
 
     def _has_hole(self, lane: Lane) -> bool:
         if lane.state.hole is None or self._chains.has_passed(lane, lane.state.hole[0]):
@@ -225,6 +240,7 @@ class Watch:
             for lane, tally in self._vouching.tallies.items()
         )
         awaited = sorted({name for lane in lanes if lane.has_had_gap(due) for name in lane.awaited})
+        removed = sorted(peer.name for peer in self._holdings.awaited())
         conditions = {
             OUTSIDE: faults_left < 0,
             UNCOVERED + ", ".join(uncovered): bool(uncovered),
@@ -233,6 +249,7 @@ class Watch:
             UNSHARED: unshared,
             STALLED: bool(context.epoch) and self._lacks(context.timing.overdue),
             AWAITED + ", ".join(awaited): bool(awaited),
+            UNINHERITED + ", ".join(removed): bool(removed),
             HUNG: self.syncing_since <= due,
             MISSED: self._has_missed_lately(),
             FLOODED: any(lane.given_up and lane.key in context.chain.latest.index for lane in lanes),
@@ -247,7 +264,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED))
+                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED, UNINHERITED))
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:

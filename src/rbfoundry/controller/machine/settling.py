@@ -151,7 +151,8 @@ class Settling:
             return
         if self.is_mine(header.run):  # a lost folder may have chosen the same number
             record = self._chains.record(lane, ref)
-            if record.signed_here if record else self._chains.has_passed(lane, ref):
+            is_past = self._chains.has_passed(lane, ref) or self._chains.marks.may_have_forgotten(lane, ref)
+            if record.signed_here if record else is_past:
                 return
         self._chains.check_header(lane, ref, header)
         self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
