@@ -15,7 +15,7 @@ from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
-from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.margin import Margin
