@@ -152,9 +152,11 @@ class Watch:
         return False
 
     def _has_hole(self, lane: Lane) -> bool:
-        if lane.state.hole is None or self._chains.has_passed(lane, lane.state.hole[0]):
+        if lane.state.hole is None:
             return False
-        end, epoch = lane.state.hole[1], self._context.running
+        (lacking, end), chains, epoch = lane.state.hole, self._chains, self._context.running
+        if chains.has_passed(lane, lacking) or chains.marks.may_have_forgotten(lane, lacking):
+            return False
         if end.epoch == epoch.id:
             return end.slot < self._vouching.tally(lane).own_slots and (
                 end.place > lane.state.delivered or self._vouching.covers(lane, end)
