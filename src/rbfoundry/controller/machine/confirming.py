@@ -239,7 +239,7 @@ class Confirming:
         quorums = context.running.quorums
         skipped = sum(bit for bit, receipt in self._receipts(lane) if ref.place <= receipt.skipped)
         if (
-            (self._chains.record(lane, ref) is None and not self._has_receipts_coming(batch))
+            (self._chains.record(lane, ref) is None and not self._has_receipts_coming(batch, skipped))
             or not quorums.is_lasting(quorums.everyone & ~skipped)
             or sum(map(len, window.stable.values())) > _WINDOWS * context.limits.window
         ):
@@ -247,9 +247,12 @@ class Confirming:
             return True
         return False
 
-    def _has_receipts_coming(self, batch: _Batch) -> bool:
+    def _has_receipts_coming(self, batch: _Batch, skipped: int) -> bool:
+        """Once a member has skipped the batch, it may take a liar's."""
         epoch = self._context.running
-        present = epoch.bit | sum(link.peer.bit for link in self._context.links)
+        if skipped and epoch.quorums.has_liars:
+            return False
+        present = epoch.bit | sum(link.peer.bit for link in self._context.links) & ~skipped
         return self._settling.is_mine(batch.run) and epoch.quorums.is_lasting(present)
 
     def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
