@@ -59,6 +59,9 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     conceded: Place = NOWHERE  # it has had evidence that a batch there is gone
     joined: Place = NOWHERE  # of the highest batch that joins other heads
     runs: list[tuple[int, int]] = []  # the last on the highest branch, each with the running total before it
+    hole: tuple[Ref, Ref] | None = (
+        None  # the highest batch that was lacking before a window, and that window's end
+    )
 
 
 class Lane:
