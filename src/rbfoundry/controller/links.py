@@ -197,7 +197,8 @@ class Links(Owner):
         if name == MONITOR:
             return key == self._machine.chain.latest.monitor
         is_member = self._machine.chain.name_of(key) == name
-        if is_member and self._dialled.get(channel, key) != key:
+        is_awaited = key in self._machine.former and key not in self.channels  # at its successor's address
+        if is_member and self._dialled.get(channel, key) != key and not is_awaited:
             channel.close()  # While a key is being replaced, both are dialled at one address.
         return is_member and not channel.closed.is_set()
 

@@ -214,12 +214,26 @@ def test_a_member_on_a_long_or_slow_link_keeps_up_with_half_its_rate_without_a_r
     assert not rounds(world)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it takes each source for slow, and tries them all"
-)
 def test_a_member_on_a_slow_downlink_keeps_up_with_most_of_its_rate():
     world = World.running("liar-4")
     world.throttle("abc", "d", Throttle(8000))
     lines = world.send("a", 60, 40_000, gap=6)
     world.run(30)
+    assert len(world.got("d")) == len(lines)
+
+
+CRAWLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-downlink-fetches-twice.md")
+
+
+@pytest.mark.parametrize(("size", "load"), [(4000, 0.6), (40_000, 0.7), pytest.param(40_000, 0.8, marks=CRAWLS)])
+def test_a_member_on_a_slow_downlink_catches_up_under_load(size, load):
+    """It gets four times as long as the spare rate takes for what it has missed."""
+    world = World.running("liar-4")
+    world.throttle("abc", "d", Throttle(8000))
+    world.cut("d")
+    lines = world.send("a", 280_000 // size, size)
+    world.mend()
+    gap = size / (8000 * load)
+    lines += world.send("a", int(4 * 35 / (1 - load) / gap), size, gap=gap)
+    world.run(10)
     assert len(world.got("d")) == len(lines)

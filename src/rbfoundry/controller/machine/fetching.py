@@ -26,7 +26,7 @@ _MOST_STRETCHES = 4096
 class Want:
     """A batch that a rule would like to hold. `tried` says that a job for it has ended, well or not."""
 
-    __slots__ = ("agreed", "due", "is_patient", "job", "keeps", "pause", "ref", "sources", "tried")
+    __slots__ = ("agreed", "due", "is_patient", "job", "keeps", "pause", "ref", "sources", "tried", "was_slow")
 
     def __init__(self, ref: Ref, due: float, keeps: bool = True, agreed: bool = False) -> None:
         self.ref, self.due = ref, due
@@ -36,6 +36,7 @@ class Want:
         self.is_patient: Callable[[], bool] = lambda: True  # with sources that make no progress
         self.job: Iterator[bool] | None = None
         self.tried = False
+        self.was_slow = False  # that job got some of it, and no holder denied it
         self.pause = 0.0
 
     def has_source(self) -> bool:
@@ -108,7 +109,7 @@ class Fetching:
             yield from self._keep(lane, want.ref, length)
         elif not found:
             yield from self._clear(lane, want)
-        retry = context.timing.retry
+        retry, want.was_slow = context.timing.retry, not found and search.last_resort and search.got > 0
         want.pause = 0 if search.last_resort else min(max(2 * want.pause, retry), _LONGEST_PAUSE * retry)
         want.job, want.tried, want.due = None, True, context.now + want.pause
         lane.stir()
@@ -119,8 +120,12 @@ class Fetching:
         while want.agreed and lane.state.staged_bytes > 2 * share:
             chains.unstage(lane, chains.lowest(rows.STAGED, lane, 1)[0][0])
             yield False
-        ref = want.ref if lane.state.staged_bytes > 4 * share else None
-        while ref and (record := chains.unstage(lane, ref)):
+        yield from self._unstage_from(lane, want.ref)
+
+    def _unstage_from(self, lane: Lane, ref: Ref | None) -> Iterator[bool]:
+        if lane.state.staged_bytes <= 4 * self._context.share:
+            return
+        while ref and (record := self._chains.unstage(lane, ref)):
             ref = record.header.parent
             yield False
 
@@ -181,6 +186,8 @@ class Fetching:
             yield False
         if length and (record := chains.record(lane, target)) and not record.held:
             chains.hold(lane, target, record, ref)
+        if not lane.gap:  # an answer may have gone on past the window
+            yield from self._unstage_from(lane, ref)
 
     # The history before a window.
 

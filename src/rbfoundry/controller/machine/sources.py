@@ -3,10 +3,14 @@
 A source starts with a stall's credit, and earns more as long as it makes progress. When the credit runs out,
 the next is asked. What has arrived stays, even half a body, so a later request goes on from there.
 Credit and marks belong to the peer, so a new connection earns nothing.
+
+Behind a narrow link of its own, a member finds every source slow. So changing source must waste no bytes: the
+next goes on where the last stopped, and only one sends a batch at a time.
 """
 
 import math
 from collections.abc import Callable
+from hashlib import sha256
 
 from rbfoundry.controller.machine import skipping
 from rbfoundry.controller.machine.batches import LEAST_WEIGHT
@@ -41,10 +45,12 @@ class Search:
     def __init__(self, lane: Lane, holders: dict[Peer, None] | None, bodies: bool = True) -> None:
         """`holders` must have the batches, if they are correct. With None, any peer may or may not."""
         self.lane, self.holders, self.bodies = lane, holders, bodies
+        self.lent: dict[Peer, None] = {}  # the holders of other searches, which wait for this one
         self.headers: dict[Ref, Header] = {}  # what has arrived, if no bodies are wanted
         self.link: Link | None = None  # the source
         self.asked: Ref | None = None  # the request that it is answering
         self.expected: Ref | None = None  # the batch that comes next in that answer
+        self.cancelled: Ref | None = None  # the last that its origin has been told not to send as well
         self.allowed = 0  # how many more bytes the answer may have
         self.most, self.asked_at = ANSWER_BYTES, 0.0  # of the last request
         self.needed = MAX_ANSWER_BYTES  # the walk ends within so many bytes
@@ -69,6 +75,7 @@ class Search:
 class _Partial:
     def __init__(self, now: float) -> None:
         self.data, self.began, self.touched = bytearray(), now, now
+        self.lenders: set[Peer] = set()  # the other peers that have sent a part
 
 
 class Sources:
@@ -76,6 +83,7 @@ class Sources:
         self._context, self._chains = context, chains
         self._asked: dict[Link, dict[Search, None]] = {}  # in the order in which they are answered
         self._partial: dict[Peer, dict[tuple[Lane, Ref], _Partial]] = {}
+        self._unmixed: dict[Peer, float] = {}  # until when each one's pieces are joined to no other's
         self._pushed: dict[Lane, tuple[Ref, float]] = {}  # the last piece that its origin sent unasked
 
     def due(self, lane: Lane, ref: Ref, due: float) -> float:
@@ -116,11 +124,29 @@ class Sources:
                 search.got, search.until = broken[0], context.now + broken[1]
                 search.timed = search.got, context.now
         self.leave(search)
+        if search.bodies:
+            self._borrow(link.peer, search.lane, ref)
         offset, search.asked_at = self._progress(link, search.lane, ref), context.now
         link.say(Fetch(search.lane.id, ref, offset, above, search.bodies, search.most))
         search.link, search.asked, search.expected, search.allowed = link, ref, ref, search.most
         self._asked.setdefault(link, {})[search] = None
         return True
+
+    def _borrow(self, peer: Peer, lane: Lane, ref: Ref) -> None:
+        """Let the peer go on from the longest part of the body that any has sent."""
+        now, bodies = self._context.now, self._partial.setdefault(peer, {})
+        parts = [
+            (each[lane, ref], lender)
+            for lender, each in self._partial.items()
+            if (lane, ref) in each and max(self._unmixed.get(one, now) for one in (lender, peer)) <= now
+        ]
+        if parts:
+            longest, lender = max(parts, key=lambda part: (len(part[0].data), part[1] is peer))
+            if lender is not peer:
+                partial = _Partial(now)
+                partial.data, partial.lenders = longest.data.copy(), {lender, *longest.lenders} - {peer}
+                bodies.pop((lane, ref), None)
+                self._set_aside(bodies, lane, ref, partial)
 
     def _rate(self, link: Link) -> float:
         """A peer that has not been timed lately may be the fastest."""
@@ -143,17 +169,23 @@ class Sources:
             and other.peer.slow_at <= link.peer.slow_at
             and other.peer not in search.served
             for other in self._context.links
-            if not other.peer.liar and (search.holders is None or other.peer in search.holders)
+            if not other.peer.liar and (search.holders is None or other.peer in search.holders | search.lent)
         )
 
     def _is_coming(self, search: Search, ref: Ref) -> bool:
-        """Whether another search is getting the batch, and has met no slow source."""
-        return search.bodies and any(
-            other is not search and other.expected == ref and other.lane is search.lane and other.bodies
-            for searches in self._asked.values()
-            for other in searches
-            if max(other.served.values(), default=_LACKS) == _LACKS
-        )
+        """Whether another search is getting the batch. It may then ask this one's holders too."""
+        for other in (each for searches in self._asked.values() for each in searches if search.bodies):
+            if other is search or other.expected != ref or other.lane is not search.lane or not other.bodies:
+                continue
+            if search.holders is None or other.holders is None:  # it must find each slow source itself
+                if max(other.served.values(), default=_LACKS) == _LACKS:
+                    return True
+                continue
+            if other.last_resort and search.holders.keys() - other.holders.keys():
+                continue
+            other.lent |= search.holders
+            return True
+        return False
 
     def _best(self, search: Search, links: list[Link], ref: Ref) -> Link | None:
         untried = [link for link in links if link.peer not in search.served]
@@ -171,7 +203,8 @@ class Sources:
 
     def _choose_holder(self, search: Search, ref: Ref) -> Link | bool:
         links = [peer.link for peer in search.holders or () if peer.link and not peer.liar]
-        if link := self._best(search, links, ref):
+        lent = [peer.link for peer in search.lent if peer.link and not peer.liar]
+        if link := self._best(search, links + lent, ref):
             return link
         if not links or search.last_resort or any(search.served[link.peer] == _LACKS for link in links):
             return False
@@ -269,6 +302,9 @@ class Sources:
                 self._pushed[lane] = ref, context.now
             return False
         size = self.take(link.peer, lane, ref, batch) if bodies else LEAST_WEIGHT
+        if bodies and mine[0].cancelled != ref:
+            mine[0].cancelled = ref
+            self._cancel_push(lane, ref, batch.length)
         lane.note_progress(size, context.limits.progress_bytes, context.now)
         most = context.now + context.timing.stall
         if partial := self._partial.get(link.peer, {}).get((lane, ref)):  # no one body earns credit for ever
@@ -293,6 +329,15 @@ class Sources:
                     lane.awaited = ()
             lane.stir()
         return True
+
+    def _cancel_push(self, lane: Lane, ref: Ref, length: int) -> None:
+        """The origin is sending this batch too, or will once it has sent the earlier ones."""
+        pushed, at = self._pushed.get(lane, (ref, -math.inf))
+        origin = self._context.peers.get(lane.key)
+        is_due = pushed.epoch == ref.epoch and pushed.slot <= ref.slot and at > -math.inf
+        if is_due and origin and origin.link and length > self._context.limits.inline_bytes:
+            if not any(each.lane is lane and each.asked == ref for each in self._asked.get(origin.link, ())):
+                origin.link.say(Cancel(lane.id, ref))
 
     def on_served(self, link: Link, served: Served) -> None:
         for search in list(self._asked.get(link, ())):
@@ -322,12 +367,22 @@ class Sources:
             partial.data += batch.data[before - batch.offset :]
         if len(partial.data) >= batch.length == batch.offset + len(batch.data):
             body = bytes(partial.data)
+            if partial.lenders and sha256(body).digest() != batch.header.body:  # nobody can be blamed
+                until = now + _MEMORY * self._context.timing.stall
+                self._unmixed |= dict.fromkeys((peer, *partial.lenders), until)
+                for search in (each for each in self._asked.get(peer.link, ()) if peer.link):
+                    search.asked = None if search.expected == ref else search.asked
+                lane.stir()
+                return len(body) - before
             chains.add(lane, ref, chains.check_body(lane, batch.header, body), body)
             return max(len(body), LEAST_WEIGHT) - before
-        if len(bodies) >= _MOST_PARTIAL:  # the longest stay, so that on a link that keeps failing one ends
-            del bodies[min(bodies, key=lambda key: len(bodies[key].data))]
-        bodies[lane, ref], partial.touched = partial, now
+        self._set_aside(bodies, lane, ref, partial)
         return len(partial.data) - before
+
+    def _set_aside(self, bodies: dict[tuple[Lane, Ref], _Partial], lane: Lane, ref: Ref, partial: _Partial) -> None:
+        if len(bodies) >= _MOST_PARTIAL:  # the longest stay, so that on a link that keeps failing one ends
+            del bodies[min(bodies, key=lambda key: (not self._is_stored(*key), len(bodies[key].data)))]
+        bodies[lane, ref], partial.touched = partial, self._context.now
 
     def sweep(self) -> None:
         stale = self._context.now - _MEMORY * self._context.timing.stall

@@ -267,7 +267,12 @@ class Voting:
         slots = self.slots(lane)
         if ref.slot < slots.base or not self._may_store(slots, peer, ref):
             return
-        if (found := self._admit(peer, slots, ref, asks_again=False)) and not found[1].held:
+        if ref.slot >= self.limit(lane):  # a member that lags will need it, and may be on a slow link
+            has_room = lane.state.staged_bytes < context.limits.payload_bytes
+            parent = batch.header.parent
+            if slots.tally.lacking and has_room and parent and not self.chains.holds(lane, parent):
+                self._fetching.sources.take(peer, lane, ref, batch)
+        elif (found := self._admit(peer, slots, ref, asks_again=False)) and not found[1].held:
             instance, candidate = found
             want = candidate.want = candidate.want or Want(ref, context.now + context.timing.lag)
             want.sources[peer] = None

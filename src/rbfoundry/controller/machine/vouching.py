@@ -236,11 +236,11 @@ class Vouching:
         self._watch(lane, tally)
 
     def _follow(self, lane: Lane, tally: Tally) -> None:
-        """Keep to one batch until its job ends, however the peers move on. If it fails, try the next."""
+        """Keep to one batch until its job ends, however the peers move on. If it is denied, try the next."""
         context, want = self._context, tally.following
         if want is None:
             want = Want(tally.lacking[0], context.now + context.timing.lag, agreed=True)
-        elif want.job is None and (want.tried or not want.has_source()):
+        elif want.job is None and ((want.tried and not want.was_slow) or not want.has_source()):
             if not tally.lacking:
                 tally.following = None
                 return
