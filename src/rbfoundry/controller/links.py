@@ -79,6 +79,7 @@ class Links(Owner):
 
     def regroup(self) -> None:
         """Follow a change of the machine's peers."""
+        self.router.relay.keep_only(self._machine.peers)
         peers = self._to_dial()
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()

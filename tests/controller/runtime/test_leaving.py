@@ -1,12 +1,16 @@
 """Members that are removed, or whose keys are replaced, on real sockets."""
 
+import math
+from dataclasses import replace
+
 import pytest
 
 from rbfoundry.controller.controller import Removed
 from rbfoundry.controller.events import Replayed
 from rbfoundry.core.errors import InputError
+from testbed.networks.bundles import square
 from tests.controller.runtime.network_rig import NetworkRig
-from tests.controller.runtime.rig import Rig, numbered, until
+from tests.controller.runtime.rig import QUICK, Rig, numbered, until
 
 
 async def test_a_removed_member_restarts_with_the_new_files_and_hands_over(tmp_path):
@@ -68,6 +72,59 @@ async def test_a_removed_member_stops_though_only_one_of_its_neighbours_runs(tmp
         rig.nodes["d"].links.drop("b")
         rig.new_epoch("eager", "abc")
         await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: rig.nodes["d"].machine.removed)
+        with pytest.raises(Removed):
+            await rig.readers.pop("d")
+
+
+async def test_a_removed_member_is_told_though_its_neighbours_were_removed_while_it_restarted(tmp_path):
+    async with NetworkRig(tmp_path, timing=replace(QUICK, overdue=60)) as rig:
+        await rig.settle()
+        await rig.stop("c")
+        old_files, gateways = rig.files("c"), [rig.nodes[name].machine for name in "bd"]
+        rig.problem, rig._plans = square("aefg")
+        rig.names = list("aefg")
+        rig.new_plans()
+        for name in "efg":
+            await rig.start(name, first_start=True)
+        await until(
+            lambda: all(rig.nodes["a"].machine.context.peers[rig.key(name)].is_taken for name in "bd")
+        )
+        rig.files = lambda _: old_files
+        await rig.start("c")
+        await until(lambda: all(machine.removed for machine in (rig.nodes["c"].machine, *gateways)))
+        for name in "bcd":
+            with pytest.raises(Removed):
+                await rig.readers.pop(name)
+
+
+async def test_a_relay_closes_the_connections_of_removed_keys(tmp_path):
+    async with NetworkRig(tmp_path) as rig:
+        await until(lambda: rig.relays("b", "d"))
+        relay = rig.relays("b", "d")
+        for name in "bd":  # they ignore their removal
+            rig.nodes[name].machine.epochs.take_certificate = lambda _: 1
+        rig.new_epoch("eager", "ac")
+        await rig.nodes[relay].reconfigure(*rig.files(relay))
+        await until(lambda: not rig.relayed_by(relay))
+
+
+async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_successor(tmp_path):
+    async with Rig(tmp_path) as rig:
+        await rig.settle()
+        await rig.stop("d")
+        old_files = rig.files("d")
+        rig.operator.replace_key("d")
+        rig.new_epoch("bracha", "abcd")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        await until(lambda: all(rig.nodes[name].machine.epoch[0] == 2 for name in "abc"))
+        for name in "abc":
+            rig.nodes[name].links.blocked.add("d")
+        rig.files = lambda _: old_files
+        await rig.start("d")
+        rig.nodes["d"].links.second_dial_seconds = math.inf
+        for name in "abc":
+            rig.nodes[name].links.blocked.clear()
         await until(lambda: rig.nodes["d"].machine.removed)
         with pytest.raises(Removed):
             await rig.readers.pop("d")

@@ -452,17 +452,6 @@ def test_a_removed_member_hands_over_closed_epochs(design, roster):
     assert (world.got("e"), world.missed("e")) == (lines, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")
-def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_restarted():
-    world = World.running("two-crashes-5")
-    world.cut("e", "abc")
-    world.stop("e")
-    world.change("crash-3", "abc")
-    world.start("e")
-    world.run(60)
-    assert not world["e"].is_running
-
-
 def test_a_removed_member_that_waits_for_a_dead_peer_refuses_its_broadcasts_and_says_why():
     world = World.running("crash-3", share=20_000)
     world.send("c")

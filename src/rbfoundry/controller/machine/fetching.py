@@ -26,7 +26,18 @@ _MOST_STRETCHES = 4096
 class Want:
     """A batch that a rule would like to hold. `tried` says that a job for it has ended, well or not."""
 
-    __slots__ = ("agreed", "due", "is_patient", "job", "keeps", "pause", "ref", "sources", "tried", "was_slow")
+    __slots__ = (
+        "agreed",
+        "due",
+        "is_patient",
+        "job",
+        "keeps",
+        "pause",
+        "ref",
+        "sources",
+        "tried",
+        "was_slow",
+    )
 
     def __init__(self, ref: Ref, due: float, keeps: bool = True, agreed: bool = False) -> None:
         self.ref, self.due = ref, due

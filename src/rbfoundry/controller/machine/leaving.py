@@ -16,6 +16,8 @@ from rbfoundry.controller.machine.quorums import Quorums
 from rbfoundry.controller.machine.wire import MAX_HEADERS, Handover, HasImported, Taken
 from rbfoundry.core.protocol import mask, ranks
 
+_LINGERING = 12  # times `overdue`, for a removed neighbour that may be dead
+
 
 class Leaving:
     def __init__(self, context: Context, chains: Chains, log: Log, holdings: Holdings) -> None:
@@ -32,6 +34,8 @@ class Leaving:
         self._headers = [header for _, _, header in heads[:MOST_HEADS]]
         self._told: set[Link] = set()
         self._takers: dict[bytes, Taken] = {}
+        self._aware: set[bytes] = set()  # the keys that know of this member's removal
+        self._lingers_until = context.now + _LINGERING * context.timing.overdue
         self._alarm_at: float | None = context.now + context.timing.overdue
 
     @property
@@ -43,6 +47,26 @@ class Leaving:
         """Whether the peer has entered an epoch without this member."""
         return link.greeted_under > self._last.number and not link.is_former
 
+    def on_hello(self, link: Link) -> None:
+        if link.greeted_under > self._last.number:
+            self._aware.add(link.peer.key)
+
+    def untold(self) -> set[bytes]:
+        """Its removed neighbours that lie further from the group, and may have nobody else to tell them."""
+        last, chain = self._last, self._context.chain
+        if last.layout is None:
+            return set()
+        me, stays = last.index[self._context.keys.public], chain.latest.keys
+        reached = mask(
+            at
+            for key, at in last.index.items()
+            if key in stays or any(chain.are_linked(key, one) for one in stays)
+        )
+        for _ in range(last.n):
+            for at in () if reached >> me & 1 else ranks(reached):
+                reached |= last.network.neighbours(at)
+        return {last.keys[at] for at in ranks(last.network.neighbours(me) & ~reached)} - self._aware
+
     def on_taken(self, link: Link, taken: Taken) -> None:
         self._takers[link.peer.key] = taken
 
@@ -53,11 +77,15 @@ class Leaving:
         for link in context.links:
             if link not in self._told and self.is_heir(link):
                 self._tell(link)
-        if not (awaited := self._awaited(certificate)):
+        awaited = [certificate.names[at] for at in ranks(self._awaited(certificate))]
+        if not awaited and context.now < self._lingers_until:
+            awaited = sorted(context.peers[key].name for key in self.untold() if key in context.peers)
+            context.wake(self._lingers_until)
+        if not awaited:
             rows.write_note(context.store, "left", context.keys.public)
             return True
         if self._alarm_at is not None and context.now >= self._alarm_at:
-            self._alarm_at, names = None, ", ".join(certificate.names[at] for at in ranks(awaited))
+            self._alarm_at, names = None, ", ".join(awaited)
             context.alarm(f"this member has been removed, and waits to hand its broadcasts over to {names}")
         if self._alarm_at is not None:
             context.wake(self._alarm_at)

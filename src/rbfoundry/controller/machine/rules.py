@@ -210,7 +210,11 @@ class Rules:
     def _admit(self, link: Link) -> None:
         context, link.is_former = self.context, link.peer.key not in self.roster
         closed_before = (context.epoch.certificate if context.epoch else context.chain.latest).closed_before
-        if link.is_former and (self.leaving or context.chain.last_with(link.peer.key).number < closed_before):
+        if link.is_former and (
+            link.peer.key not in self.leaving.untold()
+            if self.leaving
+            else context.chain.last_with(link.peer.key).number < closed_before
+        ):
             link.closing = True
             link.wake()
 
@@ -254,6 +258,8 @@ class Rules:
         proof = self.epochs.coming if self.leaving else self.epochs.proof
         lanes = sorted(context.lanes.values(), key=lambda lane: lane.key not in context.chain.latest.index)
         highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
+        if link.closing:  # a long frame may not leave before the connection is closed
+            highest = []
         met = identity.met.get(link.peer.key)
         link.say(Hello(*proof.epoch, proof.bundle, proof.signatures, highest, identity.folder, met))
 
@@ -320,6 +326,8 @@ class Rules:
             self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
+        if self.leaving and isinstance(message, Hello):
+            self.leaving.on_hello(link)
 
     def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context

@@ -379,7 +379,9 @@ class Sources:
         self._set_aside(bodies, lane, ref, partial)
         return len(partial.data) - before
 
-    def _set_aside(self, bodies: dict[tuple[Lane, Ref], _Partial], lane: Lane, ref: Ref, partial: _Partial) -> None:
+    def _set_aside(
+        self, bodies: dict[tuple[Lane, Ref], _Partial], lane: Lane, ref: Ref, partial: _Partial
+    ) -> None:
         if len(bodies) >= _MOST_PARTIAL:  # the longest stay, so that on a link that keeps failing one ends
             del bodies[min(bodies, key=lambda key: (not self._is_stored(*key), len(bodies[key].data)))]
         bodies[lane, ref], partial.touched = partial, self._context.now
