@@ -10,3 +10,5 @@ all as `up` (`journal/bugs/scripts/nodes/leaver_is_not_dialled_again.py`).
 **Promise.** Every pair must be able to connect in at least one direction. A removed member hands over what it holds, and then stops by itself.
 
 **Cause.** `Bequests.unheard` lists a removed key only until it has named its heads, and not until they have been fetched.
+
+Such a member is not told at all if its key is replaced while it is down, because `Links._to_dial` leaves out a removed key whose address a member has (`journal/bugs/scripts/nodes/replaced_key_is_never_told.py`).
