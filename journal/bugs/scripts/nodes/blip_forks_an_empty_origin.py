@@ -1,4 +1,4 @@
-"""One reset of its links makes an origin on an empty folder sign an ordinary broadcast before it has its past.
+"""One reset of its links makes an origin on an empty folder sign an ordinary broadcast too early.
 
 Its confirmed broadcasts then come out of order. The control has no reset.
 """
