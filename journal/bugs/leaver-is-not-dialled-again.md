@@ -14,3 +14,5 @@ all as `up` (`journal/bugs/scripts/nodes/leaver_is_not_dialled_again.py`).
 **Fix.** Members dial a removed key until its epochs are closed, after pauses of up to ten seconds. On a network its neighbours do so, under new keys too.
 
 **Test.** `test_a_removed_member_that_cannot_dial_is_dialled_again` in `tests/controller/simulation/test_removal.py`.
+
+Such a member is not told at all if its key is replaced while it is down, because `Links._to_dial` leaves out a removed key whose address a member has (`journal/bugs/scripts/nodes/replaced_key_is_never_told.py`).
