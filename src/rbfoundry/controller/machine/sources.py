@@ -335,9 +335,10 @@ class Sources:
         pushed, at = self._pushed.get(lane, (ref, -math.inf))
         origin = self._context.peers.get(lane.key)
         is_due = pushed.epoch == ref.epoch and pushed.slot <= ref.slot and at > -math.inf
-        if is_due and origin and origin.link and length > self._context.limits.inline_bytes:
-            if not any(each.lane is lane and each.asked == ref for each in self._asked.get(origin.link, ())):
-                origin.link.say(Cancel(lane.id, ref))
+        if not (is_due and origin and origin.link and length > self._context.limits.inline_bytes):
+            return
+        if not any(each.lane is lane and each.asked == ref for each in self._asked.get(origin.link, ())):
+            origin.link.say(Cancel(lane.id, ref))
 
     def on_served(self, link: Link, served: Served) -> None:
         for search in list(self._asked.get(link, ())):
