@@ -8,8 +8,10 @@ Rank 1. Found by the last check of release 0.6.0.
 
 **Cause.** The conversion came first, and compared only names.
 
-**Fix.** A start is rehearsed on the draft. The folder keeps its last epoch and key sets, and the first certificate must follow them. Folders of 0.4.0 and earlier, and certificates of 0.6.0, name no key sets, so there only the epoch is compared.
+**Fix.** A start is rehearsed on the draft. The folder keeps its last epoch and key sets, and the first certificate must follow them. A folder of 0.4.0 has them in its saved group files.
+Where key sets cannot be compared, as with a certificate that 0.6.0 signed, a group in which every member has another address is refused, unless `enrol --data` has converted the folder for that key.
+A folder of 0.3.0 or earlier names neither keys nor addresses. It has only a digest, which also changes with the protocol, so there only the names and the epoch are compared.
 
-**Tests.** The last two in `tests/controller/certificates/test_upgraded_node.py`.
+**Tests.** The last two in `tests/controller/certificates/test_upgraded_node.py`, and `test_lineage.py` beside it.
 
 **Cost.** A new group can no longer be started on old folders. Several tests did that, and now follow the old epoch.

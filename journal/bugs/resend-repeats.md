@@ -1,6 +1,6 @@
 # A broadcast that an upgrade sends again can be a second delivery
 
-Status: open
+Status: fixed
 
 Rank 3. Found by a reading of the controller, on release 0.6.0.
 
@@ -9,8 +9,10 @@ Rank 3. Found by a reading of the controller, on release 0.6.0.
 **Cause.** Only a converted history that held the broadcast made it `replayed`.
 
 **Tried, and undone.** It was a `delivery` only where that history was whole, or reached back before it. A member that had pruned only another lane then got a new alarm
-as `replayed`, which `test_a_group_goes_on_from_an_earlier_releases_data_folders` caught. A fix must know which lanes the earlier release had pruned.
+as `replayed`, which `test_a_group_goes_on_from_an_earlier_releases_data_folders` caught.
+
+**Fix.** Releases 0.2.0 to 0.5.0 saved the highest id that they had pruned in each lane. The conversion keeps those, and a broadcast at or below its lane's is `replayed`. Release 0.1.0 saved none, so its pruned broadcasts can still come twice.
 
 Such broadcasts keep a version below all that a later run reads, so a restored copy cannot revive an old setting.
 
-**Test.** `test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned` in `tests/controller/machine/test_imported.py`, which is expected to fail.
+**Test.** `test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned` in `tests/controller/machine/test_imported.py`, and the last in `tests/controller/certificates/test_lineage.py`.

@@ -1,12 +1,12 @@
 """Members that are removed, or whose keys are replaced, on real sockets."""
 
-import math
 from dataclasses import replace
 
 import pytest
 
 from rbfoundry.controller.controller import Removed
 from rbfoundry.controller.events import Replayed
+from rbfoundry.controller.router import Router
 from rbfoundry.core.errors import InputError
 from testbed.networks.bundles import square
 from tests.controller.runtime.network_rig import NetworkRig
@@ -109,7 +109,9 @@ async def test_a_relay_closes_the_connections_of_removed_keys(tmp_path):
         await until(lambda: not rig.relayed_by(relay))
 
 
-async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_successor(tmp_path):
+async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_successor(
+    tmp_path, monkeypatch
+):
     async with Rig(tmp_path) as rig:
         await rig.settle()
         await rig.stop("d")
@@ -118,13 +120,15 @@ async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_su
         rig.new_epoch("bracha", "abcd")
         await rig.nodes["a"].reconfigure(*rig.files("a"))
         await until(lambda: all(rig.nodes[name].machine.epoch[0] == 2 for name in "abc"))
-        for name in "abc":
-            rig.nodes[name].links.blocked.add("d")
+        connect = Router.connect
+
+        async def unless_d(router, key):
+            if router.relay.key != old_files[2].public:
+                await connect(router, key)
+
+        monkeypatch.setattr(Router, "connect", unless_d)
         rig.files = lambda _: old_files
         await rig.start("d")
-        rig.nodes["d"].links.second_dial_seconds = math.inf
-        for name in "abc":
-            rig.nodes[name].links.blocked.clear()
         await until(lambda: rig.nodes["d"].machine.removed)
         with pytest.raises(Removed):
             await rig.readers.pop("d")

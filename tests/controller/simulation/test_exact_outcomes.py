@@ -108,6 +108,14 @@ def test_a_forks_count_outlives_the_members_that_made_it():
     assert [accounted(world, label, "g") for label in "hijk"] == [101] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/fork-is-counted-too-low.md")
+def test_a_forks_count_outlives_the_last_member_that_made_it():
+    world = replace_four_of_a_forks_five_witnesses()
+    world.change("two-liars-7", "lhijkfg")
+    world.run(60)
+    assert accounted(world, "l", "g") == 101
+
+
 def test_a_false_count_does_not_outlive_the_members_that_believed_it():
     world = short("two-liars-7")
     world.stop("f")

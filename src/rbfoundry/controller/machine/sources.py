@@ -371,7 +371,7 @@ class Sources:
             if partial.lenders and sha256(body).digest() != batch.header.body:  # nobody can be blamed
                 until = now + _MEMORY * self._context.timing.stall
                 self._unmixed |= dict.fromkeys((peer, *partial.lenders), until)
-                for search in (each for each in self._asked.get(peer.link, ()) if peer.link):
+                for search in self._asked.get(peer.link, {}) if peer.link else {}:
                     search.asked = None if search.expected == ref else search.asked
                 lane.stir()
                 return len(body) - before
