@@ -183,7 +183,7 @@ class Member:
     # What the network calls.
 
     def dials(self, peer):
-        return peer.key.public in self.machine.peers | self.machine.unheard
+        return peer.key.public in self.machine.peers | self.machine.former
 
     def admits(self, peer):
         """A former member too, which is then shown its removal."""
@@ -216,7 +216,7 @@ class Member:
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
         for message in messages:
-            if type(message) is wire.CaughtUp:
+            if type(message) is wire.CaughtUp and message.informed:
                 self._words.append((peer.label, message.urgent))
             elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
                 self._spoken[peer.label] = self.machine.epoch

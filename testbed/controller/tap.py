@@ -39,8 +39,9 @@ class Tap:
         else:
             count = len(payloads)
         before = header.parent and header.parent.hash
+        joins = tuple(join.ref.hash for join in header.joins)
         batch = facts.Batch(
-            ref.hash, at, label, bool(header.lane & 1), ref.place, before, count, size, payloads
+            ref.hash, at, label, bool(header.lane & 1), ref.place, before, count, size, payloads, joins
         )
         self._record.batches[ref.hash] = batch
         self._timeline.note(f"{label} signs {batch} on {self.name(before)}: {count} lines, {size} bytes")
@@ -57,8 +58,8 @@ class Tap:
                 for _, tips in message.tips:
                     for _, hash in tips:
                         self._vouch(sender, hash)
-            elif kind is wire.Receipt:
-                for ref in filter(None, (message.held, message.delivered)):
+            elif isinstance(message, wire.Receipt):
+                for ref in filter(None, (message.held, *message.ends())):
                     self._record.receipts.setdefault(ref.hash, {}).setdefault(sender, self._timeline.now)
             elif kind is wire.Covered:
                 self._vouch(sender, message.ref.hash)

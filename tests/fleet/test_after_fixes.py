@@ -3,8 +3,6 @@
 
 from unittest.mock import patch
 
-import pytest
-
 from rbfoundry import api
 from tests.coordinator.test_networks import GOOD, Networked
 from tests.coordinator.test_outcomes_last import hold
@@ -44,7 +42,6 @@ def test_repeated_header_merges_groups(tmp_path):
     assert keys(read(tmp_path, lines(header, *north, "", header, *south)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused request retracts keys that stand")
 def test_retracted_key_is_served():
     faults = ("byzantine:1,uniform",)
     with (

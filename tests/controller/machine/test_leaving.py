@@ -1,7 +1,6 @@
 """What a removed member holds reaches those that follow it."""
 
-import pytest
-
+from rbfoundry.controller.machine import leaving, wire
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import settings, upgraded
 
@@ -36,6 +35,24 @@ def test_a_handover_from_before_a_member_knew_of_its_removal_is_not_its_last_wor
     assert rig["c"].removed
 
 
+def test_a_list_of_heads_may_take_several_messages(monkeypatch):
+    monkeypatch.setattr(leaving, "MAX_HEADERS", 1)
+    rig = Rig("abc")
+    for name in "ab":
+        rig[name].broadcast(b"shared")
+    rig.run(1)
+    rig.cut("c")
+    for urgent in False, True:
+        rig["c"].broadcast(b"alone", urgent)
+    rig.certify("ab")
+    rig.give("a")
+    rig.run(1)
+    rig.connect("abc")
+    rig.run(5)
+    assert rig["c"].removed
+    assert rig.got("a") == rig.got("b") == [b"shared"] * 2 + [b"alone"] * 2
+
+
 def c_replaces_b():
     rig = upgraded(settings(50, 40_000))
     assert len(rig.got("b")) == 50
@@ -56,7 +73,6 @@ def test_a_new_member_is_up_only_once_it_has_the_history_from_before_an_upgrade(
     assert (rig["a"].health().members["c"], len(rig.got("c"))) == ("up", 50)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed member serves only its lanes")
 def test_a_removed_member_hands_over_the_history_from_before_an_upgrade():
     rig = c_replaces_b()
     rig.run(1)
@@ -64,3 +80,20 @@ def test_a_removed_member_hands_over_the_history_from_before_an_upgrade():
     rig.connect("bc")
     rig.run(60)
     assert len(rig.got("c")) == 50
+    assert rig["b"].removed
+
+
+def test_a_stolen_key_is_not_asked_for_old_history_while_a_member_that_has_it_is_in_reach():
+    rig = c_replaces_b()
+    rig.run(1)
+    rig.puppets.add("b")
+    rig.connect("ac")
+    rig.run(1)
+    rig.connect("abc")
+    proof = rig["a"].epochs.proof
+    hello = wire.Hello(*proof.epoch, proof.bundle, proof.signatures, [], wire.Folder(b"", b""), None)
+    rig.lines.clear()
+    rig.say("b", "ac", hello, wire.HasImported(99), wire.Handover([], [], True))
+    rig.run(60)
+    told = " ".join(line for line in rig.lines if line.startswith("c > b"))
+    assert ("Taken" in told, "AskImported" in told) == (True, False)
