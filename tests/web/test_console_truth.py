@@ -48,6 +48,12 @@ def test_a_cheaper_protocol_that_is_still_over_the_budget(console, service):
     expect(page).to_contain_text("The cheapest protocol then in the atlas takes")
 
 
+def test_an_answer_without_a_network_shows_its_warnings(console, service):
+    answer = api.Answer("found", (found(source("eager"), 7, "crash:1"),))
+    save(service, "r", api.Question(7, ("crash:1",), 99), answer=answer, warnings=("A file is cheaper.",))
+    expect(go(console, "requests/r")).to_contain_text("A file is cheaper.")
+
+
 def test_a_count_above_the_groups_size_is_not_given_as_another(console):
     text = "protocol p\non broadcast: send ECHO to next 9 of others\non ECHO from 9 of all: deliver\n"
     go(console, "check").locator("textarea[name=source]").fill(text)
