@@ -1,0 +1,13 @@
+# Status names a folder from before a restore as the one to restore from
+
+Status: open
+
+Rank 1. Found by the testing of the ledger and the operator's tools.
+
+**Promise.** After losing three disks, `ledger status` names the survivor with the latest log. Of several ledgers, a process uses the youngest.
+
+**How it shows.** `scripts/operator7/status_names_earlier_ledger.py`. A restored ledger loses three disks, and two of those machines come back on their folders from before the restore.
+Status says "Replica 1 has the latest log", and calls the two true survivors another ledger's. Restoring as advised keeps 0 of 20 saved requests.
+
+**Cause.** `main_identity` (ledger/health.py) takes the ledger with the most disks, and in a tie that of the lowest replica number. It ignores their births, which `net/lineage.py` goes by.
+`token`, `attest` and `move` use it too, and `origin_of` counts in the same way.
