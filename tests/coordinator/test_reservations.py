@@ -198,6 +198,29 @@ def test_a_coordinator_that_never_saw_the_absent_workers_counts_them():
     assert world.scheduler.hosts == 2
 
 
+def test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes():
+    world = lending(4, "ada")
+    world.run(1), world.borrow("ada")
+    world.silent = {"w2", "w3"}
+    for _ in range(2):
+        world.run(timing.AWAY + 2 * timing.LEASE)
+        assert (world.scheduler.hosts_for("ada"), world.scheduler.hosts_for("later")) == (4, 2)
+        world.fail_over()
+
+
+def test_it_does_not_wait_for_ever_for_workers_that_were_drained():
+    world = lending(4, "ada")
+    world.run(1), world.borrow("ada")
+    poll = world.poll
+    world.poll = lambda name, seconds=0: replace(poll(name, seconds), draining=name in ("w2", "w3"))
+    world.run(1)
+    world.silent = {"w1", "w3"}
+    for _ in range(2):
+        world.run(timing.AWAY + 2 * timing.LEASE)
+        assert world.scheduler.hosts_for("ada") == 2
+        world.fail_over()
+
+
 def test_a_cluster_does_not_shrink_while_it_has_no_worker():
     world = lending(4, "ada")
     world.silent = set(world.stamps)

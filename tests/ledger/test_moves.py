@@ -10,16 +10,19 @@ from unittest.mock import patch
 
 import pytest
 
+from rbfoundry.catalog.application import Catalog
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.directory import Directory
-from rbfoundry.net.layout import Address, Layout
+from rbfoundry.net.layout import Address, Layout, listen
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.ledger_wire import ShareMoves, Whereabouts
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, require_reachable, save_moves
+from rbfoundry.system.tasks import beside
+from rbfoundry.worker.process import Worker
 from testbed.ledger.rig import ALL, read, write
 from tests.ledger.test_processes import (
     PATIENCE,
@@ -396,6 +399,24 @@ async def test_status_takes_no_replica_with_other_credentials_for_a_stopped_one(
         health = await until(asking, lambda health: health.replicas[0].running)
     assert "certificate of replicas 2, 3, 4, 5" in health.summary
     assert "empty folder" not in health.explanation and not health.recovery_command
+
+
+@trial
+async def test_a_worker_and_a_coordinator_that_missed_all_five_moves_hear_from_a_coordinator(rig, client):
+    rig.application = Catalog()
+    await start_settled(rig, client, *ALL)
+    first, second, shards = (listen(Address("127.0.0.1", 0)) for _ in range(3))
+    layout = Layout(rig.credentials, tuple(rig.addresses), (Address.of(first), Address.of(second)))
+    present, absent = Coordinator(1, layout), Coordinator(2, layout)
+    worker = Worker("worker", layout, rig.data / "worker")
+
+    async def come_late() -> None:
+        await present.read_since(0)
+        await replace_all(rig, client)
+        found = until(client, lambda _: worker.tally["leases"] and absent.read_at > 0)
+        await beside(found, absent.run(second), worker.run(shards, "127.0.0.1", 1 << 20))
+
+    await beside(come_late(), present.run(first))
 
 
 @pytest.mark.xfail(

@@ -9,18 +9,21 @@ from unittest.mock import patch
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import REPLICAS, Identity, Meta, birth_of
+from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Meta, birth_of
 from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.ledger.messages import Status
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.net.lineage import choose
+from rbfoundry.net.transport import Channel
 from rbfoundry.replica.moves import MOVES_FILE, load_moves
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.strays import simulate_strays
@@ -205,6 +208,25 @@ def test_a_cold_start_passes_any_broken_link(link):
     assert sum(process.machine.status is Status.RECOVERED for process in world.processes) == REPLICAS
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_so_does_one_whose_latest_log_is_on_one_disk_alone(seed):
+    (world := World(seed)).run(30)
+    leader, *others = sorted(range(REPLICAS), key=lambda index: not world.processes[index].machine.leadership)
+    for index in others:
+        world.crash(index)
+    world.give(
+        world.processes[leader],
+        lambda: world.disks[leader].log.append([Entry(world.disks[leader].meta.view, b"")]),
+    )
+    world.run(5), world.crash(leader)
+    for far in world.chance.sample(others, world.chance.randint(1, 2)):
+        ways = world.chance.sample([(leader, far), (far, leader)], world.chance.randint(1, 2))
+        world.cut |= dict.fromkeys(ways, math.inf)
+    for index in range(REPLICAS):
+        world.restart(index)
+    assert goes_on(world)
+
+
 @pytest.mark.parametrize(
     ("said", "moved", "used", "chosen"),
     [
@@ -245,3 +267,30 @@ def test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread(sta
     assert "latest log" not in health.summary and "restore" not in (health.recovery_command or "")
     health = health_with(statuses("recovering", "recovering", head=9)[1])
     assert "Replica 2 has the latest log" in health.summary and "restore" in health.recovery_command
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "said"), [("1-b", "2-a", "of the youngest"), ("b", "a", "may not be")]
+)
+def test_status_does_not_advise_restoring_from_a_ledger_that_was_restored_from(old, new, said):
+    disks = [(old, 9), (old, 9), (new, 5), (new, 6), (None, 0)]
+    replicas = [
+        replace(status, identity=origin and Identity(origin), blank=not origin, head=head)
+        for status, (origin, head) in zip(statuses(*["recovering"] * 5), disks, strict=True)
+    ]
+    summary = assess(replicas).summary
+    assert said in summary and "Keep every folder" in summary
+    assert not birth_of(new) or "replica 4 has the latest log" in summary
+
+
+@trial
+async def test_a_client_that_takes_long_to_connect_finds_its_ledger(rig, client):
+    async def slowly(channel):
+        await asyncio.sleep(1.1 * INSPECT_SECONDS)
+        return await connect(channel)
+
+    await start_settled(rig, client, *ALL)
+    connect = Channel._connect
+    with patch.object(Channel, "_connect", slowly), closing(rig.client()) as distant:
+        await distant.ready(PATIENCE)
+        await fill(distant, "saved", 1)

@@ -1,6 +1,8 @@
 """Which tokens open a cluster, and which ids name one."""
 
 import hmac
+import itertools
+import time
 from pathlib import Path
 
 import pytest
@@ -9,6 +11,7 @@ from rbfoundry.access import endpoints, recall, remember
 from rbfoundry.api import Engineer, Unauthorized
 from rbfoundry.cli.commands.token import command
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.storage.folder import new_origin
 from rbfoundry.net.credentials import ensure_credentials
 from rbfoundry.net.tokens import Tokens, _signature, token_id
 
@@ -71,12 +74,18 @@ def test_a_token_that_names_a_ledger_opens_no_other(tmp_path):
         tokens.holder(token, ledger="second")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the lost ledger knew of it")
-def test_a_revoked_token_that_names_no_ledger_opens_no_later_one(tmp_path):
+def test_a_revoked_token_that_names_no_ledger_opens_no_later_one(tmp_path, monkeypatch):
     ensure_credentials(tmp_path / "credentials")
-    tokens = Tokens(tmp_path / "credentials")
-    with pytest.raises(Unauthorized):
-        tokens.holder(tokens.issue(Engineer("eve")), revoked=(), ledger="second")
+    tokens, eve = Tokens(tmp_path / "credentials"), Engineer("eve")
+    monkeypatch.setattr(time, "time_ns", itertools.count(10**18, 10**6).__next__)
+    first, token, second = new_origin(), tokens.issue(eve), new_origin()
+    claim = f"rbf2~eve~engineer~{token_id(token)}~"
+    of_060 = f"{claim}~{_signature(tokens._key, claim)}"
+    assert tokens.holder(token, ledger=first) == eve
+    for one in token, of_060:
+        assert tokens.holder(one, ledger="0123456789abcdef") == eve
+        with pytest.raises(Unauthorized, match="before the ledger was made"):
+            tokens.holder(one, ledger=second)
 
 
 def test_a_login_outlasts_its_authoritys_file(tmp_path, monkeypatch):

@@ -19,7 +19,9 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.client import Client
 from rbfoundry.coordinator import service as services
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.net.credentials import ensure_credentials
+from rbfoundry.net.messages import Overview
 from rbfoundry.net.tokens import Tokens, token_id
 from rbfoundry.system import timeouts
 from testbed.known import source
@@ -160,10 +162,28 @@ def test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_s
         rig.client.whoami()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="status must work without a quorum")
-def test_a_coordinator_that_reaches_no_replica_refuses_a_token_that_the_ledger_has_revoked(rig):
-    rig.coordinator.read_at = -math.inf
-    with pytest.raises((api.Unauthorized, api.Unavailable)):
+@pytest.mark.parametrize("in_reach", range(4))
+def test_status_names_no_work_unless_enough_replicas_answer_to_know_of_every_revocation(rig, in_reach):
+    rig.coordinator.read_at, rig.coordinator.layout.coordinators = -math.inf, ()
+    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")] * in_reach
+    rig.ledger.ledger.health.return_value = assess([ReplicaStatus(n, "unreachable") for n in range(1, 6)])
+    worker = api.WorkerStatus("w1", "secret", 1, 0.0, 0)
+    busy = Overview(workers=(worker,), warnings=("secret",), on_shards=({"job": "secret"},))
+    rig.coordinator.fresh_overview = AsyncMock(return_value=busy)
+    told = rig.client.status()
+    assert "no quorum" in told.warnings[0] and told.workers[0].name == "w1"
+    assert repr(told).count("secret") == (3 if in_reach == 3 else 0)
+
+
+def test_a_coordinator_that_has_found_only_a_stray_replica_calls_no_good_token_foreign(rig, monkeypatch):
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.01)
+    rig.coordinator.read_at, rig.ledger.ledger.directory.ledger = -math.inf, "stray"
+    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")]
+    assert rig.client.whoami().name == "ada"
+    with pytest.raises(api.Unavailable):
+        rig.client.requests()
+    rig.ledger.peek.return_value *= 3
+    with pytest.raises(api.Unauthorized, match="another ledger"):
         rig.client.whoami()
 
 

@@ -1,6 +1,7 @@
 """What a worker makes of the ways in which a sharded check can end."""
 
 import asyncio
+import contextvars
 import os
 import signal
 import time
@@ -154,18 +155,33 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
 
 
-def test_a_check_must_be_asked_again_if_workers_come_back_after_the_cluster_was_thought_smaller(monkeypatch):
-    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
-    cluster = Short([4] * 20 + [2] * 20 + [4], [2] * 40 + [4])
-    assert outcome(cluster, shards=4) == "inconclusive"
-    cluster.sizes = cluster.sizes[-1:]
-    assert outcome(cluster, shards=4) == "verified"
+def test_a_check_asks_for_its_own_count_of_workers_and_directs_under_its_appointment():
+    class Counting(Shards):
+        async def call(self, ask, *_):
+            return {"mine": 2}[ask.job] if isinstance(ask, CountHosts) else ["a", "b"]
+
+        async def check(self, *arguments, appointment, **_):
+            assert appointment == 7
+            return await super().check(*arguments)
+
+    def run() -> str:
+        pace.adopt(pace.Pace("mine", 7))
+        return outcome(Counting(Reason.MEMORY_LIMIT), shards=2)
+
+    assert contextvars.Context().run(run) == "inconclusive"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long absence looks like a removal")
-def test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes(monkeypatch):
-    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
-    assert outcome(Short([4] * 20 + [2] * 20 + [4], [2] * 40 + [4]), shards=4) == "verified"
+def test_an_error_in_renewing_its_hosts_ends_a_check(monkeypatch):
+    class Broken(Shards):
+        call = AsyncMock(side_effect=[["host"], ZeroDivisionError()])
+
+        async def check(self, *arguments, **_):
+            await asyncio.sleep(5)
+            return await super().check(*arguments)
+
+    monkeypatch.setattr(proving.timing, "RENEW_RESERVATION", 0)
+    with pytest.raises(ZeroDivisionError):
+        outcome(Broken(), shards=1)
 
 
 def test_a_fill_is_tried_again_if_its_hosts_turn_out_to_be_all_that_are_left(monkeypatch):
@@ -204,12 +220,8 @@ def test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to(monkeypatch
 
 
 @pytest.mark.parametrize("hosts", [4, 20])
-@pytest.mark.parametrize(
-    ("fills", "away", "expected"), [(3, 0, "verified"), (20, 1e9, "verified"), (4, 0, "inconclusive")]
-)
-def test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away(
-    monkeypatch, hosts, fills, away, expected
-):
+@pytest.mark.parametrize("fills", [3, 4, 20])
+def test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes(monkeypatch, hosts, fills):
     names = tuple(f"host{number}" for number in range(hosts))
 
     class OneShort(Shards):
@@ -221,8 +233,8 @@ def test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away(
             return await super().check(*arguments)
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(proving.timing, "AWAY", away)
-    assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == expected
+    monkeypatch.setattr(proving.timing, "AWAY", 0)
+    assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == "verified"
 
 
 def test_hosts_that_the_coordinator_takes_back_are_not_given_up_as_hosts_that_do_not_stay(monkeypatch):

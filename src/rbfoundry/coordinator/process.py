@@ -28,6 +28,7 @@ from rbfoundry.net import timing
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Layout
+from rbfoundry.net.ledger_wire import ShareMoves
 from rbfoundry.net.tokens import REVOCATION_SECONDS
 from rbfoundry.net.transport import Channel, Peer, Refused, Server, Unreachable
 
@@ -92,6 +93,8 @@ class Coordinator:
             async with asyncio.TaskGroup() as tasks:
                 for loop in (self._follow, self._take_lead, self._report, self._observe, self._survey):
                     tasks.create_task(loop())
+                others = [peer for other, peer in enumerate(self.peers, 1) if other != self.number]
+                tasks.create_task(self.catalog.ledger.directory.follow(others))
                 tasks.create_task(sweep(lambda: max(self._size(), self._fit) > LARGE, self._is_taking_over))
         finally:
             server.close()
@@ -274,6 +277,8 @@ class Coordinator:
     async def _handle(self, message: m.ToCoordinator, peer: Peer) -> object:
         if isinstance(message, m.Hello):
             return None
+        if isinstance(message, ShareMoves):
+            return await self.catalog.ledger.directory.tell(message)
         if peer.role is not _SENDERS[type(message)]:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
         if isinstance(message, m.Alive):
@@ -306,7 +311,7 @@ class Coordinator:
                 self._plan_soon()
                 return scheduler.lend(message, time.monotonic())
             case m.CountHosts():
-                return scheduler.hosts
+                return scheduler.hosts_for(message.job)
             case m.Publish():
                 if self._learner.heard(message, len(scheduler.workers), time.monotonic()):
                     self._polls.release_all()

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rbfoundry.coordinator.headcount import Peak
 from rbfoundry.coordinator.workers import WorkerRecord, Workers
 from rbfoundry.net import timing
 from rbfoundry.net.messages import BorrowHosts
@@ -40,13 +41,12 @@ class Reservations:
         """By subject, oldest first. A reservation counts as new when its check first fills its shards."""
         self._ended: deque[str] = deque(maxlen=MOST_ENDED)
         """The latest jobs to have ended. A director's last call for hosts may arrive after that."""
-        self._counted_at: dict[int, float] = {}
-        """For each number of workers, when there last were as many."""
+        self._peak = Peak()
         self._searching_since, self._dealt_at = math.inf, -math.inf
 
     @property
     def most_workers(self) -> int:
-        return max(self._counted_at, default=0)
+        return self._peak.most
 
     def job_on(self, host: WorkerRecord) -> str | None:
         """The job whose shard it hosts for another worker, or "" if that one's director has gone."""
@@ -70,11 +70,7 @@ class Reservations:
 
         A cluster with no worker at all has not shrunk.
         """
-        workers = workers or self.most_workers
-        more = {
-            count: at for count, at in self._counted_at.items() if count > workers and now - at < timing.AWAY
-        }
-        self._counted_at = more | {workers: now}
+        self._peak.note(workers or self.most_workers, now)
         self._searching_since = min(self._searching_since, now) if searching else math.inf
         self._end(
             lambda reservation: (

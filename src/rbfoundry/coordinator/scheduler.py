@@ -31,6 +31,7 @@ from typing import TypeVar
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import AuditJob, CheckJob, ProblemJob, ProveJob, Staff, Stamp, text_digest
 from rbfoundry.coordinator.backlog import Backlog, Kind
+from rbfoundry.coordinator.headcount import Headcount
 from rbfoundry.coordinator.hosting import Hosting
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
@@ -62,6 +63,7 @@ class Scheduler:
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
         )
         self.reservations = Reservations(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
+        self._headcount = Headcount()
         self.hosting = Hosting(self.workers, self.backlog, self.searches)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
@@ -97,6 +99,7 @@ class Scheduler:
         was_informed, self.informed = self.informed, False
         if self._ledger is None:
             self.reservations.review(False, changes.staff.hosts, now)
+            self._headcount.inherit(changes.staff.awaited)
         self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
@@ -228,6 +231,8 @@ class Scheduler:
         self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
         spare = isinstance(job, ProveJob) and ask.job not in self.backlog.owners
         self.hosting.allow(ask.subject)
+        if isinstance(job, CheckJob):
+            self._headcount.begin(ask.job)
         hosts = self.reservations.lend(ask, engineer, usable, now, spare)
         if len(hosts) < ask.least and not self.workers.lendable:  # It stays queued, and its director drains.
             for director in list(self.placing.holders.get(ask.job, ())):
@@ -241,6 +246,9 @@ class Scheduler:
     def hosts(self) -> int:
         """The most workers that there have been lately, which a sharded check may hope for. 0 if unknown."""
         return 0 if self._ledger is None else self.reservations.most_workers
+
+    def hosts_for(self, job_id: str) -> int:
+        return self.hosts and max(self.hosts, self._headcount.awaited_by(job_id))
 
     def saved(self, news: Report) -> None:
         self._unsaved_since = math.inf
@@ -321,7 +329,8 @@ class Scheduler:
         """What the ledger should hear now. Call `saved` with it once it has."""
         self._pulsed = self._unsaved_since = now
         records, decided = self.searches.news(now)
-        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit))
+        awaited = self._headcount.to_save()
+        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit), awaited)
         return Report(
             self.epoch,
             tuple(self._expired),
@@ -414,6 +423,8 @@ class Scheduler:
             for workers in (self.strays, self.outdated)
         )
         self.reservations.review(bool(self.searches.needed), self.workers.lendable, now)
+        self._headcount.review(self.workers.usable, self.workers.draining, now)
+        self._headcount.keep(lambda job_id: self.backlog.get(job_id) is not None)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
                 self.reservations.end(job_id)

@@ -33,6 +33,7 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.language.parse import parse
 from rbfoundry.language.tariff import require_links
 from rbfoundry.language.theorems import impossible_together
+from rbfoundry.ledger.disk import QUORUM
 from rbfoundry.net.clients import CatalogClient
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.tokens import REVOCATION_SECONDS, Tokens
@@ -61,7 +62,9 @@ class Service:
         self._tokens = Tokens(coordinator.layout.credentials)
         self._peeked_revoked, self._peeked_origin = frozenset[str](), ""
         """What single replicas have said while there was no quorum."""
-        self._peeked_at = -math.inf
+        self._peeked_at = self._peeked_from = -math.inf
+        self._peeked_ledger: str | None = None
+        """The ledger of those that last answered, if they were enough to know of every revocation."""
 
     def authenticate(self, token: str) -> api.Engineer:
         coordinator = self._coordinator
@@ -69,7 +72,9 @@ class Service:
             self._peeked_revoked = frozenset()
         if self._peeked_revoked:
             self._tokens.holder(token, self._peeked_revoked)
-        ledger = self._catalog.ledger.directory.ledger
+        # Until the ledger has answered, the directory may have only the word of a stray replica.
+        has_read = coordinator.read_at > -math.inf
+        ledger = self._catalog.ledger.directory.ledger if has_read else self._peeked_ledger or ""
         return self._tokens.holder(token, coordinator.revoked, coordinator.restored_as, ledger)
 
     async def catch_up(self) -> None:
@@ -87,15 +92,23 @@ class Service:
         What replicas say of a restore may change, since one may hold another ledger's disk, so that is held
         against this call's token alone.
         """
-        if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
-            return
-        states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
-        self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
-        self._peeked_at = time.monotonic()
-        if origins := [state.restored_as for state in states if state.cursor.version]:
-            self._peeked_origin = max(origins, key=origins.count)
+        await self._learn_revocations(began)
         if self._coordinator.read_at == -math.inf:
             self._tokens.holder(token, restored_as=self._peeked_origin)
+
+    async def _learn_revocations(self, began: float) -> bool:
+        """Returns whether it knows of all."""
+        if await self._has_read(began, began + REVOCATION_SECONDS - time.monotonic()):
+            return True
+        if self._peeked_from < began:
+            asked, ledger = time.monotonic(), self._catalog.ledger.directory.ledger
+            states = await self._catalog.peek(c.GetChanges(None, leading=False), PEEK_SECONDS)
+            self._peeked_revoked = self._peeked_revoked.union(*(state.revoked for state in states))
+            self._peeked_from, self._peeked_at = asked, time.monotonic()
+            origins = [state.restored_as for state in states if state.cursor.version]
+            self._peeked_origin = max(origins, key=origins.count, default=self._peeked_origin)
+            self._peeked_ledger = ledger if len(origins) >= QUORUM else None
+        return self._peeked_ledger is not None
 
     async def _has_read(self, moment: float, seconds: float | None) -> bool:
         """Whether it learns in that time of every revocation that had returned at that moment."""
@@ -276,7 +289,7 @@ class Service:
         return await self._has_read(time.monotonic(), PEEK_SECONDS)
 
     async def status(self) -> api.Status:
-        return await status.gather(self._coordinator)
+        return await status.gather(self._coordinator, partial(self._learn_revocations, time.monotonic()))
 
     def samples(self) -> Iterator[Sample]:
         yield Sample(

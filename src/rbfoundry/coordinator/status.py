@@ -1,9 +1,9 @@
 """The cluster's health as one coordinator sees it, for `status`, the console and Prometheus."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from rbfoundry import api
 from rbfoundry.catalog.commands import GetTotals, Totals
@@ -17,7 +17,7 @@ TOTALS_SECONDS = 2.5
 LEARNER_SILENT_SECONDS = 5.0
 
 
-async def gather(coordinator: Coordinator) -> api.Status:
+async def gather(coordinator: Coordinator, is_token_tested: Callable[[], Awaitable[bool]]) -> api.Status:
     """Needs no quorum."""
     counting = asyncio.create_task(_totals(coordinator))
     health, (coordinators, overview) = await asyncio.gather(
@@ -26,6 +26,7 @@ async def gather(coordinator: Coordinator) -> api.Status:
     totals = await counting if health.leader is not None or health.available else None
     counting.cancel()
     overview = overview or await coordinator.fresh_overview()
+    overview = overview if await is_token_tested() else _health_alone(overview)
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()
     warnings += overview.warnings
     warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]
@@ -62,6 +63,16 @@ async def gather(coordinator: Coordinator) -> api.Status:
         tasks=overview.tasks,
         silent_workers=tuple(one for one in overview.workers if one.doing == SILENT),
     )
+
+
+def _health_alone(overview: Overview) -> Overview:
+    """Like the metrics, which need no token, it names nobody's work."""
+    workers = tuple(
+        one if one.doing == SILENT else replace(one, doing="not shown") for one in overview.workers
+    )
+    why = "work is not shown, since too few replicas answer to tell whether your token has been revoked"
+    counts = {"searches": overview.searches, "jobs": overview.jobs, "background": overview.background}
+    return replace(Overview(workers=workers, learner=overview.learner, warnings=(why,)), **counts)
 
 
 async def _totals(coordinator: Coordinator) -> Totals | None:

@@ -145,7 +145,7 @@ class Workers(dict[str, WorkerRecord]):
         """Those that are present and run no withdrawn build."""
         self.fit: dict[str, str] = {}
         """The machines of the usable ones that report no trouble, and do not drain."""
-        self._draining: set[str] = set()
+        self.draining: set[str] = set()
         self.ready = 0
         self.holders: dict[ProblemId, dict[str, WorkerRecord]] = {}
         self.to_visit, self.to_order = KeyedQueue[str](), KeyedQueue[str]()
@@ -156,7 +156,7 @@ class Workers(dict[str, WorkerRecord]):
     @property
     def lendable(self) -> int:
         """How many could host the shard of any check."""
-        return len(self.usable) - len(self._draining)
+        return len(self.usable) - len(self.draining)
 
     def having(
         self, suits: Callable[[Load], object], order: Callable[[Load], Any] = tuple
@@ -171,11 +171,11 @@ class Workers(dict[str, WorkerRecord]):
     def changed(self, worker: WorkerRecord) -> None:
         name, poll = worker.name, worker.poll
         self.fit.pop(name, None)
-        self._draining.discard(name)
+        self.draining.discard(name)
         if poll and self.withdrawn.isdisjoint(poll.builds):
             self.usable[name] = worker
             if poll.draining:
-                self._draining.add(name)
+                self.draining.add(name)
             elif not poll.stalled:
                 self.fit[name] = worker.machine
         else:

@@ -125,7 +125,9 @@ class LearnerProcess:
         await self._read(catalog, wait=0.0)  # Publish nothing before the ledger has vouched for the lineage.
         self._has_read = True
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._publish(CoordinatorClient(self._layout, credentials)))
+            coordinator = CoordinatorClient(self._layout, credentials)
+            tasks.create_task(self._publish(coordinator))
+            tasks.create_task(coordinator.follow_moves(catalog))
             while True:
                 await self._read(catalog, wait=5.0)
 

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, birth_of
 from rbfoundry.ledger.election import leader_of
 from rbfoundry.ledger.space import Room
 
@@ -132,14 +132,20 @@ class Health(msgspec.Struct, frozen=True):
         return "\n".join([self.summary, *self.warnings, *command])
 
 
-def main_identity(replicas: Iterable[ReplicaStatus]) -> Identity | None:
-    """That of three recovered replicas, or else the latest era of the ledger that most disks belong to."""
+def main_identity(replicas: Sequence[ReplicaStatus]) -> Identity | None:
+    """That of three recovered replicas, or else the latest era of the ledger that is nearest to starting.
+
+    If none can start, it is the youngest.
+    """
     disks = [(r.identity, r.recovered) for r in replicas if r.identity and not r.blank]
     if not disks:
         return None
     if working := [identity for identity, _ in disks if disks.count((identity, True)) >= QUORUM]:
         return working[0]
-    origin = Counter(identity.origin for identity, _ in disks).most_common(1)[0][0]
+    counts = Counter(identity.origin for identity, _ in disks)
+    unread = REPLICAS - sum(bool(r.running or r.identity) for r in replicas)
+    hopeful = {origin: count for origin, count in counts.items() if count + unread >= QUORUM}
+    origin = max(counts, key=lambda one: (hopeful.get(one, 0), birth_of(one), counts[one]))
     return max(identity for identity, _ in disks if identity.origin == origin)
 
 
@@ -286,8 +292,7 @@ def _without_quorum(
         if down:
             unread = f"the disk at {named(down)} could not be read, and may hold more than any other"
             return f"{why} Do not restore yet: {unread}. Start or mend it first.", start, True
-        if best := max(holders, key=lambda r: r.last, default=None):
-            why += f" Replica {best.number} has the latest log."
+        why += _best_source(replicas, holders)
         return why, "rbfoundry ledger restore BACKUP_OR_REPLICA_FOLDER --data NEW_DIR", True
     if left_out:
         why += f" An attestation fenced the disk at {named(left_out)}."
@@ -313,6 +318,21 @@ def _without_quorum(
     if len([r for r in holders if r not in (*old, *copies)]) >= QUORUM:
         why += ' If that cannot be done, read "Attesting" in docs/recovery.md.'
     return why, start, False
+
+
+def _best_source(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaStatus]) -> str:
+    best = max(holders, key=lambda r: r.last, default=None)
+    if best is None or best.identity is None:
+        return ""
+    own = best.identity.origin
+    others = {r.identity.origin for r in replicas if r.identity and not r.blank} - {own}
+    if not others:
+        return f" Replica {best.number} has the latest log."
+    which = "the youngest" if birth_of(own) > max(map(birth_of, others)) else "one, which may not be the last"
+    return (
+        f" The disks belong to several ledgers, and replica {best.number} has the latest log of {which}. "
+        "Keep every folder until you have seen that a restored ledger holds your last records."
+    )
 
 
 def _warnings(replica: ReplicaStatus) -> Iterator[str]:

@@ -62,11 +62,23 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger import election
 from rbfoundry.ledger.claims import NO_ELECTORS, UNCLAIMED, Register
+from rbfoundry.ledger.detours import Detours
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, START, Disk, Entry, Identity, Position
 from rbfoundry.ledger.eras import Membership
 from rbfoundry.ledger.following import Following
 from rbfoundry.ledger.leadership import Leadership
-from rbfoundry.ledger.messages import Ack, Append, Elect, Header, Message, Probe, Report, Status, Vote
+from rbfoundry.ledger.messages import (
+    Ack,
+    Append,
+    Elect,
+    Header,
+    Message,
+    Probe,
+    Relayed,
+    Report,
+    Status,
+    Vote,
+)
 from rbfoundry.ledger.patience import Patience
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import (
@@ -119,6 +131,7 @@ class Machine:
         self._outbox: list[tuple[int, Message]] = []
         self._membership = Membership(disk)
         self._patience = Patience()
+        self._detours = Detours(index)
         self._reports: dict[int, tuple[int, Report]] = {}
         """Each replica's latest answer to this incarnation's probes, with the tick at which it came."""
         self._answered: dict[int, int] = {}
@@ -192,6 +205,9 @@ class Machine:
 
     def receive(self, message: Message) -> None:
         if message.header.sender == self.index:
+            return
+        if isinstance(message, Relayed):
+            self._on_relayed(message)
             return
         # Claims are a ledger's own. All that passes between two ledgers is which disk belongs to which.
         is_apart = self.disk.meta.identity is None or self.is_foreign(message.header)
@@ -319,6 +335,8 @@ class Machine:
         elif self._following.beat and synced > self._following.acknowledged:
             self._acknowledge(self._following.beat)
         messages, self._outbox = self._outbox, []
+        for via, to, message in self._detours.route(messages):
+            messages.append((via, Relayed(self._header(), to, self.moves, message)))
         return messages
 
     # Finding out where the others stand
@@ -376,6 +394,13 @@ class Machine:
         self._reports.clear()
         self._probe_all()
 
+    def _on_relayed(self, relayed: Relayed) -> None:
+        if relayed.to == self.index:
+            self._detours.came(relayed.message.header.sender, via=relayed.header.sender)
+            self.receive(relayed.message)
+        elif relayed.header.identity == self.disk.meta.identity and relayed.moves == self.moves:
+            self._outbox.append((relayed.to, replace(relayed, header=self._header())))
+
     def _on_probe(self, probe: Probe) -> None:
         sender = probe.header.sender
         self._outbox.append((sender, self._report(probe.header.incarnation)))
@@ -399,6 +424,10 @@ class Machine:
             return
         own = self._report(self.incarnation)
         witnesses = election.recovered_witnesses(own, reports)
+        if len(witnesses) + (self.status is Status.RECOVERED) >= QUORUM:
+            self._detours.end()
+        elif self._patience.overdue > GIVE_UP_TICKS:  # An equal disk with whole links has had its turn.
+            self._detours.plan(self._answered_by(), reports)
         if self.status is Status.DOUBTFUL and len(witnesses) >= QUORUM:
             # Three of the other four include a member of any quorum that an earlier incarnation belonged to.
             highest = max(report.header.view for report in witnesses)
@@ -502,6 +531,7 @@ class Machine:
             self._target = None
         self.leadership = self._campaign = self.leader = None
         self._patience.wait(0)
+        self._detours.end()
         self._reports.clear()
         self._probe_all()
 

@@ -112,4 +112,15 @@ class Ack(_Message, frozen=True):
     fit: bool = True
 
 
-Message = Probe | Report | Elect | Vote | Append | Ack
+Relayable = Probe | Report | Elect | Vote
+
+
+class Relayed(_Message, frozen=True):
+    """A message on its way round a broken link. It is passed on once, by a replica that knows those moves."""
+
+    to: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)]
+    moves: dict[int, int]
+    message: Relayable
+
+
+Message = Relayable | Append | Ack | Relayed

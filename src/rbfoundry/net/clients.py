@@ -77,6 +77,10 @@ class CoordinatorClient:
     def connect(self) -> None:
         self._channels[self._current].send(Hello())
 
+    async def follow_moves(self, catalog: CatalogClient) -> None:
+        """A process that has missed the moves of all five replicas still knows the coordinators."""
+        await catalog.ledger.directory.follow(self._channels)
+
     async def await_takeover(self) -> None:
         """Returns once a standby says that it leads, unless a poll has gone to it already."""
         watches = [asyncio.create_task(self._watch(index)) for index in range(len(self._channels))]

@@ -18,6 +18,7 @@ from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_wire import ShareMoves, Testimony, Whereabouts
 from rbfoundry.net.lineage import Lineage
 from rbfoundry.net.transport import Channel, Refused, Unreachable
+from rbfoundry.system import timeouts
 
 
 class Directory(AddressBook):
@@ -27,6 +28,8 @@ class Directory(AddressBook):
         self._channels = weakref.WeakKeyDictionary[Channel, int]()
         self._news, self._asking = asyncio.Event(), asyncio.Lock()
         self._rounds = 0
+        self._askers: list[Channel] = []
+        """To the listed addresses. They are kept, since each learns how long it takes to connect."""
         self._callers = asyncio.Queue[Whereabouts](1)
 
     def channels(self, credentials: Credentials) -> list[Channel]:
@@ -40,7 +43,10 @@ class Directory(AddressBook):
         rounds = self._rounds
         async with self._asking:
             if called or rounds == self._rounds:
-                answers = await asyncio.gather(*(_ask(address, credentials) for address in self.listed))
+                self._askers = self._askers or [_channel(address, credentials) for address in self.listed]
+                # A silent machine must not hold up a process's first call, nor a distant one go unheard.
+                seconds = INSPECT_SECONDS + (timeouts.LONGEST_CONNECT if self._rounds else 0)
+                answers = await asyncio.gather(*(_ask(channel, seconds) for channel in self._askers))
                 self._rounds += 1
                 self.lineage.decide(answers, called)
 
@@ -69,6 +75,8 @@ class Directory(AddressBook):
             return False
         if self.lineage.is_foreign(told) or self.is_suspended:
             await self.identify(channel.credentials)
+        if told.ledger and not self.ledger:  # No listed address answers, as when all five have moved.
+            self.begin_with(told)
         self.hear(told)
         return not self.lineage.is_foreign(told)
 
@@ -109,9 +117,9 @@ def _channel(address: Address, credentials: Credentials) -> Channel:
     return Channel(address, credentials, Role.REPLICA, SILENT_SECONDS)
 
 
-async def _ask(address: Address, credentials: Credentials) -> Testimony:
-    with contextlib.closing(_channel(address, credentials)) as channel:
+async def _ask(channel: Channel, seconds: float) -> Testimony:
+    with contextlib.closing(channel):
         try:
-            return await channel.call(ShareMoves(Whereabouts()), Testimony, INSPECT_SECONDS)
+            return await channel.call(ShareMoves(Whereabouts()), Testimony, seconds)
         except (Unreachable, Refused):
             return Testimony()

@@ -8,6 +8,7 @@ from rbfoundry.api import Effort, LearnerStatus, Task, WorkerStatus
 from rbfoundry.catalog.records import AnyJob, Order, Stamp
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.tariff import Charges, Limits
+from rbfoundry.net.ledger_wire import ShareMoves
 
 AWAIT_LEAD_SECONDS = 10.0
 
@@ -238,7 +239,9 @@ class BorrowHosts(Message, frozen=True):
 
 
 class CountHosts(Message, frozen=True):
-    """How many workers the cluster has, with those that have left only lately."""
+    """How many workers the cluster has, with those that have left only lately or during this job."""
+
+    job: str = ""
 
 
 class Publish(Message, frozen=True):
@@ -306,4 +309,5 @@ ToCoordinator = (
     | CountHosts
     | Publish
     | GetOverview
+    | ShareMoves
 )

@@ -3,6 +3,7 @@
 A token is signed, not stored, so a coordinator can accept it while the ledger has no quorum, which is when
 `status` is needed most. The key comes from the coordinators' certificate file, which only they hold.
 Only a token's own ledger knows whether it is revoked, so one that names a ledger's origin opens no other.
+One that is issued with no ledger in reach has the time instead, and opens none that was made later.
 A restored ledger has forgotten the latest revocations, so it accepts only tokens that name its origin. That
 is drawn at random by the restore, so no earlier token can name it, whatever any clock said.
 """
@@ -12,17 +13,21 @@ import hmac
 import os
 import re
 import textwrap
+import time
 from collections.abc import Container
 from pathlib import Path
 
 from rbfoundry.api import Engineer, Unauthorized, require_name
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.disk import birth_of
 from rbfoundry.net.credentials import Credentials, Role
 
 _FORMAT = "rbf2"
 """A token of the first format names no origin, so it opens no restored ledger."""
 _ID_DIGITS, _CHECK_DIGITS = 12, 6
 """An id ends in digits that are signed, so that a mistyped one is known. Up to 0.4.0 it had none."""
+_TIME = "_"
+"""No origin begins with it."""
 
 REVOCATION_SECONDS = 1.0
 """A coordinator serves a call only if it read the revocations at most this long before the call came."""
@@ -43,6 +48,7 @@ class Tokens:
     def issue(self, engineer: Engineer, origin: str = "") -> str:
         name = require_name("the engineer's name", engineer.name)
         kind = "operator" if engineer.operator else "engineer"
+        origin = origin or f"{_TIME}{time.time_ns() // 1_000_000}"
         claim = f"{_FORMAT}~{name}~{kind}~{self._checked(os.urandom(_ID_DIGITS // 2).hex())}~{origin}"
         return f"{claim}~{_signature(self._key, claim)}"
 
@@ -65,7 +71,14 @@ class Tokens:
                 f"the ledger was restored, and this token of {name} was not issued for it: ask the operator "
                 "for a new one, from `rbfoundry token` with --replicas or --data"
             )
-        if ledger and any(origin) and origin != [ledger]:
+        bound = "".join(origin) or f"{_TIME}0"  # Up to 0.6.0, a token had no time, and a ledger no birth.
+        if bound.startswith(_TIME):
+            if int(bound.removeprefix(_TIME)) < birth_of(ledger):
+                raise Unauthorized(
+                    f"this token of {name} was issued before the ledger was made: ask the operator for a new "
+                    "one, from `rbfoundry token` with --replicas or --data"
+                )
+        elif ledger and bound != ledger:
             raise Unauthorized(
                 f"this token of {name} was issued for another ledger: ask the operator for a new one"
             )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Awaitable, Collection
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from rbfoundry.net.clients import CoordinatorClient
 from rbfoundry.net.messages import BorrowHosts, CountHosts
 from rbfoundry.net.transport import Unreachable
 from rbfoundry.shard.director import MAX_SHARDS
+from rbfoundry.system.tasks import Result, beside
 from rbfoundry.worker import pace
 
 WORTH_A_TRY = 0.9
@@ -34,13 +35,10 @@ class Reservation:
         """Whether any worker holds one already. That borrows nothing."""
         return bool(await self._call(replace(self.ask, most=0)))
 
-    @contextlib.contextmanager
-    def renewed(self) -> Iterator[None]:
-        renewing = asyncio.create_task(self._renew())
+    async def renewed_during(self, work: Awaitable[Result]) -> Result:
         try:
-            yield
+            return await beside(work, self._renew())
         finally:
-            renewing.cancel()
             pace.current().progress = {}
 
     async def borrow(self) -> None:
@@ -58,17 +56,18 @@ class Reservation:
             self.ask = replace(self.ask, least=least)
             if len(hosts := await self._call(self.ask) or []) >= least:
                 return self._begin_with(hosts)
-            await _wait(timing.ASK_AGAIN, f"it needs {least} workers, and some are away or in other checks")
+            why = f"it needs {least} workers, and some are away or in other checks"
+            await _wait(timing.ASK_AGAIN, f"{why}. If they are gone for good, add others or cancel it")
 
     async def most(self) -> int:
         """The hosts that it can ever have."""
         return min(await self.count_workers(), self.ask.most)
 
     async def count_workers(self) -> int:
-        """Those that a check could use, with any that have left only lately."""
+        """Those that a check could use, with any that are away."""
         while True:
             with contextlib.suppress(Unreachable):
-                workers: int = await self._coordinator.call(CountHosts(), int, CALL_SECONDS)
+                workers: int = await self._coordinator.call(CountHosts(self.ask.job), int, CALL_SECONDS)
                 if workers:
                     return min(workers, MAX_SHARDS)
             await _wait(timing.ASK_AGAIN, "it waits for the coordinator")

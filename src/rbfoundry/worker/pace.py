@@ -36,8 +36,8 @@ class Gauge:
 
 
 class Pace:
-    def __init__(self, job: str = "") -> None:
-        self.job = job
+    def __init__(self, job: str = "", handed: int = 0) -> None:
+        self.job, self.handed = job, handed
         self.progress: dict[str, Any] = {}
         """Of the sharded check that it directs, if any."""
         self.gauge: Gauge | None = None

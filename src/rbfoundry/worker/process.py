@@ -31,6 +31,7 @@ from rbfoundry.net.layout import Layout
 from rbfoundry.net.messages import JobOrder, JobReport, Lead, Orders, Policy, Poll, Polled
 from rbfoundry.net.telemetry import READY, READY_MEANS, Sample
 from rbfoundry.net.transport import Unreachable
+from rbfoundry.system.tasks import beside
 from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, setback_of
 from rbfoundry.worker.placement import NodeHost
@@ -76,11 +77,16 @@ class Worker:
             CatalogClient(self.layout, credentials),
             CoordinatorClient(self.layout, credentials),
         )
-        host, incarnation = ShardHost(credentials, max_bytes=shard_bytes), secrets.token_hex(8)
+        host = ShardHost(credentials, max_bytes=shard_bytes)
         host.nodes = NodeHost(self.folder / "nodes", advertise, shard_listener.getsockname()[0])
         coordinator.connect()
         await host.serve(shard_listener, advertise)
-        offload, policy = Offload(), self._first_policy
+        await beside(
+            self._work(catalog, coordinator, host), coordinator.follow_moves(catalog), host.failure()
+        )
+
+    async def _work(self, catalog: CatalogClient, coordinator: CoordinatorClient, host: ShardHost) -> None:
+        offload, policy, incarnation = Offload(), self._first_policy, secrets.token_hex(8)
         while self._is_wanted():
             began = time.monotonic()
             stamp = await catalog.submit(Join(self.name, incarnation, again=self.tally["leases"] > 0))
@@ -302,11 +308,12 @@ class _Shift:
             order = ordered.get(job_id)
             same = order and replace(order, handed=earlier.handed) == earlier
             if order and same and (order.handed == earlier.handed or not task.done()):
+                its_pace.handed = order.handed
                 self._jobs[job_id] = _Job(ordered.pop(job_id), task, its_pace)
             else:
                 task.cancel()
         for job_id, order in ordered.items():
-            its_pace = pace.Pace(job_id)
+            its_pace = pace.Pace(job_id, order.handed)
             self._jobs[job_id] = _Job(order, self._tasks.create_task(self._do(order, its_pace)), its_pace)
 
     async def _do(self, order: JobOrder, its_pace: pace.Pace) -> JobReport:

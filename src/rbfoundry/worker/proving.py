@@ -6,7 +6,6 @@ It decides nothing. The ledger compares the two results, and only it can call th
 import asyncio
 import contextlib
 import signal
-import time
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from functools import cache
@@ -44,9 +43,8 @@ RECHECK_SECONDS = 600.0
 """Of CPU time."""
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
-QUICK_FILLS, LEAST_FILLS = 2, 4
-"""While hosts that are lent do not stay, a check rests after more fills in a row than the first. It gives
-those hosts up after the second, if `timing.AWAY` has passed too."""
+QUICK_FILLS = 2
+"""While hosts that are lent do not stay, a check rests after more fills in a row than this."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 
@@ -140,38 +138,31 @@ class _Fills:
 
     def __init__(self, reservation: Reservation) -> None:
         self._reservation, self._count, self._pause = reservation, 0, RETRY_SECONDS
-        self._short_at: list[float] = []
-        """The ends of the latest tries in a row in which a host did not stay, though it was lent."""
+        self._short = 0
+        """The latest tries in a row in which a host did not stay, though it was lent."""
 
-    async def judge(self, verdict: Verdict, last: Progress) -> Verdict | None:
-        """The check's result, or None once it has the hosts for another try."""
+    async def is_final(self, last: Progress) -> bool:
+        """If not, it returns once it has the hosts for another try."""
         reservation, stayed = self._reservation, last.stayed if last.shards else self._reservation.kept
         if len(stayed) >= await reservation.most():
-            return verdict
+            return True
         self._count += 1
         if missing := set(reservation.kept) - set(stayed):
-            self._short_at.append(time.monotonic())
             reservation.shun(missing | (set(reservation.ask.shunned) - set(stayed)))
-        else:
-            self._short_at.clear()
-        if len(self._short_at) > QUICK_FILLS and (why := await self._give_up_or_rest(len(stayed))):
-            return replace(verdict, detail=f"{verdict.detail}, and {why}")
+        self._short = self._short + 1 if missing else 0
+        if self._short > QUICK_FILLS:
+            await self._rest(len(stayed))
         await reservation.borrow_more(hopeful=self._count == 1)
-        return None
+        return False
 
-    async def _give_up_or_rest(self, stayed: int) -> str | None:
-        """Why it gives up the hosts that do not stay, if it does."""
+    async def _rest(self, stayed: int) -> None:
         workers, shunned = await self._reservation.count_workers(), len(self._reservation.ask.shunned)
         short = f"only {stayed} of {stayed + shunned} workers stay in it"
         why = f"it fills its shards, and {short}: can they reach each other?"
         if 2 * shunned > workers:  # This worker may be the one that is cut off.
             raise Unable(why)
-        first, last = self._short_at[QUICK_FILLS], self._short_at[-1]
-        if stayed + shunned >= workers and len(self._short_at) >= LEAST_FILLS and last >= first + timing.AWAY:
-            return short
         await self._reservation.rest(self._pause, why)
         self._pause = min(2 * self._pause, LONGEST_RETRY_SECONDS)
-        return None
 
 
 class Prover:
@@ -277,7 +268,7 @@ class Prover:
         either: list[asyncio.Future[Any]] = [checking, seeking]
         try:
             await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            return checking.result() if checking.done() else None
+            return checking.result() if checking.done() else seeking.result()
         except OutOfTime:
             return None
         finally:
@@ -292,9 +283,8 @@ class Prover:
         max_states: int | None,
         reservation: Reservation,
     ) -> Verdict:
-        fills, pause = _Fills(reservation), RETRY_SECONDS
-        await reservation.borrow()
-        with reservation.renewed():
+        async def try_until_final() -> Verdict:
+            fills, pause = _Fills(reservation), RETRY_SECONDS
             while True:
                 verdict, last = await self._direct(protocol, model, reduce, max_states, reservation)
                 if verdict.reason is Reason.CANCELLED:
@@ -303,10 +293,11 @@ class Prover:
                     await asyncio.sleep(pause)
                     await reservation.borrow()
                     pause = min(2 * pause, LONGEST_RETRY_SECONDS)
-                elif verdict.reason is not Reason.MEMORY_LIMIT:
+                elif verdict.reason is not Reason.MEMORY_LIMIT or await fills.is_final(last):
                     return verdict
-                elif result := await fills.judge(verdict, last):
-                    return result
+
+        await reservation.borrow()
+        return await reservation.renewed_during(try_until_final())
 
     async def _direct(
         self,
@@ -338,5 +329,6 @@ class Prover:
             apart=self.offload.in_child,
             even=bool(reservation.ask.shunned),  # Such a try may be its last, though it has not had all.
             had_all=had_all,
+            appointment=its_pace.handed,
         )
         return verdict, last

@@ -36,10 +36,14 @@ class Conversion(Record, frozen=True):
 
 
 class Staff(Struct, array_like=True, frozen=True):
-    """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator."""
+    """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator.
+
+    An open check may have `awaited` more, by its job's id.
+    """
 
     hosts: int = 0
     fit: int = 0
+    awaited: dict[str, int] = {}
 
 
 class Meta(Struct):

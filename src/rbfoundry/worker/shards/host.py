@@ -7,6 +7,7 @@ milliseconds on the event loop that it was started on. While it has nothing to d
 from __future__ import annotations
 
 import asyncio
+import itertools
 import json
 import logging
 import math
@@ -48,6 +49,8 @@ LONG_SLICE_SECONDS, REST_SECONDS = 0.1, 0.01
 """One state can outlast a slice. The loop then gets time for whole exchanges, such as a worker's poll."""
 SAME_POINT = 0.1
 """Two tries whose states differ by less than this share have filled a shard at the same point."""
+TRIES = 256
+"""So many tries of one appointment are told apart."""
 
 Apart = Callable[[str, Callable[[], Any], Any], Awaitable[Any]]
 """Computes off the loop. It takes a name for the work, the work, and the type of its result."""
@@ -141,6 +144,7 @@ class ShardHost:
         self._building: tuple[Job, asyncio.Future[Space]] | None = None
         self._invite: Invite | None = None
         self._dropped = ""
+        self._tries = itertools.cycle(range(TRIES))
         self._server = Server(credentials, Message | LiveCall, self._dispatch)
         self._channels: dict[str, Channel] = {}
         self._stirred = asyncio.Event()
@@ -171,6 +175,11 @@ class ShardHost:
         self._pumping = asyncio.create_task(self._pump())
         return self.address
 
+    async def failure(self) -> None:
+        """Raises whatever stops it from serving."""
+        if self._pumping:
+            await self._pumping
+
     def drop(self, subject: str) -> None:
         """Its job has ended. Until the next call, a director that has not heard so is not answered."""
         self._dropped = subject
@@ -200,11 +209,13 @@ class ShardHost:
         apart: Apart = on_thread,
         even: bool = False,
         had_all: Callable[[Progress], Awaitable[bool]] | None = None,
+        appointment: int = 0,
     ) -> Verdict:
         """Direct a check on the hosts at `workers`, or take over the one that they are already running.
 
         `workers` may be a function, which is asked again as the check runs. If this call is cancelled,
-        the shards wait for another director for `Timing.abandon` seconds.
+        the shards wait for another director for `Timing.abandon` seconds. Of two directors, that with the
+        higher `appointment` stays. Without one, as on a single machine, the clock orders them.
 
         Whether a shard fills depends on timing too, since ranges move to fast shards and late batches unpack
         finished ones. So it tries again with `even` shares, until a try stops about where an earlier one
@@ -221,7 +232,8 @@ class ShardHost:
             if ending is None:
                 if seconds is not None:  # Afterwards there would be no time for it.
                     beside = asyncio.ensure_future(apart("check", alone.failure, str))
-                direct = partial(self._direct, start, current, max_states, deadline, progress, beside)
+                limits = max_states, deadline
+                direct = partial(self._direct, start, appointment, current, *limits, progress, beside)
                 ending, states = await _until_repeated(direct, even, had_all)
 
             def decide() -> str:
@@ -260,6 +272,7 @@ class ShardHost:
     async def _direct(
         self,
         start: Start,
+        appointment: int,
         current: Callable[[], Sequence[str]],
         max_states: int | None,
         deadline: Deadline,
@@ -269,8 +282,9 @@ class ShardHost:
     ) -> tuple[Ending, Progress]:
         """Returns how the search ended, and how far it had come."""
         job = start.job
+        identity = appointment * TRIES + next(self._tries) if appointment else time.time_ns()
         director = Director(
-            job, self.address, time.time_ns(), current(), self._timing, max_states, start.split, even
+            job, self.address, identity, current(), self._timing, max_states, start.split, even
         )
         if earlier := self._directors.get(job.name):
             earlier.stop(Reason.CANCELLED, "another director has taken this check over")
