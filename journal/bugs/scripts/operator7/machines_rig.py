@@ -184,6 +184,12 @@ def _rule(verb, source, sink):
     subprocess.run(["ip", "rule", verb, "pref", "10", "from", source, "to", sink, "blackhole"], check=True)
 
 
+def fill(disk, leaving):
+    with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
+        while (excess := shutil.disk_usage(disk).free - leaving) > 0:
+            filler.write(bytes(min(excess, 1 << 22)))
+
+
 def until(test, seconds, pause=0.2):
     deadline = time.monotonic() + seconds
     while not (result := test()) and time.monotonic() < deadline:

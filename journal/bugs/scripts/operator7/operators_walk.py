@@ -2,7 +2,8 @@
 
 Each episode strikes several times, with at most two bad disks, and then mends everything. All five must
 recover, every acknowledged request must be there, every backup must hold what came before it, and no revoked
-token may be served. --sabotage rolls all five disks back, which must be caught.
+token may be served. --sabotage rolls all five disks back, which must be caught. --upgraded begins under
+RBF_OLD. --small-disks also fills disks, and does not go with the kind `restore`.
 """
 
 import itertools
@@ -14,7 +15,7 @@ import threading
 import time
 from collections import Counter
 
-from machines_rig import BRACHA, CONTROL, FIVE, IMPOSSIBLE, main, until
+from machines_rig import BRACHA, CONTROL, FIVE, IMPOSSIBLE, OLD, RBF, fill, main, until
 
 WORDS = [word for word in sys.argv[1:] if not word.startswith("--")]
 KINDS = WORDS[2].split(",") if WORDS[2:] else ["mixed", "mixed", "mixed", "cold", "cold", "attest", "restore"]
@@ -62,6 +63,7 @@ class Walk:
         if len(self.bad | {n}) > 2:
             return False
         self.bad.add(n)
+        (self.s.folders[n].parent / "filler").unlink(missing_ok=True)
         self.s.kill(n)
         shutil.rmtree(self.s.folders[n], ignore_errors=True)
         return True
@@ -111,13 +113,14 @@ class Walk:
             return "done"
 
     def stray(self, n):
+        self.s.relist()  # With an old list, stray_disk_misses_moves.py shows.
         return self.old(n, self.foreign)
 
     def move(self, n):
         if self.unmoved:
             return None
         self.s.kill(n)
-        if self.rng.random() < 0.5:
+        if self.rng.random() < 0.5 or n in self.bad:
             self.spoil(n)
         listed = self.s.env["RBFOUNDRY_REPLICAS"].split(",")
         self.s.hosts[n] = self.s.new_host()
@@ -144,6 +147,12 @@ class Walk:
                 return "stopped"
             self.s.call("POST", f"{path}/cancel", timeout=1)
 
+    def full(self, n):
+        if self.s.mounts:
+            n = self.rng.choice((n, self.s.health()["leader"] or n))
+            fill(self.s.mounts[n - 1], free := self.rng.choice((0, 1 << 20, 3 << 20, 15 << 20)))
+            return n, free
+
     def backup(self, _):
         before = list(self.saved)
         if self.s.current() and not self.command("ledger", "backup", folder := self.fresh()).returncode:
@@ -160,8 +169,9 @@ class Walk:
 
     def mixed(self):
         kinds = "kill restart restart start start pause cut cut heal coordinator wipe copy old stray move"
+        more = ["full", "full", "ballast"] * 2 * bool(self.s.mounts)
         for _ in range(self.rng.randint(4, 12)):
-            self.act(self.rng.choice([*kinds.split(), "ballast", "backup", "revoke"]))
+            self.act(self.rng.choice([*kinds.split(), "ballast", "backup", "revoke", *more]))
             time.sleep(self.rng.choice((0, 0.1, 0.5, 1, 2)))
 
     def cold(self):
@@ -226,6 +236,11 @@ class Walk:
             if process.poll() is not None:
                 self.wrong.append(f"{name} has exited: {self.s.log(name)[-600:]}")
         self.heal(0), self.start(0)
+        fillers = [disk / "filler" for disk in self.s.mounts if (disk / "filler").exists()]
+        if 0 < len(fillers) < 3 and not until(lambda: self.s.current() >= 5 - len(fillers), 25):
+            self.s.say("WAITS for room:", self.command("ledger", "status").stdout)
+        for filler in fillers:
+            filler.unlink()
         began = time.monotonic()
         if not until(lambda: self.s.current() == 5, 60):
             self.wrong.append(f"no recovery: {self.command('ledger', 'status').stdout}")
@@ -260,7 +275,15 @@ def scenario(site):
             start(name, options=options or ("--replicas", ",".join(listed)))
 
     site.start = start_at_own_address
-    site.format(), site.start(*FIVE, "c1", "c2", "w1", "learner"), site.wait(), site.enrol()
+    site.exe = OLD if "--upgraded" in sys.argv else RBF
+    site.format()
+    for n in FIVE * ("--small-disks" in sys.argv):
+        site.folders[n] = shutil.move(site.folders[n], site.small_disk(f"disk-{n}", 400) / "replica")
+    if site.exe != RBF:
+        site.start(*FIVE, "c1"), site.wait(), site.enrol(), site.ok("PUT", "requests/old", IMPOSSIBLE)
+        site.kill(*site.running)
+        site.exe = RBF
+    site.start(*FIVE, "c1", "c2", "w1", "learner"), site.wait(), site.enrol()
     (site.dir / "w1").mkdir(exist_ok=True), (site.dir / "w1" / "drain").touch()
     site.say(site.dir)
     for via in (1, 2):

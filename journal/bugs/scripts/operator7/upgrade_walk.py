@@ -4,19 +4,12 @@ Each replica has a small disk of its own, and they stop at different entries. WH
 `two` (the leader and a follower) or `followers` (two of them). The ledger must serve all that it had saved.
 """
 
-import contextlib
 import random
 import shutil
 import sys
 import time
 
-from machines_rig import BRACHA, CONTROL, FIVE, IMPOSSIBLE, OLD, RBF, main, until
-
-
-def fill(disk, leaving):
-    with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
-        while (excess := shutil.disk_usage(disk).free - leaving) > 0:
-            filler.write(bytes(min(excess, 1 << 22)))
+from machines_rig import BRACHA, CONTROL, FIVE, IMPOSSIBLE, OLD, RBF, fill, main, until
 
 
 def scenario(site):
