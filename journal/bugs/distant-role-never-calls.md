@@ -1,6 +1,6 @@
 # A role that is 0.7 s from the replicas never reaches the ledger
 
-Status: open
+Status: fixed
 
 Rank 2, and new since 0.6.0. Found by the testing of the ledger and the operator's tools.
 
@@ -11,3 +11,9 @@ nothing, and a small check has no verdict after 90 s. At 0.5 s the check takes 4
 
 **Cause.** No call is served until `Directory.identify` has an answer. Its `_ask` (net/directory.py) opens a new connection each time and closes it after 2 s. TCP, TLS and the call need three round trips,
 so every attempt fails. The long-lived channels do get the ledger's name, but `share` only calls `identify` again.
+
+**Fix.** Only the first round of asking is cut off after 2 s. Later ones allow a connection all its time.
+
+**Cost.** Beside a silent replica, a later round takes up to 8 s.
+
+**Test.** `test_a_client_that_takes_long_to_connect_finds_its_ledger` in `tests/ledger/test_old_machines.py`.

@@ -8,7 +8,7 @@ Rank 1. Found by reading `net/directory.py`, and then shown on real processes.
 
 **Cause.** A client kept asking the addresses that moves had left, and the youngest ledger with three addresses of a list always won.
 
-**Fix.** Nobody watches such an address. A ledger is passed over if it has only addresses that another has left, and has never run with those at which that other still answers.
+**Fix.** Nobody watches such an address. A ledger is passed over if it has only addresses that another has left, and has never run at the rest of the list.
 An empty replica no longer counts its own guess, or another empty one's, as evidence.
 
 **What remains.** If all five have moved, a process that starts with the old list finds only the copy, just as after a real restore. An empty replica that is on the lists of both ledgers may join either.

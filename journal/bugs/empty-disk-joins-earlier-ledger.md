@@ -1,6 +1,6 @@
 # Empty replicas join the ledger from before a restore, and start it again
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the ledger and the operator's tools.
 
@@ -12,3 +12,9 @@ A restarted coordinator refuses the new token, takes one from before the restore
 
 **Cause.** A blank disk takes the identity of the first three disks that answer its probes (`Membership.consider`), before its directory has chosen a ledger. `keep_to` then binds the directory to that,
 though `lineage.choose` names the younger ledger and its moves account for those three addresses.
+
+**Fix.** A blank disk hears only the ledger that its directory has chosen. A disk that three replicas of a younger ledger keep calling counts their word for its own address, and so leaves the earlier ledger again.
+
+**What remains.** If both disks are emptied at once, no listed address knows of the restore. The earlier ledger can then run until the moved replicas call, and serves a process that starts in that time.
+
+**Tests.** `test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_are_back` in `tests/ledger/test_old_machines.py`. Without the first rule, 10 of 100 seeds of `testbed/ledger/operations.py` fail.

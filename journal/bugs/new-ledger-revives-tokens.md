@@ -1,6 +1,6 @@
 # A ledger that was formatted anew took revoked tokens
 
-Status: fixed for tokens that name a ledger, open for others
+Status: fixed
 
 Rank 2. Found by the testing of the guards, on release 0.6.0.
 
@@ -10,6 +10,8 @@ Rank 2. Found by the testing of the guards, on release 0.6.0.
 
 **Fix.** A token that names a ledger opens no other.
 
-**What remains.** A token that was issued with no ledger in reach names none, and the new ledger cannot tell it from one that was issued for it. Refusing those would end the tokens of every cluster that followed the manual of 0.6.0.
+One that is issued with no ledger in reach has its time of issue instead, and opens no ledger that was born later. One of 0.6.0 has neither, and so is older than any ledger with a birth.
 
-**Tests.** `test_a_new_ledger_under_the_same_credentials_refuses_the_tokens_of_the_last` in `tests/web/test_guards.py`. `test_a_revoked_token_that_names_no_ledger_opens_no_later_one` in `tests/net/test_tokens.py` is expected to fail.
+**Cost.** A token that is issued before `ledger format` is refused. For such tokens the order rests on two clocks, and `--replicas` or `--data` avoids that.
+
+**Tests.** `test_a_new_ledger_under_the_same_credentials_refuses_the_tokens_of_the_last` in `tests/web/test_guards.py`. `test_a_revoked_token_that_names_no_ledger_opens_no_later_one` in `tests/net/test_tokens.py`.

@@ -43,3 +43,8 @@ manual promises that none is, and that would not help a fenced one. The expected
 
 That expected failure was later removed. It could pass only by deleting the folder, which the test beside it forbids. Nor does the reason in `reason.txt` show that deleting is safe: a disk whose `meta` fails its checksum
 may also be one that a wrong attestation fenced, or another ledger's.
+
+## Damaged folders
+
+A set-aside folder's state and log now give way to the copy if its `meta` is readable and names the present ledger and era, and it was not set aside for differing from the leader. Such a disk is neither fenced nor foreign, and no restore would take it.
+Its reason stays, so status goes on warning. The cost is that the damaged files cannot be examined. The tests are `test_a_replica_whose_damaged_folder_takes_the_room_for_a_copy_is_filled` and the one after it.

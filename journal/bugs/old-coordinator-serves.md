@@ -1,6 +1,6 @@
 # A coordinator of 0.6.0 can lead an upgraded cluster
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger and the operator's tools.
 
@@ -10,3 +10,7 @@ Rank 3. Found by the testing of the ledger and the operator's tools.
 Its worker proves and answers requests, the upgraded worker vanishes from `status`, and there is no warning.
 
 **Cause.** The ledger serves a call that names no ledger (`Addressed.ledger` is None), and `TakeLead` names no release. Only replicas' messages and workers' polls do.
+
+**Fix.** A replica refuses a coordinator's call that names no ledger, and says to upgrade it.
+
+**Test.** `test_a_coordinator_of_a_release_that_names_no_ledger_is_told_to_upgrade` in `tests/ledger/test_old_machines.py`.

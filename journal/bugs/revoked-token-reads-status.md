@@ -1,6 +1,6 @@
 # A coordinator that is behind serves `status` and `whoami` to a revoked token
 
-Status: fixed. That no replica in reach has logged the revocation is a limit
+Status: fixed. A token that cannot be tested still reads the cluster's health
 
 Rank 2. Found by a review of the documents against the promises.
 
@@ -37,3 +37,8 @@ So any three replicas know of every saved revocation. One that is logged and the
 
 The tests are `test_a_replica_knows_a_revocation_that_it_holds_though_a_power_cut_took_its_floor` in test_peeking.py, and
 `test_a_revocation_that_was_logged_and_never_saved_bars_its_token_only_until_the_ledger_answers`. The expected failure became `test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_status`.
+
+## What such a token reads
+
+Unless three replicas of its ledger answer, `status` now leaves out the tasks, the sharded checks, what each worker does and the warnings about them. What is left is the cluster's health, which an operator needs then.
+The cost is that a good token sees no work during such an outage either. The expected failure, which asked that `whoami` be refused, gave way to `test_status_names_no_work_unless_enough_replicas_answer_to_know_of_every_revocation`.

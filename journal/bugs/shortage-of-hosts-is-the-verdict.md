@@ -1,6 +1,6 @@
 # A restart of two workers, or another engineer's check, ended a sharded check `inconclusive`
 
-Status: fixed. A worker that is away for over ten minutes is a limit
+Status: fixed
 
 Rank 2. Found by checking a record of clients' calls under faults.
 
@@ -34,3 +34,11 @@ The script now checks n=13 in 22 MiB, since its first check [fits two shards](mo
 
 The argument holds as long as nobody tells the cluster that a worker was removed. A command for that would only move the fault: until it was run, every check that is too large would stay open.
 The expected failure became `test_a_check_must_be_asked_again_if_workers_come_back_after_the_cluster_was_thought_smaller`.
+
+## No time limit
+
+Draining already tells the cluster that a worker is being removed. So each check now keeps the most workers that there have been since ten minutes before it moved to shards, less those that drained (`coordinator/headcount.py`), and waits for that many.
+A host that is lent and does not stay is no longer given up either. A worker that had been gone for longer when the check began is no fault during it, and is not counted.
+
+The cost is that a check which is too large stays open if workers are removed without draining while it runs, or cannot be reached by the others. Its `delay` says so, and it can be cancelled.
+The tests are `test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes` and the one after it in `tests/coordinator/test_reservations.py`, and `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.

@@ -1,6 +1,6 @@
 # After two moves, one foreign disk stops a cold start for good
 
-Status: open
+Status: fixed
 
 Rank 2. Found by a random walk of operators' steps, in the testing of the ledger.
 
@@ -10,3 +10,9 @@ Rank 2. Found by a random walk of operators' steps, in the testing of the ledger
 It is never set aside, so the four sound disks never start. Status says to check the links. One move and one empty disk do the same.
 
 **Cause.** A replica with a disk takes no other ledger's moves (net/directory.py), so it reaches only two of the four, and it takes three reports to set a disk aside. A cold start needs its vote.
+
+**Fix.** A replica whose list stands for another ledger follows that ledger's moves, without saving them, until three replicas have set its disk aside.
+
+**What remains.** A stray that is the younger of the two does not yield to fewer than three listed addresses, since a restored replica beside old machines sees the same. Status then names the folder, and says to move it away.
+
+**Tests.** `test_an_earlier_folder_does_not_stop_a_cold_start_after_two_moves` in `tests/ledger/test_old_machines.py`. Without the fix, 14 of 100 seeds of `testbed/ledger/operations.py` fail.

@@ -1,6 +1,6 @@
 # A token that is issued before the replicas run opens any later ledger
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the ledger and the operator's tools.
 
@@ -10,3 +10,5 @@ Rank 2. Found by the testing of the ledger and the operator's tools.
 A ledger that is formatted afterwards saves its requests.
 
 **Cause.** If no replica answers, `_ask_origin` (cli/commands/token.py) gives an empty origin and the command succeeds. Its note says only that the token opens no restored ledger.
+
+**Fix and test.** As for [any token that names no ledger](new-ledger-revives-tokens.md).

@@ -1,6 +1,6 @@
 # A check that is too large never ended if one worker could not take part in shards
 
-Status: fixed
+Status: fixed in part, by choice
 
 Rank 2. Found by the testing of the fix for [a shortage of hosts](shortage-of-hosts-is-the-verdict.md), which caused it.
 
@@ -14,3 +14,5 @@ the full shard is the result, which also says how many stayed.
 **Cost.** That check takes ten minutes to end, since a cut that will heal looks the same until then. The script's wait grew by as much, and the check ended after 664 s.
 
 **Test.** `test_a_host_that_does_not_stay_is_waited_for_as_one_that_is_away` in [test_proving.py](../../tests/worker/test_proving.py)
+
+The limit of ten minutes was [later removed](shortage-of-hosts-is-the-verdict.md#no-time-limit), since it let a long cut decide the result. The check stays with one director, rests between tries and says why.

@@ -5,6 +5,7 @@ No list is ever brought up to date, and no folder that was left behind is delete
 
 import itertools
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from rbfoundry.core.errors import InputError
@@ -50,11 +51,15 @@ class Operator:
             folder.disk.save(meta)
         return folders
 
-    def _found(self, source: Folder) -> None:
+    def _found(self, source: Folder, elsewhere: Sequence[int] = ()) -> None:
         sites = self._sites
         sites.folders, self._places = self._restored(source), list(self._home)
         sites.ledger = sites.folders[0].disk.meta.origin
+        for index in elsewhere:
+            self._places[index] = self._new_address()
         self._start(*EVERYONE)
+        for index in elsewhere:
+            self._announce(index, list(EVERYONE))
         self.settle()
         self._clients = [sites.start_client(self._home) for _ in range(2)]
 
@@ -128,7 +133,7 @@ class Operator:
             stopped |= {other: self._leave(other) for other in later if other not in stopped}
 
     def restore(self) -> None:
-        """At the first addresses. The replicas that had moved may run on meanwhile."""
+        """At the first addresses, or with three moved at once. The replicas that had moved may run on meanwhile."""
         sites, do_they_stop = self._sites, self._chance.random() < 0.5
         for index, place in enumerate(self._places):
             self._left.append(Left(index, place, self._list_of(index), sites.folders[index]))
@@ -136,7 +141,7 @@ class Operator:
                 sites.stop(place)
         for party in self._clients:
             party.alive = False
-        self._found(self._chance.choice(sites.folders))
+        self._found(self._chance.choice(sites.folders), self._chance.choice([(), self._movable]))
         self._stop_the_others()
 
     def replace(self) -> None:
@@ -161,7 +166,7 @@ class Operator:
                 self._sites.stop(address)
 
     def meet_old_machines(self) -> None:
-        """They start in any order, and restart, while up to two replicas are down."""
+        """They start in any order, and restart, while up to two replicas are down or lose their disks."""
         down = self._chance.sample(self._movable, self._chance.randint(0, MAX_BAD_DISKS))
         for index in down:
             self._leave(index)
@@ -170,6 +175,9 @@ class Operator:
             self._sites.run(self._chance.choice([5, 40]))
             self.restart_a_client()
             self._require_service()
+            if not down:
+                self.replace()
+                self.settle()
             self._stop_the_others()
         self._start(*down)
 
@@ -194,11 +202,13 @@ class Operator:
         """One or two replicas are started on their folders of a ledger before a restore."""
         sites = self._sites
         earlier = [left for left in self._left if left.folder.disk.meta.origin != sites.ledger]
-        for left in self._chance.sample(earlier, min(len(earlier), MAX_BAD_DISKS)):
-            if self._places == self._home:
-                self._leave(left.index)
-                sites.folders[left.index] = left.folder.copy(self._chance)
-                self._start(left.index)
+        most = MAX_BAD_DISKS if self._places == self._home else 1
+        for left in self._chance.sample(earlier, min(len(earlier), most)):
+            self._leave(left.index)
+            sites.folders[left.index] = left.folder.copy(self._chance)
+            self._start(left.index)
+        if self._chance.random() < 0.5:
+            self._start(*EVERYONE)
 
     def try_out_a_backup(self) -> None:
         """On the machines that were left, and on new ones for the rest, or else with the first list."""

@@ -14,6 +14,7 @@ from rbfoundry.ledger.disk import REPLICAS, DiskUnusable, Meta
 from rbfoundry.ledger.messages import Message, Status
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command, Outcome
+from rbfoundry.ledger.timing import TICK_SECONDS
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_wire import Testimony, Whereabouts
@@ -36,9 +37,9 @@ class Folder:
 class Party:
     """A process with a list of addresses."""
 
-    def __init__(self, listed: list[Address]) -> None:
+    def __init__(self, listed: list[Address], index: int | None = None) -> None:
         self.book = AddressBook(listed, self.note_moves)
-        self.lineage = Lineage(self.book)
+        self.lineage = Lineage(self.book, index)
         self.alive = True
 
     def note_moves(self) -> None:
@@ -49,10 +50,10 @@ class Replica(Party):
     def __init__(
         self, index: int, address: Address, listed: list[Address], folder: Folder, name: int
     ) -> None:
-        super().__init__(listed)
+        super().__init__(listed, index)
         self.index, self.address, self.folder = index, address, folder
         self.process = Process(index, name, folder.disk)
-        self.machine = self.process.machine
+        self.machine, self.born = self.process.machine, 0.0
         self.book.begin_with(folder.moves)
         self.keep_to_disk()
 
@@ -84,6 +85,7 @@ class Sites(Events):
     def start(self, index: int, address: Address, listed: list[Address], folder: Folder) -> Replica:
         self.stop(address)
         replica = self.running[address] = Replica(index, address, listed, folder, next(self._serial))
+        replica.born = self.now
         self._disks.append(folder.disk)
         self.after(self.chance.random(), self._tick, replica)
         for other in set(range(REPLICAS)) - {index}:
@@ -118,6 +120,12 @@ class Sites(Events):
         for receiver, message in machine.flush():
             self.after(self.chance.random() / 4, self._deliver, replica.book.address(receiver), message)
         replica.keep_to_disk()
+        if (
+            folder in self.folders
+            and folder.disk.meta.blank
+            and folder.disk.meta.origin not in (None, self.ledger)
+        ):
+            self._require_no_witness(replica)
         promises = self.promises[folder.disk.meta.origin]
         if machine.leadership is not None:
             promises.leads(machine)
@@ -126,25 +134,38 @@ class Sites(Events):
         while process.service.advance():
             pass
 
+    def _require_no_witness(self, misled: Replica) -> None:
+        for other in filter(None, map(self.running.get, misled.book.listed)):
+            if (
+                other.folder.disk.meta.origin == self.ledger
+                and other.folder.has_run
+                and other.born < misled.born
+            ):
+                raise Violation(f"the empty replica {misled.index} joined another ledger")
+
     def _deliver(self, address: Address, message: Message) -> None:
-        if replica := self.running.get(address):
+        replica, identity = self.running.get(address), message.header.identity
+        if replica and (identity is None or replica.lineage.admits(identity.origin)):
             self._give(replica, replica.machine.receive, message)
 
     # What `net/directory.py` does
 
-    def identify(self, party: Party, called: tuple[int, Whereabouts] | None = None) -> None:
+    def identify(self, party: Party) -> None:
         asked = map(self.running.get, party.book.listed)
-        party.lineage.decide([one.lineage.testimony if one else Testimony() for one in asked], called)
+        party.lineage.decide(
+            [one.lineage.testimony if one else Testimony() for one in asked], self.now * TICK_SECONDS
+        )
 
     def share(self, party: Party, address: Address, *, is_trusted: bool) -> None:
-        known, told = party.book.known, Testimony()
+        known, told = party.lineage.testimony, Testimony()
         if peer := self.running.get(address):
-            if is_trusted and peer.lineage.is_foreign(known):
-                self.identify(peer, (peer.index, known))
             if is_trusted:
+                peer.lineage.note_call(known, self.now * TICK_SECONDS)
+                if peer.lineage.is_foreign(known):
+                    self.identify(peer)
                 peer.book.hear(known)
             told = peer.lineage.testimony
-        if party.lineage.is_foreign(told) or party.book.is_suspended:
+        if party.lineage.is_foreign(told) or party.book.borrowed:
             self.identify(party)
         party.book.hear(told)
 

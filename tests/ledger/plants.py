@@ -4,6 +4,7 @@ from rbfoundry.ledger import election, leadership, machine, service, state
 from rbfoundry.ledger.messages import Header, Status
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.ledger_wire import Testimony
+from rbfoundry.net.lineage import Lineage
 from rbfoundry.replica import moves
 
 
@@ -125,7 +126,18 @@ def follow_any_younger_ledger(patch):
     patch.setattr(Testimony, "names", lambda *_: True)
 
 
+def join_the_first_three(patch):
+    patch.setattr(Lineage, "admits", lambda *_: True)
+
+
+def borrow_no_moves(patch):
+    borrow = AddressBook.borrow
+    patch.setattr(AddressBook, "borrow", lambda self, others: borrow(self, others and Testimony()))
+
+
 AROUND_OLD_MACHINES = [
+    join_the_first_three,
+    borrow_no_moves,
     moves_name_no_ledger,
     claims_name_no_ledger,
     claim_after_one_answer,

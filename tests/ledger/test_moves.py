@@ -15,6 +15,7 @@ from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import format_ledger
+from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout, listen
@@ -350,7 +351,9 @@ async def test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_
 async def test_a_blank_disk_takes_the_moves_that_it_was_offered_as_soon_as_it_knows_its_ledger():
     blank = Directory([Address("old", port) for port in ALL])
     offer = Whereabouts("ledger", [blank.draft(0, Address("new", 1))])
-    telling = asyncio.create_task(blank.tell(ShareMoves(offer, 3600), is_trusted=True))
+    telling = asyncio.create_task(
+        blank.tell(ShareMoves(wire.Testimony(offer.ledger, offer.moves), 3600), is_trusted=True)
+    )
     await asyncio.sleep(0)
     blank.lineage.keep_to("ledger")
     await asyncio.sleep(0)

@@ -18,12 +18,13 @@ from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
 from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.net.lineage import choose
-from rbfoundry.net.transport import Channel
+from rbfoundry.net.transport import Channel, Refused
 from rbfoundry.replica.moves import MOVES_FILE, load_moves
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.strays import simulate_strays
@@ -146,6 +147,55 @@ def test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody(r
         assert await client.settle(PATIENCE) and not list(rig.data.rglob("set-aside-*"))
 
     trial(body)(rig)
+
+
+@pytest.mark.parametrize("turns", [[(1,), (2,)], [(1, 2)]])
+def test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_are_back(rig, turns):
+    async def body(rig, client):
+        with closing(rig.client()) as earlier:
+            await start_settled(rig, earlier, *ALL)
+        old = restore_at_home(rig)
+        rig.start(1, 2)
+        await until(client, lambda health: all(replica.running for replica in health.replicas[:2]))
+        for number in AWAY:
+            assert (result := await move(rig, number, start_elsewhere(rig, number))).exit_code == 0, (
+                result.output
+            )
+        assert await client.settle(PATIENCE)
+        saved = await fill(client, "saved", 5)
+        start_old(rig, old, rig.addresses, *AWAY)
+        for numbers in turns:
+            rig.kill(*numbers), rig.wipe(*numbers)
+            await start_settled(rig, client, *numbers)
+        await assert_whole(rig, client, saved)
+
+    trial(body)(rig)
+
+
+@trial
+async def test_an_earlier_folder_does_not_stop_a_cold_start_after_two_moves(rig, client):
+    old = layout.replica_folders(rig.data)
+    restore(old[0], rig.data / "new", b"", layout.new_origin(old[0]))
+    rig.folders = layout.replica_folders(rig.data / "new")
+    await start_settled(rig, client, *ALL)
+    saved, moved = await fill(client, "saved", 5), {}
+    for number in 1, 2:
+        moved[number] = await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL)
+    rig.folders[2] = old[2]
+    for number in ALL:
+        start_elsewhere(rig, number, moved.get(number, rig.addresses[number - 1]))
+    await assert_whole(rig, client, saved)
+
+
+@trial
+async def test_a_coordinator_of_a_release_that_names_no_ledger_is_told_to_upgrade(rig, client):
+    await start_settled(rig, client, *ALL)
+    with closing(rig.client(Role.COORDINATOR)) as old:
+        for call in wire.Submit(bytes(16), 0, 0, b""), wire.Query(b"", 0):
+            with pytest.raises(Refused, match="upgrade"):
+                await old.channels[0].call(call, wire.Answer, PATIENCE)
 
 
 @trial

@@ -207,6 +207,21 @@ def test_a_second_director_finishes_what_a_lost_one_began(large_alone, monkeypat
     assert splits[0].key and splits == [splits[0]] * 2  # A further try needs no more memory than the first.
 
 
+def test_a_later_appointment_outranks_an_earlier_one_whatever_their_clocks_say(monkeypatch):
+    async def identity(pool, appointment, clock):
+        monkeypatch.setattr(time, "time_ns", lambda: clock)
+        host = ShardHost(pool.credentials, timing=TIMING)
+        checking = asyncio.create_task(host.check([], bracha(LARGE), LARGE, appointment=appointment))
+        while not host._directors:
+            assert not checking.done()
+            await asyncio.sleep(0.01)
+        checking.cancel()
+        return next(iter(host._directors.values()))._epoch.director
+
+    with local_pool(1, 1 << 30, TIMING) as pool:
+        assert uvloop.run(identity(pool, 1, 10**18)) < uvloop.run(identity(pool, 2, 10**17))
+
+
 @pytest.mark.parametrize(
     ("limit", "reason"),
     [

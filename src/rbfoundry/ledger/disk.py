@@ -16,6 +16,10 @@ class DiskUnusable(Exception):
     """The disk is corrupt, fenced or another ledger's. The replica sets it aside and starts again blank."""
 
 
+class DiskDiffers(DiskUnusable):
+    """It is sound, and holds saved entries that the ledger lacks."""
+
+
 class Position(NamedTuple):
     """A log entry's view and number. Of two logs, the one whose last position is higher is the later."""
 

@@ -5,7 +5,7 @@ Owns how the log is made equal to the leader's, and how much of it is known to b
 
 from collections.abc import Callable
 
-from rbfoundry.ledger.disk import DiskUnusable, Entry, Log
+from rbfoundry.ledger.disk import DiskDiffers, Entry, Log
 from rbfoundry.ledger.messages import Append
 
 
@@ -54,4 +54,4 @@ class Following:
 
 def _require_unsaved(differing: int, commit: int) -> None:
     if differing <= commit:
-        raise DiskUnusable(f"its saved entry {differing} differs from the leader's")
+        raise DiskDiffers(f"its saved entry {differing} differs from the leader's")

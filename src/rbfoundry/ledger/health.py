@@ -300,6 +300,11 @@ def _without_quorum(
         why += f" The disk at {named(old)} is an old copy."
     if copies := [r for r in copied(replicas) if r in holders and r not in old]:
         why += f" The folder at {named(copies)} is a copy, and may be old."
+    if not down and (
+        foreign := [r for r in replicas if r.identity and not _same_origin(r.identity, identity)]
+    ):
+        advice = f"move the other ledger's folder at {named(foreign)} away, and start on an empty one there"
+        return f"{why} All are running. If this lasts, {advice}.", None, False
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
     if faulty := [r for r in down if r not in silent]:

@@ -20,8 +20,8 @@ class AddressBook:
         self.listed, self._on_news = tuple(listed), on_news
         self.ledger = ""
         """The origin of the ledger whose moves these are. Empty until that is known."""
-        self.is_suspended = False
-        """The moves are kept, and not followed."""
+        self.borrowed: Whereabouts | None = None
+        """Another ledger's moves, which are followed instead, and never saved or passed on."""
         self._moves: dict[int, Move] = {}
 
     @property
@@ -37,8 +37,9 @@ class AddressBook:
         return {index: move.version for index, move in self._moves.items()}
 
     def address(self, index: int) -> Address:
-        move, listed = self._moves.get(index), self.listed[index]
-        return move.leads(listed) if move and not self.is_suspended else listed
+        moves, listed = (self.borrowed or self.known).moves, self.listed[index]
+        move = max((move for move in moves if move.index == index), default=None)
+        return move.leads(listed) if move else listed
 
     def draft(self, index: int, address: Address, former: Iterable[Address] = ()) -> Move:
         """A move that outranks those known here, and by the clock any that are not."""
@@ -64,12 +65,12 @@ class AddressBook:
     def begin_with(self, known: Whereabouts) -> None:
         """Drop whatever is known of another ledger."""
         self.ledger, self._moves = known.ledger, {move.index: move for move in sorted(known.moves)}
-        self.is_suspended = False
+        self.borrowed = None
         self._changed()
 
-    def suspend(self, is_suspended: bool) -> None:
-        if is_suspended != self.is_suspended:
-            self.is_suspended = is_suspended
+    def borrow(self, others: Whereabouts | None) -> None:
+        if others != self.borrowed:
+            self.borrowed = others
             self._changed()
 
     def _changed(self) -> None:

@@ -8,6 +8,7 @@ watches an address that a replica has left, since anything may be started there.
 import asyncio
 import contextlib
 import random
+import time
 import weakref
 from collections.abc import Callable, Sequence
 
@@ -15,22 +16,24 @@ from rbfoundry.ledger.timing import INSPECT_SECONDS, MOVES_RETRY_SECONDS, MOVES_
 from rbfoundry.net.address_book import AddressBook
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_wire import ShareMoves, Testimony, Whereabouts
+from rbfoundry.net.ledger_wire import ShareMoves, Testimony
 from rbfoundry.net.lineage import Lineage
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.system import timeouts
 
 
 class Directory(AddressBook):
-    def __init__(self, listed: Sequence[Address], on_news: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self, listed: Sequence[Address], on_news: Callable[[], None] = lambda: None, index: int | None = None
+    ) -> None:
         super().__init__(listed, on_news)
-        self.lineage = Lineage(self)
+        self.lineage = Lineage(self, index)
         self._channels = weakref.WeakKeyDictionary[Channel, int]()
         self._news, self._asking = asyncio.Event(), asyncio.Lock()
         self._rounds = 0
         self._askers: list[Channel] = []
         """To the listed addresses. They are kept, since each learns how long it takes to connect."""
-        self._callers = asyncio.Queue[Whereabouts](1)
+        self._stranger = asyncio.Event()
 
     def channels(self, credentials: Credentials) -> list[Channel]:
         """New ones to all five, which follow their moves."""
@@ -38,25 +41,26 @@ class Directory(AddressBook):
         self._channels.update((channel, index) for index, channel in enumerate(made))
         return made
 
-    async def identify(self, credentials: Credentials, called: tuple[int, Whereabouts] | None = None) -> None:
+    async def identify(self, credentials: Credentials) -> None:
         """Ask the listed addresses which ledger they stand for. Calls that overlap ask once."""
         rounds = self._rounds
         async with self._asking:
-            if called or rounds == self._rounds:
+            if rounds == self._rounds:
                 self._askers = self._askers or [_channel(address, credentials) for address in self.listed]
                 # A silent machine must not hold up a process's first call, nor a distant one go unheard.
                 seconds = INSPECT_SECONDS + (timeouts.LONGEST_CONNECT if self._rounds else 0)
                 answers = await asyncio.gather(*(_ask(channel, seconds) for channel in self._askers))
                 self._rounds += 1
-                self.lineage.decide(answers, called)
+                self.lineage.decide(answers, time.monotonic())
 
     async def tell(self, call: ShareMoves, *, is_trusted: bool = False) -> Testimony:
         """A trusted caller's moves are taken, at a blank disk as soon as that knows its ledger."""
         known = call.known
         if is_trusted:
             self.hear(known)
-            if self.lineage.is_foreign(known) and self._callers.empty():
-                self._callers.put_nowait(known)
+            self.lineage.note_call(known, time.monotonic())
+            if self.lineage.is_foreign(known):
+                self._stranger.set()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(call.wait):
                 while not self.has_news_for(known):
@@ -67,13 +71,14 @@ class Directory(AddressBook):
 
     async def share(self, channel: Channel, timeout: float, wait: float = 0.0) -> bool:
         """Exchange moves with one replica. Returns whether it answered, and named no other ledger."""
+        call = ShareMoves(self.lineage.testimony, wait)
         try:
-            told: Testimony = await channel.call(ShareMoves(self.known, wait), Testimony, timeout + wait)
+            told: Testimony = await channel.call(call, Testimony, timeout + wait)
         except (Unreachable, Refused):
-            if self.is_suspended:
+            if self.borrowed:
                 await self.identify(channel.credentials)
             return False
-        if self.lineage.is_foreign(told) or self.is_suspended:
+        if self.lineage.is_foreign(told) or self.borrowed:
             await self.identify(channel.credentials)
         if told.ledger and not self.ledger:  # No listed address answers, as when all five have moved.
             self.begin_with(told)
@@ -88,10 +93,12 @@ class Directory(AddressBook):
         """
         await asyncio.gather(*(self._follow(channel, retry or MOVES_RETRY_SECONDS) for channel in channels))
 
-    async def heed_callers(self, index: int, credentials: Credentials) -> None:
+    async def heed_callers(self, credentials: Credentials) -> None:
         """Moves can lead a replica away from all that know better, but those still call it."""
         while True:
-            await self.identify(credentials, (index, await self._callers.get()))
+            await self._stranger.wait()
+            self._stranger.clear()
+            await self.identify(credentials)
 
     async def _follow(self, channel: Channel, retry: float) -> None:
         while True:
@@ -120,6 +127,6 @@ def _channel(address: Address, credentials: Credentials) -> Channel:
 async def _ask(channel: Channel, seconds: float) -> Testimony:
     with contextlib.closing(channel):
         try:
-            return await channel.call(ShareMoves(Whereabouts()), Testimony, seconds)
+            return await channel.call(ShareMoves(Testimony()), Testimony, seconds)
         except (Unreachable, Refused):
             return Testimony()

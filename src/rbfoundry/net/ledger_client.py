@@ -10,7 +10,8 @@ import contextlib
 import itertools
 import os
 import shlex
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -196,11 +197,11 @@ class LedgerClient:
             raise Rejected(str(error)) from error
 
     async def _ask(self, request: Callable[[], _Call], wait: float) -> Outcome:
+        self._watchdog = _kept_running(self._watchdog, self._watch)
+        self._following_moves = _kept_running(
+            self._following_moves, partial(self.directory.follow, self.channels)
+        )
         self._calls += 1
-        if self._watchdog is None or self._watchdog.done():
-            self._watchdog = asyncio.create_task(self._watch())
-        if self._following_moves is None or self._following_moves.done():
-            self._following_moves = asyncio.create_task(self.directory.follow(self.channels))
         try:
             attempt = 0
             lost: set[int] = set()  # Those that failed to answer since a leader was last named.
@@ -382,6 +383,15 @@ class LedgerClient:
             self._restarts[index].heard(status.incarnation)
         restarts = max(status.restarts, self._restarts[index].recent)
         return replace(status, address=str(channel.address), restarts=restarts)
+
+
+def _kept_running(
+    task: asyncio.Task[None] | None, work: Callable[[], Coroutine[None, None, None]]
+) -> asyncio.Task[None]:
+    """Raises the error that ended it, if one did."""
+    if task is not None and task.done() and not task.cancelled():
+        task.result()
+    return asyncio.create_task(work()) if task is None or task.done() else task
 
 
 async def _ask_for_leader(

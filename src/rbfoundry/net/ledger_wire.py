@@ -126,12 +126,13 @@ class Whereabouts(msgspec.Struct, frozen=True):
 
 
 class Testimony(Whereabouts, frozen=True):
-    """What a replica says of its ledger."""
+    """What a process says of its ledger. The further fields are a replica's."""
 
     is_of_a_disk: bool = False
     """Its own disk belongs to that ledger."""
     listed: tuple[Address, ...] = ()
     """The list that it was started with, if its ledger has ever run."""
+    index: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)] | None = None
 
     def names(self, index: int, address: Address) -> bool:
         """Whether that replica of its ledger is at this address, or has been."""
@@ -145,7 +146,7 @@ class ShareMoves(_Wire, frozen=True):
     The replica takes over the moves of its own ledger that another replica or an operator knows.
     """
 
-    known: Whereabouts
+    known: Testimony
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = 0.0
 
 

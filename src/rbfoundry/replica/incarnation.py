@@ -25,6 +25,7 @@ from rbfoundry.ledger.peeking import Peeker
 from rbfoundry.ledger.service import Read, ReadIndex, Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
+from rbfoundry.ledger.storage.folder import dispensable
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import COPY_BYTES, VERIFIED_AT_OPEN, Volume, require_at
@@ -454,10 +455,16 @@ class Incarnation:
             "Free some space, for example by moving a set-aside folder to another disk"
         )
         while self._free_bytes < needed and self.machine.snapshot_source is not None and not self._ended:
-            if self._free_bytes + self.volume.bytes_held() >= needed + COPY_BYTES:
+            damaged = dispensable(self.volume.folder, loan.identity)
+            held = self.volume.bytes_held() + sum(file.stat().st_size for file in damaged)
+            if self._free_bytes + held >= needed + COPY_BYTES:
                 if self.machine.is_outdone_by(loan.identity, loan.position):
                     self._short_of_room = None  # It needs no operator.
-                    raise NeedsOwnRoom
+                    if not damaged:
+                        raise NeedsOwnRoom
+                    for file in damaged:
+                        file.unlink()
+                    raise Refused("it has first deleted its damaged state and log, to make room")
                 if time.monotonic() > stale_at:
                     self._short_of_room = advice
                     raise Refused("the disk has no room for it, and its own state is still needed")

@@ -94,7 +94,8 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
         one.state != "unreachable" and one.number == number and one.started != new.started for one in found
     ):
         raise InputError(f"replica {number} still runs at its old address: stop it there first")
-    require_witnesses(list(itertools.compress(present, await asyncio.gather(*map(is_in_place, present)))))
+    if new.blank or any(r.settled for r in (new, *present)):  # Before its first start, none is left behind.
+        require_witnesses(list(itertools.compress(present, await asyncio.gather(*map(is_in_place, present)))))
 
     # The operator's own list may have the new address already.
     former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]

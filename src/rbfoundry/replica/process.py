@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.application import FORMAT_VERSION, MAX_COMMAND_BYTES, Application
 from rbfoundry.ledger.claims import Superseded
-from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
+from rbfoundry.ledger.disk import REPLICAS, DiskDiffers, DiskUnusable
 from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.machine import Machine
@@ -71,7 +71,7 @@ class _Replica:
         self.intake = Intake(application)
         self._has_unsaved_moves = False
         self._incarnation: Incarnation | None = None
-        self._directory = Directory(addresses, self._note_moves)
+        self._directory = Directory(addresses, self._note_moves, number - 1)
         self._directory.begin_with(load_moves(folder))
         self.relay = Relay(self._directory, credentials)
         self.starts = Starts(folder)
@@ -98,7 +98,9 @@ class _Replica:
         while True:
             try:
                 if damage is not None:
-                    aside = set_aside(self._folder, str(damage))
+                    aside = set_aside(
+                        self._folder, str(damage), may_yield=not isinstance(damage, DiskDiffers)
+                    )
                     done = f"set aside in {aside}" if aside else "emptied, as it had not yet been filled"
                     _log.error("replica %d: its disk was %s: %s", self._number, done, damage)
                     damage = self._before_fault = self._stopped = None
@@ -174,7 +176,7 @@ class _Replica:
         others = [channel for number, channel in enumerate(self.relay.channels, 1) if number != self._number]
         await asyncio.gather(
             self._directory.follow(others, PEER_MOVES_RETRY_SECONDS),
-            self._directory.heed_callers(self._number - 1, others[0].credentials),
+            self._directory.heed_callers(others[0].credentials),
         )
 
     def _note_moves(self) -> None:
@@ -279,6 +281,8 @@ class _Replica:
                 incarnation and ledger != incarnation.machine.disk.meta.origin
             ):
                 return wire.Redirect(None)
+            case wire.Submit(ledger=None) | wire.Query(ledger=None) if peer.role is Role.COORDINATOR:
+                raise Refused("the ledger runs a later release than this process: upgrade it")
             case wire.Submit():
                 return (
                     self.intake.submit(incarnation, request, peer.role)
@@ -332,7 +336,8 @@ class _Replica:
                 self._views_seen[header.sender] = header.view
                 if isinstance(request, Append):
                     self._saved_seen = max(self._saved_seen, request.commit)
-            incarnation.receive(request)
+            if header.identity is None or self._directory.lineage.admits(header.identity.origin):
+                incarnation.receive(request)
             self._keep_to(incarnation.volume)  # A blank disk may have got a ledger.
         return None
 

@@ -30,6 +30,7 @@ NOWHERE = "backup"
 LOG_FILES, STATE_FOLDERS = r"log-[0-9]{20}", r"state-[0-9]+"
 ASIDE_PREFIX = "set-aside-"
 _REASON_FILE = "reason.txt"
+_YIELDS_FILE = "may-yield"
 _FORMATTING = ".formatting"
 _DRAFT = ".formatting-draft"
 _RESTORING = "restore-unfinished"
@@ -165,10 +166,11 @@ def files_named(folder: Path, *patterns: str) -> list[Path]:
     return [folder / name for pattern in patterns for name in names if re.fullmatch(pattern, name)]
 
 
-def set_aside(folder: Path, reason: str) -> Path | None:
+def set_aside(folder: Path, reason: str, *, may_yield: bool = False) -> Path | None:
     """Move a disk's content into a subfolder, where it stays until an operator deletes it.
 
     After the first, a disk that fails again before it is filled holds nothing to keep, and is only emptied.
+    One that `may_yield` its room is not known to hold anything that the others lack.
     """
     with contextlib.suppress(DiskUnusable):
         if last_set_aside(folder) and (label := read_label(folder)) and label.meta.blank:
@@ -181,8 +183,20 @@ def set_aside(folder: Path, reason: str) -> Path | None:
     for path in own_files(folder):  # The meta file goes first: without it, the rest is never used.
         path.rename(aside / path.name)
         sync_path(folder)
+    if may_yield:
+        (aside / _YIELDS_FILE).touch()
     (aside / _REASON_FILE).write_text(reason + "\n")
     return aside
+
+
+def dispensable(folder: Path, identity: Identity) -> list[Path]:
+    """The bulk of the disks that were set aside only for damage, as their ledger and era show."""
+    files: list[Path] = []
+    for aside in (mark.parent for mark in folder.glob(f"{ASIDE_PREFIX}*/{_YIELDS_FILE}")):
+        with contextlib.suppress(DiskUnusable, InputError, OSError):
+            if not aside.is_symlink() and (label := read_label(aside)) and label.meta.identity == identity:
+                files += [*files_named(aside, LOG_FILES), *aside.glob("state-*/*")]
+    return list(filter(Path.is_file, files))
 
 
 def _is_unfinished(aside: Path, folder: Path) -> bool:
@@ -231,10 +245,10 @@ def labels_of(data: Path) -> list[Label]:
 
 
 def origin_of(data: Path) -> str:
-    """That of the ledger which most of the folders under `data` belong to. Empty if none can be read."""
+    """That of the ledger with three of the folders under `data`, or else the youngest. Empty if none."""
     metas = (label.meta for label in labels_of(data))
     origins = [meta.identity.origin for meta in metas if meta.identity and not meta.blank]
-    return max(origins, key=origins.count, default="")
+    return max(origins, key=lambda one: (origins.count(one) >= QUORUM, birth_of(one)), default="")
 
 
 def _broken_links(data: Path) -> list[Path]:
