@@ -37,3 +37,6 @@ the coordinator writes seven times a second. And on ext4 or XFS, a log and `meta
 The expected failure stays, beside `test_queries_wait_for_a_new_leader_while_another_program_takes_every_free_byte`.
 
 That expected failure was later removed, since it asked for the read that the argument above rules out.
+
+It has since been put back. Reading from three equal logs with no leader was weighed again, and not built: a program that fills a disk slowly leaves the 12 MiB for the election, and one that is
+fast enough to take them fails a write first, which closes the state that such a read would need.

@@ -166,7 +166,7 @@ class Operator:
                 self._sites.stop(address)
 
     def meet_old_machines(self) -> None:
-        """They start in any order, and restart, while up to two replicas are down or lose their disks."""
+        """They start and restart, while up to two replicas are down or lose their disks."""
         down = self._chance.sample(self._movable, self._chance.randint(0, MAX_BAD_DISKS))
         for index in down:
             self._leave(index)
@@ -239,4 +239,12 @@ def simulate_operations(seed: int) -> Counter[str]:
     sites.run(10)
     for replica in sites.running.values():
         sites.promises[sites.ledger].ends_with(replica.process.table)
+    return sites.counts
+
+
+def simulate_rivals(seed: int) -> Counter[str]:
+    """The folders that one round of moves has left meet two empty disks."""
+    operator = Operator(sites := Sites(seed))
+    operator.move(), operator.settle(), sites.run(15)
+    operator.leave_it_to_old_machines()
     return sites.counts

@@ -41,6 +41,8 @@ class Party:
         self.book = AddressBook(listed, self.note_moves)
         self.lineage = Lineage(self.book, index)
         self.alive = True
+        self.gossip = 5
+        """The longest pause between two of its exchanges of moves with one replica."""
 
     def note_moves(self) -> None:
         pass
@@ -78,18 +80,16 @@ class Sites(Events):
         self.is_strict = True
         """Whether no old machine could be heard by the replicas, so that none may displace one."""
         self.accepting = True
-        self.gossip = self.chance.choice([1, 5, 40])
-        """The longest pause between two exchanges of moves on one link."""
         self._disks: list[MemoryDisk] = []
 
     def start(self, index: int, address: Address, listed: list[Address], folder: Folder) -> Replica:
         self.stop(address)
         replica = self.running[address] = Replica(index, address, listed, folder, next(self._serial))
-        replica.born = self.now
+        replica.born, replica.gossip = self.now, self.chance.choice([2, 20, 150])
         self._disks.append(folder.disk)
         self.after(self.chance.random(), self._tick, replica)
         for other in set(range(REPLICAS)) - {index}:
-            self.after(self.chance.random() * self.gossip, self._follow, replica, other)
+            self.after(self.chance.random() * replica.gossip, self._follow, replica, other)
         return replica
 
     def stop(self, address: Address) -> None:
@@ -171,7 +171,7 @@ class Sites(Events):
 
     def _follow(self, party: Party, index: int) -> None:
         if party.alive:
-            self.after(self.chance.random() * self.gossip, self._follow, party, index)
+            self.after(self.chance.random() * party.gossip, self._follow, party, index)
             self.share(party, party.book.address(index), is_trusted=isinstance(party, Replica))
 
     # Clients

@@ -141,8 +141,6 @@ AROUND_OLD_MACHINES = [
     moves_name_no_ledger,
     claims_name_no_ledger,
     claim_after_one_answer,
-    move_without_witnesses,
-    vote_for_one_that_missed_a_move,
     follow_any_younger_ledger,
 ]
 PLANTS = [

@@ -6,7 +6,16 @@ from functools import partial
 
 from testbed.ledger.rig import ALL, obey_cuts, read
 from tests.ledger.test_moves import move, move_unasked, start_elsewhere
-from tests.ledger.test_processes import assert_silent, fill, rig, start_settled, trial, until
+from tests.ledger.test_processes import (
+    PATIENCE,
+    assert_silent,
+    command,
+    fill,
+    rig,
+    start_settled,
+    trial,
+    until,
+)
 
 __all__ = ["rig"]
 
@@ -53,4 +62,21 @@ async def test_nor_can_a_process_that_slept_through_a_cold_start_and_is_moved_ba
     await move_unasked(rig, 3, rig.addresses[2], heard_by=(4, 5))
     await assert_silent(client)
     rig.start(1, 2)
+    assert await read(client, saved) == saved
+
+
+@trial
+async def test_an_attestation_with_the_old_list_reaches_a_moved_replica_and_not_its_old_folder(rig, client):
+    await start_settled(rig, client, *ALL)
+    rig.kill(3)
+    old, rig.folders[2] = rig.folders[2], rig.data / "replacement"
+    elsewhere = start_elsewhere(rig, 3)
+    assert (await move(rig, 3, elsewhere)).exit_code == 0 and await client.settle(PATIENCE)
+    rig.kill(4, 5)
+    saved = await fill(client, "saved")
+    rig.kill(1, 2, 3), start_elsewhere(rig, 3, elsewhere)
+    rig.processes[0], rig.folders[2] = rig.processes.pop(3), old
+    rig.start(3, 4, 5)
+    await until(client, lambda health: all(replica.running for replica in health.replicas[2:]))
+    assert (await command("attest", "--current", "3,4,5", *rig.options)).exit_code == 0
     assert await read(client, saved) == saved

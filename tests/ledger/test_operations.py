@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from testbed.ledger.operations import simulate_operations
+from testbed.ledger.operations import simulate_operations, simulate_rivals
 from testbed.ledger.promises import Violation
 from tests.ledger import plants
 
@@ -22,3 +22,15 @@ def test_a_planted_error_is_caught(plant, monkeypatch):
     with pytest.raises(Violation):
         for seed in range(300):
             simulate_operations(seed)
+
+
+def test_folders_that_were_left_behind_start_no_rival():
+    assert sum(map(simulate_rivals, range(200)), Counter())["returning machines"] > 300
+
+
+@pytest.mark.parametrize("plant", [plants.move_without_witnesses, plants.vote_for_one_that_missed_a_move])
+def test_they_do_without_either_rule(plant, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=r"rewrote|two leaders"):
+        for seed in range(1000):
+            simulate_rivals(seed)
