@@ -2,10 +2,12 @@
 
 A member that has some says so on each connection. Each peer reads its list once, a page at a time, and takes
 as `replayed` each broadcast that it lacks and that an honest set has listed. It reports as `missed` any
-further ones that an honest set has had.
+further ones that an honest set has had. A removed member is read only when `bequests` says so.
 """
 
 import math
+import re
+from collections.abc import Iterator
 from hashlib import sha256
 
 import msgspec
@@ -15,10 +17,13 @@ from rbfoundry.controller.events import Replayed
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import FORMER_BYTES
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.holdings import is_believed
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import FRAME_BYTES, Link, Peer
 from rbfoundry.controller.machine.wire import (
     MAX_ANSWER_BYTES,
+    NOWHERE,
     AskImported,
     Cursor,
     HasImported,
@@ -29,6 +34,10 @@ from rbfoundry.controller.machine.wire import (
 )
 from rbfoundry.core.errors import InputError
 
+_ID, _VERSION = (
+    re.compile("([0-9a-f]{2})+"),
+    re.compile("[0-9a-f]+"),
+)  # such versions are below all later ones
 _SPARE_SIGHTINGS = 1 << 17  # that one peer may add, beyond the number of broadcasts that an honest set has
 
 
@@ -51,6 +60,7 @@ class _Saved(msgspec.Struct, array_like=True):
     read: dict[bytes, int] = {}  # by key: its total when its list was read to the end
     sightings: dict[bytes, int] = {}  # by key: the broadcasts that it has listed and this member lacked
     reported: int = 0
+    certificate: int = 0  # under whose model the lists were judged
 
 
 class _Reading:
@@ -72,8 +82,11 @@ class Imported:
         self._saved = rows.read_note(context.store, "levelling", _Saved, _Saved())
         self._readings: dict[Peer, _Reading] = {}
         self._asking: set[Link] = set()
+        self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
+        self._is_new = not context.store.scan(rows.FORMER, limit=1)
+        self._progressed_at = math.inf  # when it first asked, or last got a broadcast
         self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
 
     def on_common(self, link: Link) -> None:
@@ -83,7 +96,17 @@ class Imported:
 
     def on_disconnect(self, link: Link) -> None:
         self._asking.discard(link)
+        self._leavers.discard(link)
         self._pages.pop(link, None)
+
+    def inherit(self, link: Link, total: int) -> None:
+        self._asking.discard(link)
+        if total:
+            self._leavers.add(link)
+            self.on_total(link, HasImported(total))
+
+    def _expects(self, link: Link) -> bool:
+        return link in self._asking and (link.common or link in self._leavers)
 
     def is_reading(self, link: Link) -> bool:
         """Meanwhile the peer shows this member as `behind`, so that the operator keeps the holders."""
@@ -103,30 +126,65 @@ class Imported:
             self._pages[link] = page
 
     def on_total(self, link: Link, message: HasImported) -> None:
+        self._judge_anew()
         reading = self._readings.get(link.peer)
         if reading is None or (reading.total != message.total and link not in self._asking):
             self._readings[link.peer] = _Reading(message.total)
         for peer, reading in self._readings.items() if self._honest_total() else ():
             is_unread = self._saved.read.get(peer.key) != reading.total
-            if is_unread and peer.link and peer.link.common and peer.link not in self._asking:
+            is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
+            if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
                 self._context.levels_changed = True
+                self._progressed_at = min(self._progressed_at, self._context.now)
                 peer.link.say(AskImported(reading.cursor))
+
+    def _judge_anew(self) -> None:
+        """Those who have listed a broadcast may be an honest set under the next certificate."""
+        context, saved = self._context, self._saved
+        if saved.certificate != context.running.id[0]:
+            saved.certificate = context.running.id[0]
+            if context.store.scan(rows.SIGHTED, limit=1):
+                saved.read = {}
+                for peer, reading in self._readings.items():
+                    if peer.link not in self._asking:
+                        self._readings[peer] = _Reading(reading.total)
+
+    def await_turn(self, lane: Lane) -> Iterator[bool]:
+        """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts.
+
+        Sources that may all be liars are waited for only while they supply some.
+        """
+        context, name = self._context, (lane.name, lane.urgent)
+        while self._asking and self._is_new and lane.state.delivered == NOWHERE:
+            sources = sum(
+                link.peer.bit for link in self._asking if self._readings[link.peer].cursor[:2] <= name
+            )
+            is_moving = sources and context.now < self._progressed_at + context.timing.stall
+            if self._log.imported_total >= self._honest_total() or not (
+                is_moving or context.running.quorums.is_honest(sources)
+            ):
+                return
+            lane.wake(context.now + context.timing.retry)
+            yield True
 
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""
-        context, members = self._context, 0
+        context, peers = self._context, []
         totals = {peer.key: each.total for peer, each in self._readings.items()} if totals is None else totals
         for key in sorted(totals, key=totals.__getitem__, reverse=True):
-            members |= context.peers[key].bit
-            if context.running.quorums.is_honest(members):
+            peers.append(context.peers[key])
+            if is_believed(context, peers):
                 return totals[key]
         return 0
 
     def on_list(self, link: Link, page: ImportedList) -> None:
-        if link not in self._asking:
+        if not self._expects(link):
             return
         context, reading = self._context, self._readings[link.peer]
+        for lane in context.lanes.values():
+            if lane.tasks:  # it may be waiting for its turn
+                lane.stir()
         lacking = (digest for id, digest in page.listed if not self._log.has_earlier(page.end.origin, id))
         reading.wanted = {digest for digest in lacking if self._is_attested(link.peer, digest)}
         reading.page_end, reading.data = page.end, bytearray()
@@ -155,11 +213,10 @@ class Imported:
             keys |= 1 << peer.number
             sightings[peer.key] = sightings.get(peer.key, 0) + 1
             context.store.put(rows.SIGHTED + digest, keys.to_bytes(keys.bit_length() // 8 + 1))
-        epoch = context.running
-        return epoch.quorums.is_honest(sum(each.bit for each in epoch.peers if keys >> each.number & 1))
+        return is_believed(context, [each for each in context.peers.values() if keys >> each.number & 1])
 
     def on_piece(self, link: Link, piece: ImportedPiece) -> None:
-        if link not in self._asking:
+        if not self._expects(link):
             return
         context, log, reading = self._context, self._log, self._readings[link.peer]
         reading.data += piece.data
@@ -172,10 +229,13 @@ class Imported:
             raise Malformed("a page of history that cannot be read") from None
         for event in events:
             digest = _digest(event, reading.page_end.urgent)
+            is_sound = _ID.fullmatch(event.id) and _VERSION.fullmatch(event.version)
+            if not is_sound or event.origin != reading.page_end.origin:
+                raise Malformed("a broadcast that no earlier release can have delivered")
             if digest in reading.wanted and not log.has_earlier(event.origin, bytes.fromhex(event.id)):
                 log.add_earlier(event, reading.page_end.urgent)
                 context.store.put(rows.SIGHTED + digest, None)
-                self._report_at = context.now + context.timing.overdue
+                self._progressed_at, self._report_at = context.now, context.now + context.timing.overdue
         self._turn_page(link, reading)
 
     def advance(self) -> None:

@@ -20,6 +20,8 @@ MAX_MESSAGES = 4096  # in one frame
 MAX_HEADERS = 256  # in one message
 ANSWER_BYTES, MAX_ANSWER_BYTES = 256 << 10, 2 << 20  # for one `Fetch`: at first, and at most
 MAX_TIPS = 8  # the branches of one lane that a status can list
+MAX_JOINS = 16
+MAX_SOUND = 128
 MAX_COUNT = (1 << 62) - 1
 LAST_ROUND = (1 << 32) - 1
 
@@ -56,6 +58,16 @@ class Ref(NamedTuple):
         return self[:3]
 
 
+class Join(NamedTuple):
+    """A further head of the lane, of an earlier epoch, that is delivered before the batch that names it."""
+
+    ref: Ref
+    lines: Count  # its running total
+
+
+Joins = Annotated[tuple[Join, ...], Meta(max_length=MAX_JOINS)]
+
+
 class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A batch's hash covers the group's id and every field but the signature. The origin signs that hash."""
 
@@ -71,12 +83,18 @@ class Header(msgspec.Struct, frozen=True, array_like=True, gc=False):
     signature: Signature
     run: Count = 0  # the number that its origin had claimed. It is 0 for what an earlier release accepted
     informed: bool = False  # that run knew its key's past when it signed this
+    joins: Joins = ()
+
+
+class Parents(msgspec.Struct, frozen=True, gc=False):
+    parent: Ref | None
+    joins: Joins
 
 
 class Inline(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A small batch inside a vote, without what the vote implies. In slot 0 the parent is a whole `Ref`."""
 
-    parent: Hash | Ref | None
+    parent: Hash | Ref | Parents | None
     lines: Count
     size: Count
     asks: bool
@@ -92,6 +110,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: Count
     nonce: Annotated[bytes, Meta(max_length=16)]  # the same in all of a run's claims
     settled: Small  # the last certificate under which the run has settled with this number, or 0
+    sound: Annotated[list[Count], Meta(max_length=MAX_SOUND)]  # twice a run's number, plus its lane's bit
     signature: Signature
 
 
@@ -265,10 +284,12 @@ class Cancel(_Message, frozen=True, tag=16):
 
 
 class CaughtUp(_Message, frozen=True, tag=17):
-    """The sender has caught up in one of its own lanes, and has signed nothing there after this place."""
+    """The sender has caught up in one of its own lanes, and knows of nothing there after this place."""
 
     urgent: bool
     place: tuple[Small, Small, Count]
+    run: Count = 0
+    informed: bool = True  # it says this again when either changes
 
 
 class Received(_Message, frozen=True, tag=18):
@@ -294,14 +315,25 @@ class Loss(_Message, frozen=True, tag=20):
 
 
 class Passed(_Message, frozen=True, tag=34):
-    """The sender has delivered or skipped a removed member's head. It `asks` for the same in return.
-
-    To the removed member it says more: that members which cannot all fail have done so.
-    """
+    """The sender has delivered or skipped a removed member's head. It `asks` for the same in return."""
 
     lane: Small
     ref: Ref
     asks: bool = False
+
+
+class Taken(_Message, frozen=True, tag=35):
+    """Tells a removed member that the sender lacks nothing that it has offered."""
+
+    by_enough: bool  # so do members that cannot all fail
+
+
+class Holding(_Message, frozen=True, tag=36):
+    """What the sender's folder is sure to have. It comes before a status, if it has changed."""
+
+    whole: Small  # it has all that was confirmed under the certificates before this one
+    forgot: bool  # it began empty or old, and has not since been level with every member
+    taken: Annotated[tuple[Small, ...], Meta(max_length=MAX_HEADERS)]  # removed keys that have handed over
 
 
 class Cursor(NamedTuple):
@@ -345,14 +377,14 @@ class Claimed(_Message, frozen=True, tag=21):
 
 
 class Saved(_Message, frozen=True, tag=22):
-    """What the sender knows of the receiver's key. Only the first on a connection has the last two fields."""
+    """What the sender knows of the receiver's key. Only the first on a connection has the optional fields."""
 
-    claims: Annotated[
-        list[Claim], Meta(min_length=1, max_length=2)
-    ]  # the highest, and that of the run before
+    # The highest, that of the run before, and the last that was settled.
+    claims: Annotated[list[Claim], Meta(min_length=1, max_length=3)]
     known: Small  # the sender's latest certificate
     heads: Annotated[list[Header], Meta(max_length=2 * MAX_TIPS)] = []
     witness: bool = False  # it has forgotten nothing of that key
+    clock: Count = 0  # the sender's, in microseconds
 
 
 class Receipt(_Message, frozen=True, tag=23):
@@ -363,6 +395,16 @@ class Receipt(_Message, frozen=True, tag=23):
     old_before: Place
     delivered: Ref | None  # with its ancestors
     skipped: Place
+
+    def ends(self) -> tuple[Ref | None, ...]:
+        return (self.delivered,)
+
+
+class ForkedReceipt(Receipt, frozen=True, tag=24):
+    forks: Annotated[tuple[Ref, ...], Meta(max_length=MAX_TIPS)]  # the heads that the sender has delivered
+
+    def ends(self) -> tuple[Ref | None, ...]:
+        return self.delivered, *self.forks
 
 
 Message = (
@@ -387,6 +429,8 @@ Message = (
     | Received
     | Ping
     | Passed
+    | Taken
+    | Holding
     | HasImported
     | AskImported
     | ImportedList
@@ -395,6 +439,7 @@ Message = (
     | Claimed
     | Saved
     | Receipt
+    | ForkedReceipt
 )
 
 pack = msgspec.msgpack.Encoder().encode
