@@ -190,7 +190,10 @@ class Operator:
         for index in self._staying:
             sites.folders[index] = Folder()
         self._start(*self._staying)
-        self._wake([left for left in self._left if left.folder.disk.meta.origin == sites.ledger])
+        for left in self._left:
+            if left.folder.disk.meta.origin == sites.ledger:
+                sites.run(self._chance.choice([0, 20]))
+                self._wake([left])
         self.restart_a_client()
         sites.run(80)
         self._start(*self._movable)

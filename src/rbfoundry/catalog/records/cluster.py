@@ -35,7 +35,7 @@ class Conversion(Record, frozen=True):
     next_request: int | None
 
 
-class Staff(Struct, array_like=True, frozen=True, omit_defaults=True):
+class Staff(Struct, array_like=True, frozen=True):
     """How many `hosts` a sharded check may hope for, and how many workers are `fit` for the coordinator.
 
     An open check may have `awaited` more, by its job's id.
