@@ -64,6 +64,7 @@ class Settling:
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
+        self.is_attested = False  # at any time in this run
         self._judged: object = None
         self.informed = self._has_lost = False
         self.settled = 0  # the last certificate under which it has
@@ -150,7 +151,8 @@ class Settling:
             return
         if self.is_mine(header.run):  # a lost folder may have chosen the same number
             record = self._chains.record(lane, ref)
-            if record.signed_here if record else self._chains.has_passed(lane, ref):
+            is_past = self._chains.has_passed(lane, ref) or self._chains.marks.may_have_forgotten(lane, ref)
+            if record.signed_here if record else is_past:
                 return
         self._chains.check_header(lane, ref, header)
         self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
@@ -192,7 +194,8 @@ class Settling:
 
     def attest(self) -> None:
         """The operator's word that the absent members know nothing of this key that the others do not."""
-        self._attested, self._judged = not self.is_settled, None
+        self.is_attested, self._attested, self._judged = True, not self.is_settled, None
+        self._context.stir_all()
         self.advance()
 
     # Judging.
