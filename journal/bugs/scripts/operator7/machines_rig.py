@@ -32,7 +32,10 @@ on READY from 2*f+1 of all: deliver
 IMPOSSIBLE = {"n": 4, "faults": ["byzantine:1"], "budget": 1}
 """A request that is saved and answered with no worker."""
 _SOURCE_SHIM = r"""
-/* Outgoing connections leave from the address $MACHINE. */
+/* Outgoing connections leave from the address $MACHINE. While the file $SYNCS holds "PERCENT MILLISECONDS",
+   each sync waits that long, and that share of them fails. */
+#include <errno.h>
+#include <stdio.h>
 #include <arpa/inet.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -43,6 +46,16 @@ int connect(int file, const struct sockaddr *to, socklen_t size) {
         bind(file, (struct sockaddr *)&own, sizeof own);
     return syscall(SYS_connect, file, to, size);
 }
+static int fails(void) {
+    int percent = 0, wait = 0;
+    FILE *orders = fopen(getenv("SYNCS") ? getenv("SYNCS") : "", "r");
+    if (!orders) return 0;
+    if (fscanf(orders, "%d %d", &percent, &wait) == 2) usleep(1000 * wait);
+    fclose(orders);
+    return (rand() + 0L + getpid()) % 100 < percent ? errno = EIO : 0;
+}
+int fsync(int file) { return fails() ? -1 : syscall(SYS_fsync, file); }
+int fdatasync(int file) { return fails() ? -1 : syscall(SYS_fdatasync, file); }
 """
 
 
@@ -89,6 +102,7 @@ class Site:
 
     def spawn(self, name, host, *args):
         env = self.env | {"MACHINE": host, "LD_PRELOAD": str(self.dir / "source.so")}
+        env["SYNCS"] = str(self.dir / f"{name}.syncs")
         with open(self.dir / f"{name}.log", "ab") as out:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}
             command = [self.exe, *map(str, args)]
@@ -128,6 +142,8 @@ class Site:
             _rule("add", *pair)
 
     def heal(self):
+        for orders in self.dir.glob("*.syncs"):
+            orders.unlink()
         while self.cuts:
             _rule("del", *self.cuts.pop())
 

@@ -4,8 +4,10 @@ Each episode strikes several times, with at most two bad disks, and then mends e
 recover, every acknowledged request must be there, every backup must hold what came before it, and no revoked
 token may be served. --sabotage rolls all five disks back, which must be caught. --upgraded begins under
 RBF_OLD. --small-disks also fills disks, and does not go with the kind `restore`.
+--disk-faults also slows and fails syncs, and damages files.
 """
 
+import contextlib
 import itertools
 import random
 import shutil
@@ -19,6 +21,7 @@ from machines_rig import BRACHA, CONTROL, FIVE, IMPOSSIBLE, OLD, RBF, fill, main
 
 WORDS = [word for word in sys.argv[1:] if not word.startswith("--")]
 KINDS = WORDS[2].split(",") if WORDS[2:] else ["mixed", "mixed", "mixed", "cold", "cold", "attest", "restore"]
+DISK_FAULTS = ["syncs", "rot"] * 3 * ("--disk-faults" in sys.argv)
 
 
 class Walk:
@@ -153,6 +156,28 @@ class Walk:
             fill(self.s.mounts[n - 1], free := self.rng.choice((0, 1 << 20, 3 << 20, 15 << 20)))
             return n, free
 
+    def syncs(self, n):
+        fault = self.rng.choice(("100 0", "10 0", "3 0", "0 300", "0 1500"))
+        for one in {n, *self.rng.sample(FIVE, self.rng.choice((0, 0, 2, 5)))}:
+            (self.s.dir / f"{one}.syncs").write_text(fault)
+        return fault
+
+    def rot(self, n):
+        """The replica is restarted after a while, so that damage which it has not met is not left over."""
+        files = [f for f in self.s.folders[n].rglob("*") if f.is_file() and "set-aside" not in str(f)]
+        if len(self.bad | {n}) > 2 or not files:
+            return None
+        self.bad.add(n)
+        file, how = self.rng.choice(sorted(files)), self.rng.choice(("flip", "cut", "delete"))
+        with contextlib.suppress(OSError), file.open("r+b") as opened:
+            opened.seek(self.rng.randint(0, file.stat().st_size * 9 // 10))
+            {"flip": lambda: opened.write(b"\xa5Z"), "cut": opened.truncate, "delete": file.unlink}[how]()
+        time.sleep(4)
+        if n in self.s.running and self.s.running[n].poll() is not None:
+            self.wrong.append(f"{n} has exited: {self.s.log(n)[-600:]}")
+        self.restart(n)
+        return file.name, how
+
     def backup(self, _):
         before = list(self.saved)
         if self.s.current() and not self.command("ledger", "backup", folder := self.fresh()).returncode:
@@ -169,7 +194,7 @@ class Walk:
 
     def mixed(self):
         kinds = "kill restart restart start start pause cut cut heal coordinator wipe copy old stray move"
-        more = ["full", "full", "ballast"] * 2 * bool(self.s.mounts)
+        more = ["full", "full", "ballast"] * 2 * bool(self.s.mounts) + DISK_FAULTS
         for _ in range(self.rng.randint(4, 12)):
             self.act(self.rng.choice([*kinds.split(), "ballast", "backup", "revoke", *more]))
             time.sleep(self.rng.choice((0, 0.1, 0.5, 1, 2)))
@@ -182,7 +207,7 @@ class Walk:
         self.start(0)
         until(lambda: any("catching up" in self.s.log(n)[marks[n] :] for n in FIVE), 10, 0.002)
         for _ in range(self.rng.randint(1, 4)):
-            self.act(self.rng.choice(("kill", "restart", "pause", "cut", "wipe", "old")))
+            self.act(self.rng.choice(("kill", "restart", "pause", "cut", "wipe", "old", *DISK_FAULTS)))
         time.sleep(self.rng.choice((0.5, 3)))
 
     def attest(self):
