@@ -72,6 +72,7 @@ class Site:
         self.running, self.cuts, self.mounts, self.token = {}, set(), [], ""
         self.env["RBFOUNDRY_CREDENTIALS"] = str(self.dir / "credentials")
         self.env["RBFOUNDRY_COORDINATORS"] = f"{self.hosts['c1']}:7410,{self.hosts['c2']}:7410"
+        self.clocks = {}  # by role, the seconds by which its clock is wrong at its next start
         self.relist()
         build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.dir / "source.so"]
         subprocess.run(build, input=_SOURCE_SHIM, text=True, check=True)
@@ -102,6 +103,10 @@ class Site:
 
     def spawn(self, name, host, *args):
         env = self.env | {"MACHINE": host, "LD_PRELOAD": str(self.dir / "source.so")}
+        if offset := self.clocks.get(name):
+            env["LD_PRELOAD"] += f" {next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}"
+            env |= {"FAKETIME": f"{offset:+}", "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+            env["FAKE_UTIME"] = "0"
         env["SYNCS"] = str(self.dir / f"{name}.syncs")
         with open(self.dir / f"{name}.log", "ab") as out:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}

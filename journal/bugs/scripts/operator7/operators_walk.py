@@ -4,7 +4,8 @@ Each episode strikes several times, with at most two bad disks, and then mends e
 recover, every acknowledged request must be there, every backup must hold what came before it, and no revoked
 token may be served. --sabotage rolls all five disks back, which must be caught. --upgraded begins under
 RBF_OLD. --small-disks also fills disks, and does not go with the kind `restore`.
---disk-faults also slows and fails syncs, and damages files.
+--disk-faults also slows and fails syncs, and damages files. --twins wakes replaced machines.
+--clocks starts replicas with wrong clocks, and needs libfaketime.
 """
 
 import contextlib
@@ -29,7 +30,7 @@ class Walk:
         self.s, self.rng = site, random.Random(int(WORDS[0]))
         self.names, self.counts = itertools.count(), Counter()
         self.saved, self.revoked, self.wrong, self.backups = [], [], [], []
-        self.bad, self.copies, self.unmoved, self.foreign = set(), {}, set(), {}
+        self.bad, self.copies, self.twins, self.foreign = set(), {}, [], {}
         self.generation, self.verified, self.is_loading = 0, 0, True
 
     def load(self, via):
@@ -120,8 +121,6 @@ class Walk:
         return self.old(n, self.foreign)
 
     def move(self, n):
-        if self.unmoved:
-            return None
         self.s.kill(n)
         if self.rng.random() < 0.5 or n in self.bad:
             self.spoil(n)
@@ -142,6 +141,20 @@ class Walk:
         if stale > 2 or self.rng.random() < 0.3:
             self.s.relist()
         return listed[n - 1], attempt
+
+    def twin(self, n):
+        """A paused machine is replaced by an empty one, and then wakes or reboots."""
+        if n not in self.s.running or len(self.bad | {n}) > 2:
+            return None
+        self.pause(n)
+        name, host, folder = f"twin{next(self.names)}", self.s.hosts[n], self.s.folders[n]
+        args = self.s.running[n].args[1:]
+        self.s.running[name], self.s.folders[n] = self.s.running.pop(n), self.fresh()
+        self.bad.add(n), self.twins.append(name), self.move(n)
+        self.s.signal(signal.SIGCONT, name)
+        if self.rng.random() < 0.4:
+            self.s.kill(name), self.s.spawn(name, host, *args)
+        return folder.name
 
     def ballast(self, _):
         for _ in range(80):
@@ -195,11 +208,14 @@ class Walk:
     def mixed(self):
         kinds = "kill restart restart start start pause cut cut heal coordinator wipe copy old stray move"
         more = ["full", "full", "ballast"] * 2 * bool(self.s.mounts) + DISK_FAULTS
+        more += ["twin"] * 4 * ("--twins" in sys.argv)
         for _ in range(self.rng.randint(4, 12)):
             self.act(self.rng.choice([*kinds.split(), "ballast", "backup", "revoke", *more]))
             time.sleep(self.rng.choice((0, 0.1, 0.5, 1, 2)))
 
     def cold(self):
+        for _ in range(self.rng.randint(0, 2) if "--twins" in sys.argv else 0):
+            self.act("twin")
         self.s.kill(*self.rng.sample(FIVE, self.rng.randint(3, 5)))
         for _ in range(self.rng.randint(0, 2)):
             self.act(self.rng.choice(("wipe", "old", "stray")))
@@ -283,7 +299,7 @@ class Walk:
                 if n not in self.bad:
                     self.wrong.append(f"sound disk {n} was set aside: {(aside / 'reason.txt').read_text()}")
                 shutil.rmtree(aside)
-        self.bad.clear()
+        self.bad.clear(), self.s.kill(*self.twins)
         self.s.say(f"mended in {took:.1f} s", "SLOW" * (took > 9))
 
 
@@ -295,6 +311,8 @@ def scenario(site):
         """A moved replica has its new address in its own list, even while the others' lists are old."""
         for name in names:
             listed = site.env["RBFOUNDRY_REPLICAS"].split(",")
+            if "--clocks" in sys.argv and name in FIVE:
+                site.clocks[name] = walk.rng.choice((0, 30, -30, 86400, -86400))
             if name in walk.own:
                 listed[name - 1] = walk.own[name]
             start(name, options=options or ("--replicas", ",".join(listed)))
