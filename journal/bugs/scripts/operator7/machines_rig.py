@@ -32,7 +32,10 @@ on READY from 2*f+1 of all: deliver
 IMPOSSIBLE = {"n": 4, "faults": ["byzantine:1"], "budget": 1}
 """A request that is saved and answered with no worker."""
 _SOURCE_SHIM = r"""
-/* Outgoing connections leave from the address $MACHINE. */
+/* Outgoing connections leave from the address $MACHINE. While the file $SYNCS holds "PERCENT MILLISECONDS",
+   each sync waits that long, and that share of them fails. */
+#include <errno.h>
+#include <stdio.h>
 #include <arpa/inet.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -43,6 +46,16 @@ int connect(int file, const struct sockaddr *to, socklen_t size) {
         bind(file, (struct sockaddr *)&own, sizeof own);
     return syscall(SYS_connect, file, to, size);
 }
+static int fails(void) {
+    int percent = 0, wait = 0;
+    FILE *orders = fopen(getenv("SYNCS") ? getenv("SYNCS") : "", "r");
+    if (!orders) return 0;
+    if (fscanf(orders, "%d %d", &percent, &wait) == 2) usleep(1000 * wait);
+    fclose(orders);
+    return (rand() + 0L + getpid()) % 100 < percent ? errno = EIO : 0;
+}
+int fsync(int file) { return fails() ? -1 : syscall(SYS_fsync, file); }
+int fdatasync(int file) { return fails() ? -1 : syscall(SYS_fdatasync, file); }
 """
 
 
@@ -59,6 +72,7 @@ class Site:
         self.running, self.cuts, self.mounts, self.token = {}, set(), [], ""
         self.env["RBFOUNDRY_CREDENTIALS"] = str(self.dir / "credentials")
         self.env["RBFOUNDRY_COORDINATORS"] = f"{self.hosts['c1']}:7410,{self.hosts['c2']}:7410"
+        self.clocks = {}  # by role, the seconds by which its clock is wrong at its next start
         self.relist()
         build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.dir / "source.so"]
         subprocess.run(build, input=_SOURCE_SHIM, text=True, check=True)
@@ -89,6 +103,11 @@ class Site:
 
     def spawn(self, name, host, *args):
         env = self.env | {"MACHINE": host, "LD_PRELOAD": str(self.dir / "source.so")}
+        if offset := self.clocks.get(name):
+            env["LD_PRELOAD"] += f" {next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}"
+            env |= {"FAKETIME": f"{offset:+}", "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+            env["FAKE_UTIME"] = "0"
+        env["SYNCS"] = str(self.dir / f"{name}.syncs")
         with open(self.dir / f"{name}.log", "ab") as out:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}
             command = [self.exe, *map(str, args)]
@@ -128,6 +147,8 @@ class Site:
             _rule("add", *pair)
 
     def heal(self):
+        for orders in self.dir.glob("*.syncs"):
+            orders.unlink()
         while self.cuts:
             _rule("del", *self.cuts.pop())
 
