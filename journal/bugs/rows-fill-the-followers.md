@@ -1,6 +1,6 @@
 # A copy made from rows needs more room than status asks for, and fails for ever
 
-Status: open
+Status: fixed
 
 Rank 2, in code that is new since 0.6.0. Found by the testing of upgrades on full disks.
 
@@ -10,3 +10,7 @@ Rank 2, in code that is new since 0.6.0. Found by the testing of upgrades on ful
 and shows as `disk fault`, and the ledger does not start. If the leader has room for a snapshot, 58 MiB is enough.
 
 **Cause.** A loan of rows gives the size of the leader's compacted files, which use zstd (`Lender.lend`). The borrower writes new files with lz4, which here take twice that.
+
+**Fix.** The borrower writes zstd too. The loan also counts the rows that the lender has not flushed, and a tenth more.
+
+**Test.** `test_a_copy_from_rows_takes_no_more_room_than_its_loan_says` in `tests/ledger/test_rows.py`.

@@ -133,7 +133,7 @@ class Operator:
             stopped |= {other: self._leave(other) for other in later if other not in stopped}
 
     def restore(self) -> None:
-        """At the first addresses, or with three moved at once. The replicas that had moved may run on meanwhile."""
+        """At the first addresses, or with three moved at once. Those that had moved may run on."""
         sites, do_they_stop = self._sites, self._chance.random() < 0.5
         for index, place in enumerate(self._places):
             self._left.append(Left(index, place, self._list_of(index), sites.folders[index]))

@@ -1,13 +1,18 @@
 """A loan of rows is whole and of one moment, or is refused."""
 
+import asyncio
 import contextlib
 import itertools
+import random
+from unittest.mock import Mock
 
 import pytest
 
+from rbfoundry.ledger.disk import START, Identity
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.net.transport import Refused
 from rbfoundry.replica.rows import PIECE_BYTES, Rows, write_piece
+from rbfoundry.replica.snapshots import Borrower, Lender
 
 PAIRS = {bytes([number]): bytes(PIECE_BYTES // 2) for number in range(9)}
 
@@ -37,3 +42,19 @@ def test_rows_that_are_skipped_or_cut_short_never_pass_for_all(table):
     for number in 1, 1, 2:
         with pytest.raises(Refused):
             rows.piece(number)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_a_copy_from_rows_takes_no_more_room_than_its_loan_says(table, tmp_path, is_compacted):
+    chance = random.Random(0)
+    for _ in range(2):
+        table.flush(wait=True)
+        table.write({chance.randbytes(8): chance.randbytes(50_000).hex().encode() for _ in range(30)})
+    if is_compacted:
+        table._db.compact_range(None, None)
+    lender = Lender(Mock(folder=tmp_path, table=table), pytest.fail)
+    loan = lender.lend(Identity("ledger"), START, as_rows=True)
+    asyncio.run(Borrower(Mock(call=lambda fetch, *_: lender.read(fetch))).download(loan, tmp_path / "copy"))
+    assert (
+        0 < sum(file.stat().st_size for file in (tmp_path / "copy").glob("*.sst")) <= sum(loan.files.values())
+    )

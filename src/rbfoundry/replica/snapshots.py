@@ -49,7 +49,7 @@ class Lender:
         folder = self._volume.folder / f"lent-{os.urandom(8).hex()}"
         table = self._volume.table
         if as_rows:
-            rows, files = Rows(table), {ROWS: table.size_bytes}
+            rows, files = Rows(table), {ROWS: (table.size_bytes + table.unflushed_bytes) * 11 // 10}
         else:
             self._volume.begin_scrub()  # If the borrower would find damage, so will this replica.
             table.copy_to(folder)
@@ -121,7 +121,7 @@ class Borrower:
         await asyncio.to_thread(sync_path, folder)
 
     async def _download_rows(self, loan: Loan, folder: Path) -> None:
-        with contextlib.closing(RocksTable(folder)) as table:
+        with contextlib.closing(RocksTable(folder, dense=True)) as table:
             pieces = itertools.count()
             while piece := await self._call(Fetch(loan.name, ROWS, next(pieces)), bytes):
                 write_piece(table, piece)

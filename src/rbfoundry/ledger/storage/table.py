@@ -51,7 +51,7 @@ _OPTIONS, _ = rocksdict.Options.load_latest(str(Path(__file__).with_name("option
 """Read once, since an installation may be moved or removed while its replicas run."""
 
 
-def _options() -> rocksdict.Options:
+def _options(dense: bool = False) -> rocksdict.Options:
     """Each table takes a copy as it opens, and has a cache of its own."""
     blocks = rocksdict.BlockBasedOptions()
     blocks.set_block_cache(rocksdict.Cache(CACHE_BYTES))
@@ -59,8 +59,9 @@ def _options() -> rocksdict.Options:
     blocks.set_block_size(16 << 10)
     options = _OPTIONS
     options.set_block_based_table_factory(blocks)
-    options.set_compression_type(rocksdict.DBCompressionType.lz4())
-    options.set_bottommost_compression_type(rocksdict.DBCompressionType.zstd())
+    kinds = rocksdict.DBCompressionType
+    options.set_compression_type(kinds.zstd() if dense else kinds.lz4())
+    options.set_bottommost_compression_type(kinds.zstd())
     options.set_bottommost_compression_options(-14, 1, 0, 0, True)  # zstd's fastest level
     options.set_max_file_opening_threads(1)
     options.set_bytes_per_sync(SYNC_BYTES)
@@ -111,7 +112,8 @@ def _record_types(block: bytes) -> Iterator[int]:
 
 
 class RocksTable:
-    def __init__(self, folder: Path, *, read_only: bool = False) -> None:
+    def __init__(self, folder: Path, *, read_only: bool = False, dense: bool = False) -> None:
+        """A `dense` table packs its new files as tightly as any table does its oldest."""
         if str(folder) != str(folder).encode(errors="replace").decode():
             raise InputError(f"{str(folder)!r}: expected a path that is valid UTF-8")
         self.folder = folder
@@ -125,7 +127,7 @@ class RocksTable:
             os.listdir(folder)  # RocksDB reports a folder that it may not read as a missing one.
             current = (folder / "CURRENT").read_bytes()
         _refuse_endless_manifest(folder, current or b"")
-        options = _options()
+        options = _options(dense)
         options.create_if_missing(current is None)
         with _translating():
             # Unless the family is named, reopening takes the saved options, which lack the filter and cache.
@@ -220,6 +222,10 @@ class RocksTable:
     @property
     def size_bytes(self) -> int:
         return int(self._db.property_int_value("rocksdb.live-sst-files-size") or 0)
+
+    @property
+    def unflushed_bytes(self) -> int:
+        return int(self._db.property_int_value("rocksdb.cur-size-all-mem-tables") or 0)
 
     def copy_to(self, folder: Path) -> None:
         """Make a consistent copy, out of hard links where the file system allows."""
