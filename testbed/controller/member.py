@@ -216,8 +216,9 @@ class Member:
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
         for message in messages:
-            if type(message) is wire.CaughtUp and message.informed:
-                self._words.append((peer.label, message.urgent))
+            if type(message) is wire.CaughtUp:
+                lane = peer.label, message.urgent
+                self._words.append(lane if message.informed else (*lane, message.run))
             elif type(message) is wire.Status and self._greeted[peer.label] == self.machine.epoch:
                 self._spoken[peer.label] = self.machine.epoch
                 self.program.facts.incarnations[-1].heard.setdefault(peer.label, self._timeline.now)
@@ -258,10 +259,12 @@ class Member:
         """A first start counts as one only if those that are absent could not alone know better.
 
         Who has spoken, and when the wait ends, are taken from the network and not from the machine.
+        A liar that has been caught has not spoken.
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
-        absent = set(terms.roster) - spoken - {self.label}
+        caught = {self._world.labels[key] for key, peer in self.machine.context.peers.items() if peer.liar}
+        absent = set(terms.roster) - (spoken - caught) - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):
             self._listens = False

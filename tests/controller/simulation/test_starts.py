@@ -9,6 +9,7 @@ from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
 from rbfoundry.core.errors import InputError
 from testbed.controller import hardship
 from testbed.controller.designs import DESIGNS, EAGER, Design
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.situations import SHARE, is_a, liar_in, short
 
@@ -359,6 +360,44 @@ def test_a_new_keys_lines_come_after_the_old_keys(design):
     assert world.got("c") == lines
 
 
+@pytest.mark.parametrize("away", [0, 30])
+def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(away):
+    world = World.running("liar-4")
+    world.stop("c")
+    lines = world.send("d", 20, 50_000, confirm=True)
+    world.change(roster=["a", "b", "c", "d2"])
+    world.run(10)
+    lines += world.send("d2", gap=5)
+    world.throttle(["a", "b", "d2"], "c", Throttle(200_000))
+    world.start("c")
+    world.run(3)
+    world.cut("c")
+    world.run(away)
+    world.rest()
+    assert world.got("c") == lines
+
+
+@pytest.mark.parametrize("delay", [0.3, 0.34, 0.38, 0.42])
+def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
+    world = World.running("liar-4")
+    lines = world.send("a", 20, 50_000)
+    for key in "a2", "a3":
+        world.change(roster=[key, *"bcd"])
+        world.rest()
+        lines += world.send(key, *((20, 50_000) if key == "a2" else ()))
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    lines += world.send("a3")
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.throttle(["a3", *"cd"], "b", Throttle(round(1e6 / delay)))
+    world.start("b")
+    world.run(10)
+    world.rest()
+    assert world.got("b")[before:] == lines
+
+
 def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
     world = World.running("lying-pair")
     liar, machine = liar_in(world, "b", quiet=False), world["a"].machine
@@ -515,3 +554,56 @@ def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
     world.rest()
     world.run(30)
     assert by_version(world, "b") == lines
+
+
+def test_a_removed_member_that_cannot_leave_gives_up_its_lines():
+    world = World.running("crash-3")
+    world.hold("a", "bc")
+    [line] = world.send("a", confirm=True)
+    world.change("pair", "bc", via="b")
+    world.run(12)
+    assert world["a"].is_running
+    assert fate(world, line) == "failed"
+
+
+@pytest.mark.parametrize("trouble", ["reset", "cut", "change", "restart"])
+@pytest.mark.parametrize("after", [1, 3])
+@pytest.mark.parametrize("design", ["pair", "crash-3", "liar-4"])
+def test_an_empty_folder_is_not_up_before_it_has_the_history(design, after, trouble):
+    world = World.running(design, share=1_000_000)
+    lines = world.send("a", 30, 100_000, confirm=True, gap=0.1)
+    world.change()
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.throttle("acd", "b", Throttle(500_000))
+    world.start("b")
+    world.run(after)
+    if trouble == "change":
+        world.change()
+    elif trouble == "restart":
+        world.crash("b")
+        world.start("b")
+    else:
+        world.cut("b")
+        world.run(5 * (trouble == "cut"))
+        world.mend()
+    world.run_until(lambda: "up" in (world.shows("a", "b"), world.shows("b", "b")))
+    assert len(world.got("b")[before:]) >= len(lines) - 10  # it holds the last share
+
+
+def test_a_peers_copy_from_before_a_closing_does_not_make_an_origin_doubt_its_own_run():
+    world = short("crash-3")
+    world.send("a")
+    copy = world["c"].backup()
+    world.send("a", 20)
+    for close in False, True:
+        world.change(close=close)
+        world.rest()
+    world.run(4)
+    world.lose_folder("c", copy)
+    world.hold("b", "a")
+    [line] = world.send("a", confirm=True)
+    world.start("c")
+    world.run(1)
+    world.rest()
+    assert fate(world, line) == "confirmed"

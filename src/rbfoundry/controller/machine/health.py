@@ -1,18 +1,21 @@
 """Says how many more faults the group can take, and warns when it may be outside the proof."""
 
 import math
+from collections.abc import Callable
 from hashlib import sha256
 
 from rbfoundry.controller.events import Health
+from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.confirming import Confirming
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.epochs import Epochs
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.holdings import Holdings
+from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.marks import MARK_BYTES
-from rbfoundry.controller.machine.outbox import Peer
+from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.margin import Margin
@@ -23,6 +26,7 @@ UNCOVERED = "part of a site or unit is down, so the proof does not cover the res
 OF_THE_MARGIN = OUTSIDE, UNCOVERED  # how the warnings begin that are normal for a moment at a start
 OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
+CUT_SHORT = "this member's folder is empty or old, and it cannot catch up until more of these peers answer: "
 UNSETTLED = "this member confirms nothing until it is attested, or more of these peers answer: "
 UNHELD = "the members that hold a broadcast could all fail, so its confirmation waits for: "
 UNSHARED = "this member has a broadcast that a quorum still lacks"
@@ -61,6 +65,7 @@ class Watch:
     def __init__(
         self,
         context: Context,
+        chains: Chains,
         epochs: Epochs,
         vouching: Vouching,
         handovers: Handovers,
@@ -72,8 +77,10 @@ class Watch:
     ) -> None:
         self._context, self._epochs, self._vouching, self._handovers = context, epochs, vouching, handovers
         self._losses, self._settling, self._confirming, self._log = losses, settling, confirming, log
+        self._chains = chains
         self._holdings = holdings
         self.started = False
+        self.has_backlog: Callable[[], bool] = bool
         self.changed = False  # so it should look for new alarms
         self.syncing_since = math.inf
         self._since: dict[str, float] = {}  # when each condition that must last was first seen
@@ -122,7 +129,39 @@ class Watch:
             return "recovering"
         hangs = context.now >= self.syncing_since + context.timing.stall
         outdated = self._epochs.coming.epoch > self._epochs.proof.epoch
-        return "behind" if hangs or outdated or self._lacks(context.timing.stall) else "up"
+        sends = context.has_quorum() and self.has_backlog()
+        ahead = (link.peer.bit for link in context.links if link.started and self.is_filling_for(link))
+        fills = context.running.quorums.is_honest(sum(ahead))
+        return "behind" if hangs or outdated or sends or fills or self._lacks(context.timing.stall) else "up"
+
+    def gaps(self) -> list[Lane]:
+        """The lanes in which it vouches for a batch, and has not delivered or skipped all before its window.
+
+        That outlasts the delivery, which a restart or a change of epoch cuts short.
+        """
+        return [lane for lane in self._context.lanes.values() if lane.gap or self._has_hole(lane)]
+
+    def is_filling_for(self, link: Link) -> bool:
+        """Whether it has a gap that the peer has not. A liar can go on making new ones in earlier epochs."""
+        epoch = self._context.running.id
+        for lane in self.gaps():
+            ends = lane.gap, lane.state.hole[1] if lane.state.hole and self._has_hole(lane) else None
+            is_new = link.told_level and not any(ref and ref.epoch == epoch for ref in ends)
+            if not (is_new or lane.id in link.filling):
+                return True
+        return False
+
+    def _has_hole(self, lane: Lane) -> bool:
+        if lane.state.hole is None:
+            return False
+        (lacking, end), chains, epoch = lane.state.hole, self._chains, self._context.running
+        if chains.has_passed(lane, lacking) or chains.marks.may_have_forgotten(lane, lacking):
+            return False
+        if end.epoch == epoch.id:
+            return end.slot < self._vouching.tally(lane).own_slots and (
+                end.place > lane.state.delivered or self._vouching.covers(lane, end)
+            )
+        return end.certificate >= epoch.certificate.closed_before or self._handovers.is_coming(lane, end)
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link
@@ -181,6 +220,8 @@ class Watch:
         awaited = settling.awaited()
         if settling.unsettled_since <= due or not any(context.peers[key].link for key in awaited):
             waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited
+        if context.suspect and settling.informed and not context.running.quorums.is_lasting(context.spoken()):
+            waits[CUT_SHORT] = {peer.key for peer in context.running.peers if peer.link is None}
         if self._confirming.waiting_since <= due:
             waits[UNHELD] = self._confirming.awaited()
         return [
@@ -225,7 +266,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, UNSETTLED, UNINHERITED))
+                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED, UNINHERITED))
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:
