@@ -106,10 +106,17 @@ class Bequests:
                     self._handovers.inherit(link, context.lane(id), ref, header)
         while lacking and (self._has(*lacking[-1]) or (offer.heeded and self._is_reported(*lacking[-1]))):
             lacking.pop()
-        has_old = not self._imported.is_reading(link) if offer.heeded else self._holdings.has_past
-        if not lacking and (has_old or not offer.imported):
+        if not lacking and (not offer.imported or self._has_old_history(link, offer)):
             del self._lacking[link.peer]
             self._holdings.on_taken(link)
+
+    def _has_old_history(self, leaver: Link, offer: _Offer) -> bool:
+        context, is_reading = self._context, self._imported.is_reading
+        if offer.heeded:
+            return not is_reading(leaver)
+        read = sum(link.peer.bit for link in context.common_links() if not is_reading(link))
+        holders = self._holdings.holders_of_past()
+        return self._holdings.has_past or context.running.quorums.is_honest(holders & read)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.running.certificate.closed_before
