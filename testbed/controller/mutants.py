@@ -152,11 +152,18 @@ UNDONE = {
             "record.header.size <= self._context.share",
         )
     ],
-    "walk-past-a-skip": [without("fetching:Fetching._walk", "lane.is_skipped(")],
     "redialling-earns-credit": [Patch("sources:Sources.ask", "search.broken.pop(link.peer, None)", "None")],
-    "rounds-without-end": [Patch("epochs:Epochs._sign", "epoch[1] > LAST_ROUND", "False")],
+    "rounds-without-end": [
+        Patch("epochs:Epochs._sign", "epoch[1] > LAST_ROUND", "False"),
+        Patch("epochs:Epochs.ask", "self.proof.epoch[1] >= LAST_ROUND", "False"),
+    ],
     "files-are-not-paced": [Patch("pacing:Pacing.charge", "record.weight / _LINE_BYTES - record.count", "0")],
 }
+# Either half of that fix prevents the split by itself.
+UNDONE["walk-past-a-skip"] = [
+    *UNDONE["totals-are-trusted"],
+    without("fetching:Fetching._walk", "lane.is_skipped("),
+]
 
 
 def _patched(method, patch):

@@ -310,7 +310,8 @@ class Record:
 
         A lane is delivered in order, so to go on would be to skip that batch for good, on no evidence but
         silence. There is evidence, and so no wait, if the batch's origin is correct and has had it, or if
-        correct members that cannot all be taken for liars are past it. Health must name a possible holder.
+        correct members that cannot all be taken for liars are past it. Nor may one correct member wait
+        where another has skipped. Health must name a possible holder.
         """
         passed = self.certificates_from(self.certificates[max(self.certificates)].closed_before)
         absent = [member for member, program in self.programs.items() if program.is_down]
@@ -327,6 +328,8 @@ class Record:
         old_before = self.old_before(self.lane(lane)).get(lane, ())
         for batch in sorted(self.lane(lane), key=lambda each: each.place):
             past = {member for member in correct if any(each.place >= batch.place for each in has[member])}
+            if waiter not in past and any(batch not in has[member] for member in past):
+                return None
             is_kept = any(
                 batch in has[member] and not self.programs[member].has_short_history for member in past
             )
