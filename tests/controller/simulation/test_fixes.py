@@ -1,0 +1,82 @@
+"""Each rule that keeps a confirmed line from being lost or outranked is taken out, and a run must then fail.
+
+Each run is also a test of its own. `python -m testbed.controller --outages --mutant NAME` tries seeds.
+"""
+
+import struct
+
+import pytest
+
+from testbed.controller import fate, outages
+from testbed.controller.judge.record import Violation
+from testbed.controller.mutants import UNDONE, planted
+from tests.controller.simulation import test_joins as joins
+from tests.controller.simulation import test_looks_new as new
+from tests.controller.simulation import test_removal as removal
+from tests.controller.simulation import test_skipping as skipping
+from tests.controller.simulation import test_starts as starts
+from tests.controller.simulation import test_traffic as traffic
+
+
+def seeds(count):
+    for seed in range(count):
+        outages.simulate(seed)
+
+
+EMPTY = starts.test_an_empty_folder_does_not_count_itself_and_says_for_whom_it_waits, 0
+EARLY = starts.test_a_line_that_went_out_below_a_lost_one_is_never_confirmed, "image", False
+CAUGHT = {
+    "turn-when-there-is-room": (seeds, 50),
+    "version-without-run": EMPTY,
+    "always-informed": EMPTY,
+    "confirm-unsettled": EARLY,
+    "early-is-not-judged": EARLY,
+    "never-suspect": EMPTY,
+    "sign-at-any-place": (
+        starts.test_an_alarm_goes_above_a_past_that_cannot_be_fetched_while_the_rest_waits_for_it,
+    ),
+    "sign-in-a-closed-epoch": (starts.test_nothing_is_signed_in_an_epoch_that_is_known_to_be_closed, False),
+    "any-quorum-confirms": (starts.test_a_pair_confirms_only_with_both_also_across_a_restart,),
+    "first-start-is-believed": (
+        new.test_a_false_first_start_that_has_met_nobody_confirms_nothing_beside_its_past,
+    ),
+    "nobody-looks-new": (
+        starts.test_a_new_group_sends_without_first_start_while_one_member_is_absent,
+        "crash-3",
+    ),
+    "own-clock-only": (starts.test_a_pairs_returning_disk_outranks_no_later_confirmed_line,),
+    "no-joins": (joins.test_a_later_member_gets_both_branches_before_what_follows_them, 1, 1, False),
+    "early-fork-is-confirmed": (
+        joins.test_an_alarm_at_a_higher_place_is_not_confirmed_if_it_has_passed_a_confirmed_line,
+    ),
+    "uninformed-word-is-final": (
+        joins.test_a_confirmed_line_is_no_second_delivery_on_the_word_of_an_origin_that_forgot_it,
+    ),
+    "new-key-overtakes": (starts.test_a_new_keys_lines_come_after_the_old_keys, "crash-4"),
+    "silence-is-evidence": (
+        skipping.test_a_member_that_has_lost_its_folder_is_no_evidence_against_an_absent_holder,
+    ),
+    "skip-alone": (skipping.test_a_liar_that_answers_only_one_member_cannot_let_it_skip_alone,),
+    "one-hole-ends-a-fill": (skipping.test_a_hole_in_the_history_costs_nothing_after_it,),
+    "leave-at-once": (removal.test_a_removed_member_hands_over_before_it_stops, "pair", 5),
+    "up-without-the-removed": (
+        removal.test_all_are_not_up_while_a_removed_member_may_be_the_last_holder,
+        "crash-3",
+    ),
+    "leave-with-the-past": (removal.test_a_removed_member_hands_over_closed_epochs, "pair", "ae"),
+    "wait-for-those-that-left": (fate.simulate, 849),
+    "old-history-stays-home": (seeds, 50),
+    "totals-are-trusted": (skipping.test_totals_that_start_again_with_each_share_fill_no_disk,),
+    "walk-past-a-skip": (skipping.test_a_branch_on_a_batch_that_only_some_have_delivered_reaches_all,),
+    "redialling-earns-credit": (skipping.test_a_liar_that_keeps_redialling_cannot_put_off_a_skip,),
+    "rounds-without-end": (starts.test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round,),
+    "files-are-not-paced": (traffic.test_a_liars_files_are_paced_while_nobody_else_broadcasts,),
+}
+
+
+@pytest.mark.parametrize("name", UNDONE)
+def test_a_run_passes_with_the_rule_and_fails_without(name):
+    run, *arguments = CAUGHT[name]
+    run(*arguments)
+    with planted(name), pytest.raises((Violation, AssertionError, struct.error)):
+        run(*arguments)
