@@ -215,7 +215,8 @@ class Member:
 
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
-        for message in messages:
+        known = self.machine.context.peers.get(peer.key.public)
+        for message in () if known and known.liar else messages:  # a liar that has been caught is ignored
             if type(message) is wire.CaughtUp:
                 lane = peer.label, message.urgent
                 self._words.append(lane if message.informed else (*lane, message.run))
@@ -259,12 +260,10 @@ class Member:
         """A first start counts as one only if those that are absent could not alone know better.
 
         Who has spoken, and when the wait ends, are taken from the network and not from the machine.
-        A liar that has been caught has not spoken.
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
-        caught = {self._world.labels[key] for key, peer in self.machine.context.peers.items() if peer.liar}
-        absent = set(terms.roster) - (spoken - caught) - {self.label}
+        absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):
             self._listens = False

@@ -130,6 +130,19 @@ def test_only_an_unconfirmed_line_on_another_disk_may_rank_below_an_earlier_one(
     )
 
 
+@pytest.mark.parametrize("confirmed", [False, True])
+def test_only_an_unconfirmed_line_on_another_disk_may_overtake_an_earlier_one(confirmed) -> None:
+    events, deliveries = [], []
+    for number, state in enumerate(["new", "empty"]):
+        line = {"id": str(number), "line": 1, "origin": "a", "text": f"a/{number}", "version": f"v{number}"}
+        events += [h.NodeStarted("a", state), h.NodeInput("a", [line["text"]])]
+        events += [
+            h.NodeOutput("a", line | {"event": kind}) for kind in ["accepted", *["confirmed"] * confirmed]
+        ]
+        deliveries.append(h.NodeOutput("a", line | {"event": "delivery", "late": not number}))
+    assert bool(breaches(judge(h.History(events + deliveries[::-1])), 5)) == confirmed
+
+
 def setting(node: str, number: int) -> h.NodeOutput:
     printed = {"origin": "liar", "id": str(number), "text": f"tap={number}", "version": f"v{number:08}"}
     return h.NodeOutput(node, {"event": "delivery", **printed})
@@ -146,6 +159,11 @@ def test_a_missed_line_of_a_correct_origin_excuses_no_line_of_a_liar() -> None:
         missed = h.NodeOutput("c", {"event": "missed", "origin": origin, "count": 1})
         for promise in 9, 10:
             assert bool(among_liars(promise, setting("c", 1), missed).breaches) != is_excused
+
+
+def test_a_missed_line_of_one_liar_excuses_none_of_another() -> None:
+    missed = h.NodeOutput("c", {"event": "missed", "origin": "other", "count": 1})
+    assert among_liars(9, h.NodeStarted("other", "new", lies=True), setting("c", 1), missed).breaches
 
 
 def test_members_that_missed_something_are_evidence_only_if_all_hold_every_setting() -> None:

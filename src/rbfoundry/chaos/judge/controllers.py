@@ -49,8 +49,8 @@ class GroupFacts:
         self.liars = {start.node for start in history.of(NodeStarted) if start.lies}
         self.lies: dict[str, list[dict[str, Any]]] = {}
         """What each correct member got of origins that lie. None of it is in `got`."""
-        self.missed: Counter[str] = Counter()
-        """How many of the liars' broadcasts each member may have missed, by its own reports."""
+        self.missed: defaultdict[str, Counter[str | None]] = defaultdict(Counter)
+        """How many of each liar's broadcasts each member may have missed, by its own reports."""
         self.confirmed: set[str] = set()
         self.refused: set[str] = set()
         self.outputs = [output for output in history.of(NodeOutput) if output.node not in self.liars]
@@ -97,7 +97,7 @@ class GroupFacts:
         elif kind == "missed":
             # A gap in a member's own log has no origin. If it hides an honest line, that line is lacking.
             if self.liars and printed["origin"] in (None, *self.liars):
-                self.missed[node] += printed["count"]
+                self.missed[node][printed["origin"]] += printed["count"]
             else:
                 self.complaints.append(output)
         elif printed.get("origin") in self.liars:
@@ -226,8 +226,22 @@ def each_origin_keeps_its_order(facts: GroupFacts, finding: Finding) -> None:
                 in_order = number == _number(text) and not flagged
                 excused = disk < latest_disk and flagged is not False
                 finding.demand(in_order or excused, f"{node} got {text} out of order: {printed}")
+    _confirmed_lines_keep_their_order(facts, finding)
     _versions_rise(facts, finding)
     finding.rests_on(facts.faults["new epoch"], "changes of epoch")
+
+
+def _confirmed_lines_keep_their_order(facts: GroupFacts, finding: Finding) -> None:
+    """Even across a lost disk."""
+    for node, events in facts.got.items():
+        last: dict[tuple[str, bool], str] = {}
+        for text in dict.fromkeys(one.text for one in events):
+            if facts.accepted.get(text) in facts.confirmed:
+                before = last.get(lane := (facts.sent[text][0], text.startswith(URGENT)), text)
+                finding.demand(
+                    _number(before) <= _number(text), f"{node} got the confirmed {text} after {before}"
+                )
+                last[lane] = text
 
 
 def _versions_rise(facts: GroupFacts, finding: Finding) -> None:
@@ -278,7 +292,7 @@ def health_warns(facts: GroupFacts, finding: Finding) -> None:
 
 
 def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
-    """A member may lack only as many of their broadcasts as it has reported missed."""
+    """A member may lack only as many of each one's broadcasts as it has reported missed."""
     texts: dict[str, Any] = {}
     for node, lies in facts.lies.items():
         for lie in lies:
@@ -289,7 +303,8 @@ def liars_split_no_sets(facts: GroupFacts, finding: Finding) -> None:
         finding.breaches += [f"{node} delivered {one} again" for one, count in times.items() if count > 1]
     for node, lies in facts.lies.items() if facts.settled else ():
         lacking = texts.keys() - {lie["id"] for lie in lies}
-        if len(lacking) > facts.missed[node] and node not in facts.removed:
+        unreported = Counter(texts[one][0] for one in lacking) - facts.missed[node]
+        if unreported.total() > facts.missed[node][None] and node not in facts.removed:
             finding.breaches.append(
                 f"{node} lacks {len(lacking)} of the liars' broadcasts, such as {min(lacking)}"
             )
@@ -315,13 +330,15 @@ def settings_end_alike(facts: GroupFacts, finding: Finding) -> None:
     }
     every = set().union(*ids.values())
     members = ids.keys() - facts.removed
-    whole = [node for node in members if not facts.missed[node] or ids[node] == every]
+    whole = [node for node in members if not facts.missed[node].total() or ids[node] == every]
     for setting, values in ends.items() if facts.settled else ():
         found = {node: values.get(node, ("", "unset"))[1] for node in sorted(whole)}
         finding.demand(len(set(found.values())) <= 1, f"{setting} ends as {found}")
     finding.rests_on(len(ends), "settings of liars")
     # Those that were picked for holding every setting cannot differ, so they count only if none is left out.
-    witnesses = whole if len(whole) == len(members) else [node for node in whole if not facts.missed[node]]
+    witnesses = (
+        whole if len(whole) == len(members) else [node for node in whole if not facts.missed[node].total()]
+    )
     finding.rests_on(len(witnesses), "members that missed no setting", 2)
     finding.rests_on(outdated, "settings that came after a higher version")
 
