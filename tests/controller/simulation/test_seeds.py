@@ -41,7 +41,7 @@ AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.
 STILL_FAIL = {
     (simulate, 74): "confirmed lines on two branches come in the wrong order",
     (simulate, 7102981): "a start does not ask the removed members that know its past",
-    (simulate, 300003632): "with no fault, a change makes a short history give up a line that all have",
+    (outages.simulate, 142): "one correct member waits for the dead where another has skipped",
 }
 
 
