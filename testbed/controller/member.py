@@ -76,7 +76,7 @@ class Member:
             self.key, *self.files, self.store, surroundings, self.limits, first_start=first_start
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
-        incarnation.empty = self._is_empty
+        incarnation.empty, incarnation.was_told_first = self._is_empty, first_start
         self.program.facts.has_short_history |= self.limits.history_bytes < Limits().history_bytes
         world.record.is_cramped |= self.program.facts.has_short_history
         self._listens, self._greeted, self._spoken = first_start, {}, {}

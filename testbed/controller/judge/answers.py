@@ -38,15 +38,23 @@ def _uninformed(record, member, correct):
     return set()
 
 
-def is_held_back(record, member, correct):
-    """Whether it has lost a folder, and absent members may alone know what it had signed and voted for."""
-    return record.is_unrecovered(member, record.now) and bool(_awaited(record, member, correct))
-
-
 def may_doubt_its_past(record, member, correct):
-    """The same, or it began on an empty folder without `--first-start`, and so cannot rule that out."""
+    """Whether it has lost a folder, or cannot rule that out, and absent members may alone know its past."""
     is_blank = record.programs[member].was_blank_since(record.last_reunion(record.now))
     return (is_blank or record.is_unrecovered(member, record.now)) and bool(_awaited(record, member, correct))
+
+
+def is_held_back(record, member, correct):
+    """Whether its ordinary lines may wait for that.
+
+    A new member's may not, unless it was not told that it is new and has never met a peer. It then sees
+    just what every replaced device sees while its links are down, and that one must catch up first.
+    """
+    runs = record.programs[member].incarnations
+    is_alone = len(correct) == 1 and not any(each.heard or each.was_told_first for each in runs)
+    return (is_alone or record.is_unrecovered(member, record.now)) and may_doubt_its_past(
+        record, member, correct
+    )
 
 
 def _unconfirmed(record, correct):

@@ -109,7 +109,8 @@ class Incarnation:
 
     at: float
     after: int | None = None
-    first_start: bool = False
+    first_start: bool = False  # and enough peers have answered to deny it
+    was_told_first: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
     empty: bool = False  # it began on an empty folder, or on a copy, which it can tell as well
     left: bool = False  # it ended by itself, since it had been removed

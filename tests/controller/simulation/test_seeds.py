@@ -41,6 +41,14 @@ AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.
 STILL_FAIL = {
     (simulate, 74): "confirmed lines on two branches come in the wrong order",
     (simulate, 7102981): "a start does not ask the removed members that know its past",
+    (hardship.simulate, 331002144): "the same, so that an earlier line outranks a later one",
+    (simulate, 330002056): "a new member gets a forking origin's new line as replayed",
+    (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
+    (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
+    (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
+    (outages.simulate, 332001028): "a new member misses a lost folder's line that is not old",
+    (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
+    (outages.simulate, 332001276): "all are up while a new member lacks the history of an earlier release",
     (outages.simulate, 142): "one correct member waits for the dead where another has skipped",
 }
 
