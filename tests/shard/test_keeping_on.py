@@ -97,6 +97,24 @@ def test_a_check_ends_though_two_links_between_workers_stay_broken():
     assert world.director.progress().fenced == 2
 
 
+def test_a_director_that_reaches_only_its_own_shard_ends_the_check_with_that():
+    world = World(GRAPH, 4, slice_states=4)
+    own, *others = world.addresses
+    near = [own, world.director_address]
+    half_way(world, lambda: (world.cut(near, others, 1e9), world.cut(others, near, 1e9)))
+    assert_like_one_process(world)
+    assert world.director.progress().fenced == 3
+
+
+def test_a_worker_that_was_kept_out_for_a_broken_link_comes_in_when_the_other_end_dies():
+    world = World(GRAPH, 2, slice_states=1)
+    half_way(world, lambda: world.cut(world.addresses, world.addresses, 1e9))
+    world.when(
+        lambda: world.director.progress().fenced, lambda: world.kill(world.director.plan.members[0].address)
+    )
+    assert_like_one_process(world)
+
+
 def test_another_check_does_not_take_the_shards_between_two_directors():
     world, before = World(GRAPH, 3, slice_states=4), {}
 

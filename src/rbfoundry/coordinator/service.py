@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -107,7 +108,8 @@ class Service:
             self._peeked_from, self._peeked_at = asked, time.monotonic()
             origins = [state.restored_as for state in states if state.cursor.version]
             self._peeked_origin = max(origins, key=origins.count, default=self._peeked_origin)
-            self._peeked_ledger = ledger if len(origins) >= QUORUM else None
+            kin = Counter((state.ledger, state.restored_as) for state in states if state.cursor.version)
+            self._peeked_ledger = ledger if max(kin.values(), default=0) >= QUORUM else None
         return self._peeked_ledger is not None
 
     async def _has_read(self, moment: float, seconds: float | None) -> bool:

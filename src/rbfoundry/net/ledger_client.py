@@ -117,11 +117,10 @@ class LedgerClient:
 
     async def peek(self, query: bytes, timeout: float, as_if_saved: bytes = b"") -> list[bytes]:
         """What each replica in reach would answer from its own state. It needs no quorum, and may be old."""
-        peek = wire.Peek(query, as_if_saved, ledger=self.directory.ledger or None)
 
         async def ask(channel: Channel) -> list[bytes]:
             with contextlib.suppress(Unreachable, Refused, Rejected):
-                outcome: Outcome = await channel.call(peek, Outcome, timeout)
+                outcome: Outcome = await channel.call(wire.Peek(query, as_if_saved), Outcome, timeout)
                 return [outcome.unwrap()]
             return []
 

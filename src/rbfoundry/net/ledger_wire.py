@@ -50,7 +50,7 @@ class QueryAt(_Wire, frozen=True):
     read_index: bytes
 
 
-class Peek(Addressed, frozen=True):
+class Peek(_Wire, frozen=True):
     """A query of what one replica has applied, which may be old. Answered with an Outcome.
 
     The commands in its log that start with the bytes `as_if_saved` count as applied.

@@ -112,7 +112,7 @@ class Director:
         self._fenced: set[int] = set()
         self._lost: set[int] = set()
         self._broken_links: set[frozenset[str]] = set()
-        """Pairs of addresses that could not reach each other. No plan of this director has both again."""
+        """Pairs of addresses that could not reach each other. Neither joins while the other answers."""
         self._polls = 0
         self._is_deserted = False
         self._begin_by = timing.gather
@@ -285,19 +285,19 @@ class Director:
             return self.move(dict(enumerate(plan.owner_incarnations())))
         return [] if self._even else self.move(choose_moves(plan, reports))
 
+    def _silent_for(self, seconds: float) -> set[int]:
+        return {
+            incarnation
+            for incarnation, watch in self._watches.items()
+            if self._clock - watch.heard_at > max(seconds, watch.longest_stall)
+        }
+
     def _silent(self) -> set[int]:
         """When most shards fall silent together, the director is the likelier one to be cut off.
 
         When all the others are waiting for a few whose ranges are cheap to fill again, it waits less.
         """
-
-        def silent_for(seconds: float) -> set[int]:
-            return {
-                incarnation
-                for incarnation, watch in self._watches.items()
-                if self._clock - watch.heard_at > max(seconds, watch.longest_stall)
-            }
-
+        silent_for = self._silent_for
         most = 2 * len(silent_for(self._timing.silence / 2)) > len(self._watches)
         silent = silent_for(self._timing.silence * (4 if most else 1))
         quiet = silent_for(self._timing.silence / 4)
@@ -310,9 +310,10 @@ class Director:
         """Of the shards that answer the director but not each other, the one with the most broken links."""
         addresses = {member.incarnation: member.address for member in plan.members}
         broken: Counter[int] = Counter()
+        answering = self._watches.keys() - self._silent_for(self._timing.silence)
         for incarnation, watch in self._watches.items():
             for peer in watch.report.unreachable if watch.report else ():
-                if peer in self._watches:
+                if peer in answering and incarnation in answering:
                     broken.update((peer, incarnation))
                     self._broken_links.add(frozenset((addresses[peer], addresses[incarnation])))
         return {incarnation for incarnation, _ in broken.most_common(1)}
@@ -326,8 +327,10 @@ class Director:
             o for o in offers if o.plan or o.incarnation in self._fenced or o.incarnation in self._watches
         ]
         fresh: list[Member] = []
+        silent = self._silent_for(self._timing.silence)
+        answering = [member for member in members if member.incarnation not in silent]
         for offer in offers:
-            links = (frozenset((offer.address, other.address)) for other in (*members, *fresh))
+            links = (frozenset((offer.address, other.address)) for other in (*answering, *fresh))
             if offer not in outcasts and not (self._broken_links and self._broken_links.intersection(links)):
                 fresh.append(Member(offer.incarnation, offer.address))
         return fresh[: MAX_SHARDS - len(members)], outcasts
