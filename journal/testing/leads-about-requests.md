@@ -30,7 +30,7 @@ Four rounds of testing on 0.6.0 left suspicions that came from reading the code.
 
 | Lead | Why not |
 |---|---|
-| The ledger and the scheduler resize from different texts | Both leave out a disputed text. The scheduler may try more, and no answer is promised what only a disputed text's successors would give |
+| The ledger and the scheduler resize from different texts | Both now leave out a disputed text |
 | A dropped search saves over a newer record | The next search takes the unsaved record. One that is on its way to the ledger can cost a pulse of effort, which is then searched again |
 | A coordinator whose plans all raise keeps the lead | Its clocks stand still ([clocks-run-while-plans-fail](../bugs/clocks-run-while-plans-fail.md)), and the standby runs the same code |
 | `protocols_from` formats a missing bound | No caller gets there. It no longer raises |

@@ -104,6 +104,13 @@ class Builder:
         net = self._net(draft, self._word(tellers))
         return Built(flaws, self._patched(net) if flaws[0] else net)
 
+    def flood(self) -> Net:
+        """Each node passes on the first word that it hears. Against crashes alone, that needs no quorum."""
+        gates = {delivery(0): _terms([Count(1, ORIGIN)], ECHO, relay=False)}
+        for node, heard in self._neighbours(self._everyone, self._everyone & ~ORIGIN).items():
+            gates[WIDTH * node + ECHO] = gates[delivery(node)] = _terms([Count(1, heard)], ECHO, relay=False)
+        return Net(self._layout.n, gates).pruned()
+
     def _patched(self, net: Net) -> Net:
         """A net with flaws may have a node that can never deliver, from which no walk can start.
 

@@ -37,6 +37,7 @@ class PlanSearch:
         self.steering, self._tactics, self._random = steering, steering.tactics, random
         voting = Voting(layout, random)
         self._builder = Builder(layout, voting, random)
+        self._may_flood = not any(one.liars or one.uniform for one in layout.placements)
         self._lines: list[PlanLine] = []
         self._leader: tuple[int, Net] | None = (
             None  # the cheapest seed within the limits, until it is taken up
@@ -159,6 +160,9 @@ class PlanSearch:
         while len(tried) < tactics.drafts and (not tried or any(tried[-1].flaws)):
             hasty = bool(tried) or self._random.random() < tactics.hasty_share
             tried.append((yield from self._builder.build(round(tactics.thinning), hasty)))
+            if self._may_flood and tried[-1].flaws[0] and not self._has_plan:
+                self._may_flood = False  # It may be over the limits.
+                return Built((0, 0), self._builder.flood())
             self._owed += 0 if self._has_plan else _BUILD_EFFORT
         return min(tried, key=lambda built: built.flaws)
 
