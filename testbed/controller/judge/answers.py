@@ -45,8 +45,7 @@ def is_held_back(record, member, correct):
 
 def may_doubt_its_past(record, member, correct):
     """The same, or it began on an empty folder without `--first-start`, and so cannot rule that out."""
-    since, program = record.last_reunion(record.now), record.programs[member]
-    is_blank = any(each.empty and not each.first_start and each.at >= since for each in program.incarnations)
+    is_blank = record.programs[member].was_blank_since(record.last_reunion(record.now))
     return (is_blank or record.is_unrecovered(member, record.now)) and bool(_awaited(record, member, correct))
 
 
@@ -74,11 +73,7 @@ def _may_fail(record, member, sent):
     has_aged = sum(sizes) >= record.share and record.is_troubled(batch.at, sent.failed_at)
     if has_aged and (program.has_short_history or len(sizes) >= record.most_waiting):
         return True
-    holders = {
-        each
-        for each, event, _ in record.lines()
-        if event.line == sent.line and record.programs[each].still_has(event.at)
-    }
+    holders = record.holders(sent.line)
     terms = record.certificates[max(number for at, number in program.ran if at <= sent.failed_at)]
     return (has_aged or record.is_closed(batch)) and not terms.faults.is_lasting(terms.roster, holders)
 

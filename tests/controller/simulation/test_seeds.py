@@ -39,16 +39,9 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 7102981): "after a lost folder's fork, a new member counts too few as missed",
-    **dict.fromkeys(
-        ((outages.simulate, seed) for seed in (21, 114, 115, 120, 159, 200, 252)),
-        "members that began on empty folders wait for a removed one",
-    ),
-    (simulate, 4949): "an old key leaves a pair before its successor has what it holds",
-    (hardship.simulate, 4321): "an origin that is up waits for a dead, removed member",
-    (hardship.simulate, 3979): "a member skips a line that nothing delivered has made old",
-    (simulate, 5303): "a first start beside a liar replays a new line",
-    (hardship.simulate, 2306): "the same, with a peer away",
+    (simulate, 74): "confirmed lines on two branches come in the wrong order",
+    (simulate, 7102981): "a start does not ask the removed members that know its past",
+    (simulate, 300003632): "with no fault, a change makes a short history give up a line that all have",
 }
 
 

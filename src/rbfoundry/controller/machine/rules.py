@@ -47,6 +47,7 @@ from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, 
 from rbfoundry.controller.machine.pruning import Pruning
 from rbfoundry.controller.machine.reader import Readers
 from rbfoundry.controller.machine.receipts import Receipts
+from rbfoundry.controller.machine.rivals import Rivals
 from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.sources import Sources
@@ -91,14 +92,14 @@ class Rules:
         self.claims, self.receipts = Claims(context, chains), Receipts(context, chains)
         self.sources, self.serving = Sources(context, chains), Serving(context, chains)
         self.fetching = Fetching(context, chains, self.sources)
-        self.losses = Losses(context, self.log)
+        self.losses = Losses(context, self.log, Rivals(context, chains))
         self.deliveries = Deliveries(context, chains, self.fetching, self.log, self.losses, self.imported)
         self.pruning = Pruning(context, chains, self.log)
         self.vouching = self.vouching_class(context, chains, self.deliveries, self.fetching, self._confirm)
         self.handovers = Handovers(
             context, chains, self.deliveries, self.fetching, self.losses, self._confirm
         )
-        self.deliveries.await_turn = partial(await_earlier_keys, context, self.handovers)
+        self.deliveries.await_turn = partial(await_earlier_keys, context, chains, self.handovers)
         self.voting = self.voting_class(context, chains, self.fetching, self.serving, self.vouching)
         parts = chains, self.fetching, self.vouching, self.handovers, self.settling
         joining = partial(Joining, context, *parts)
@@ -116,6 +117,7 @@ class Rules:
         self.holdings = Holdings(context)
         self.watch = Watch(
             context,
+            chains,
             self.epochs,
             self.vouching,
             self.handovers,
@@ -129,6 +131,7 @@ class Rules:
         self.leaving = Leaving(context, chains, self.log, self.holdings) if self.epochs.removed else None
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
+        self.watch.has_backlog = self.origin.has_backlog
         if epoch := self.epochs.open(self.epochs.proof):
             self._set_epoch(epoch)
             self.vouching.load()
@@ -207,7 +210,11 @@ class Rules:
     def _admit(self, link: Link) -> None:
         context, link.is_former = self.context, link.peer.key not in self.roster
         closed_before = (context.epoch.certificate if context.epoch else context.chain.latest).closed_before
-        if link.is_former and (self.leaving or context.chain.last_with(link.peer.key).number < closed_before):
+        if link.is_former and (
+            link.peer.key not in self.leaving.untold()
+            if self.leaving
+            else context.chain.last_with(link.peer.key).number < closed_before
+        ):
             link.closing = True
             link.wake()
 
@@ -251,6 +258,8 @@ class Rules:
         proof = self.epochs.coming if self.leaving else self.epochs.proof
         lanes = sorted(context.lanes.values(), key=lambda lane: lane.key not in context.chain.latest.index)
         highest = [header for lane in lanes if (header := lane.state.highest_header)][: wire.MAX_HEADERS]
+        if link.closing:  # a long frame may not leave before the connection is closed
+            highest = []
         met = identity.met.get(link.peer.key)
         link.say(Hello(*proof.epoch, proof.bundle, proof.signatures, highest, identity.folder, met))
 
@@ -317,6 +326,8 @@ class Rules:
             self.bequests.on_offer(link, message)
         elif not link.is_former or isinstance(message, _FROM_THE_REMOVED):
             self._dispatch(link, message)
+        if self.leaving and isinstance(message, Hello):
+            self.leaving.on_hello(link)
 
     def _dispatch(self, link: Link, message: Message) -> None:
         context = self.context
@@ -559,6 +570,8 @@ class Rules:
         return self.handovers.is_level(link, self.holdings.is_whole) and not self.imported.is_reading(link)
 
     def _is_level(self, link: Link) -> bool:
+        if self.watch.is_filling_for(link):
+            return False
         return self._has_all_of(link) and not (self.bequests.is_taking() or self.holdings.awaited())
 
     def _lacks_nothing(self, of_the_removed: bool) -> bool:
@@ -573,5 +586,5 @@ class Rules:
             return Status([], self.watch.started, False, 0)
         link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
-        filling = [lane.id for lane in self.context.lanes.values() if lane.gap][:256]
+        filling = [lane.id for lane in self.watch.gaps()][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)
