@@ -50,6 +50,7 @@ class Links(Owner):
     ) -> None:
         super().__init__(keys, group.certificate.group)
         self.addresses = group  # as this member spells them
+        self._spelled: dict[bytes, str] = {}  # the last such address of each key
         self.channels: dict[bytes, Channel] = {}  # the open one for each peer
         self.blocked: set[str] = set()  # names that are neither dialled nor let in
         self.refused = 0
@@ -59,7 +60,7 @@ class Links(Owner):
             limits,
             self.channels,
             self._new_channel,
-            lambda one: self.addresses.address_of(one),
+            self._address_of,
         )
         self._machine, self._limits, self._run = machine, limits, run
         self._dialled: dict[Channel, bytes] = {}  # until they have finished the handshake, with whom
@@ -79,12 +80,23 @@ class Links(Owner):
 
     def regroup(self) -> None:
         """Follow a change of the machine's peers."""
+        for one in self.addresses.certificate.members:
+            self._spelled[one.key] = self.addresses.address_of(one)
         self.router.relay.keep_only(self._machine.peers)
         peers = self._to_dial()
         for key in self._dialers.keys() - peers.keys():
             self._dialers.pop(key).cancel()
         for key in peers.keys() - self._dialers.keys():
             self._dialers[key] = asyncio.create_task(self._keep_connected(key))
+
+    def _address_of(self, member: Entry) -> str:
+        """New files no longer list a member that they remove, which has yet to hand over."""
+        listed = self.addresses.address_of(member)
+        return (
+            listed
+            if member.key in self.addresses.certificate.index
+            else self._spelled.get(member.key, listed)
+        )
 
     def _to_dial(self) -> dict[bytes, Entry]:
         """Not another key of its own name, nor a removed member whose address a member now has."""

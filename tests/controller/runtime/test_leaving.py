@@ -2,10 +2,12 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from rbfoundry.controller.controller import Removed
 from rbfoundry.controller.events import Replayed
+from rbfoundry.controller.group import Member
 from rbfoundry.controller.router import Router
 from rbfoundry.core.errors import InputError
 from testbed.networks.bundles import square
@@ -132,3 +134,16 @@ async def test_a_replaced_key_that_cannot_dial_is_told_by_those_that_dial_its_su
         await until(lambda: rig.nodes["d"].machine.removed)
         with pytest.raises(Removed):
             await rig.readers.pop("d")
+
+
+async def test_a_removed_member_keeps_its_edited_address_when_new_files_leave_it_out(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("a")
+        bundle, group, keys = rig.files("a")
+        entry, outside = group.certificate.members[2], rig.listen("a NAT")
+        edited = msgspec.structs.replace(group, members=(*group.members[:2], Member("c", outside)))
+        await rig.start("a", files=(bundle, edited, keys))
+        await rig.stop("c")
+        rig.new_epoch("eager", "ab")
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        assert rig.nodes["a"].links.router._address_of(entry) == outside

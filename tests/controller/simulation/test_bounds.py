@@ -224,3 +224,16 @@ def test_a_history_is_cut_short_before_it_fills_the_disk():
         world.send("a", size=300_000, gap=0.3)
     assert 2 << 20 < world["b"].store.size < 8 << 20
     assert (len(world.got("b")), sum("nearly full" in alarm for alarm in world["b"].alarms)) == (100, 1)
+
+
+def test_what_a_liar_serves_beyond_a_window_does_not_pile_up():
+    world = short("liar-4", share=50_000)
+    liar = liar_in(world, "d", quiet=False)
+    for batch in liar.chain(8, size=20_000):
+        liar.broadcast("abc", batch)
+        world.run(0.1)
+    world.change()
+    for _ in range(12):
+        liar.name("a", liar.sign(liar.sign(None, (1, 0), size=200_000), (1, 1)))
+        world.run(1)
+    assert world["a"].machine.context.lanes[world.tap.lane("d")].state.staged_bytes < 500_000

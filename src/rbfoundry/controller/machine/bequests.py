@@ -47,6 +47,7 @@ class Bequests:
         self._imported, self._holdings = imported, holdings
         self._offers: dict[Link, _Offer] = {}
         self._lacking: dict[Peer, list[_Head]] = {}  # of each list that has yet to be taken whole
+        self._met: set[Peer] = set()  # those that have made an offer since the start
         self._holders: dict[_Head, set[Peer]] = {}  # of the heads that it has asked about
         for key, peer in context.peers.items():
             peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[_Head], [])
@@ -77,6 +78,9 @@ class Bequests:
         if not message.complete:
             return
         heads, offer.pages = offer.pages, {}
+        if peer not in self._met:
+            self._met.add(peer)
+            peer.bequeathed_at = context.now
         if heads and not peer.bequest:
             peer.bequest, peer.bequeathed_at = list(heads), context.now
             rows.write_note(context.store, f"bequest {peer.key.hex()}", peer.bequest)
@@ -137,9 +141,9 @@ class Bequests:
         """Only while that makes progress, or a removed liar could put off the closing that silences it."""
         context = self._context
         return any(
-            context.now < max(peer.bequeathed_at, context.lane(id).progressed_at) + context.timing.overdue
+            context.now < at + context.timing.overdue
             for peer, lacking in self._lacking.items()
-            for id, _ in lacking
+            for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
         )
 
     def _answer(self, leaver: Link, offer: _Offer) -> None:

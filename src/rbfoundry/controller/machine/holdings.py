@@ -82,11 +82,18 @@ class Holdings:
     def on_holding(self, link: Link, holding: Holding) -> None:
         context = self._context
         self._heard[link], context.levels_changed = holding, True
-        if link.common:
+        if context.epoch:
             self._add_taken(key for key in context.former() if self._is_taken_by_others(context.peers[key]))
 
     def _is_taken_by_others(self, peer: Peer) -> bool:
-        return self._context.running.quorums.is_honest(self._peers(lambda each: peer.number in each.taken))
+        """What a whole member has, this one gets from it. One that is leaving can only say so."""
+        last = self._context.chain.last_with(peer.key).number
+        takers = [
+            link.peer
+            for link, its in self._heard.items()
+            if link.peer is not peer and (peer.number in its.taken or (link.is_former and last < its.whole))
+        ]
+        return is_believed(self._context, takers)
 
     def tell(self, link: Link) -> None:
         """At a removed member, which may be the last to know that others have handed over."""
@@ -133,16 +140,7 @@ class Holdings:
     # Removed members.
 
     def on_taken(self, leaver: Link) -> None:
-        """With it comes all that it had taken from members that were removed before it."""
-        context = self._context
-        its = self._heard.get(leaver, _NEW) if is_believed(context, [leaver.peer]) else _NEW
-        self._add_taken(
-            key
-            for key in context.former()
-            if key == leaver.peer.key
-            or context.peers[key].number in its.taken
-            or context.chain.last_with(key).number < its.whole
-        )
+        self._add_taken([leaver.peer.key])
 
     def _add_taken(self, keys: Iterable[bytes]) -> None:
         context = self._context

@@ -36,7 +36,11 @@ def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Ans
     """Whether the origin or an honest set is past the batch, or no quorum that may have had it still can."""
     past, running = _past(denials), context.running
     by_origin = any(peer.key == lane.key and answer is Answer.GONE for peer, answer in denials.items())
-    if by_origin or running.quorums.is_honest(sum(peer.bit for peer in past)):
+    if (
+        by_origin
+        or ref.place == lane.state.conceded
+        or running.quorums.is_honest(sum(peer.bit for peer in past))
+    ):
         return True
     first = max(ref.certificate, running.certificate.closed_before)
     passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])
