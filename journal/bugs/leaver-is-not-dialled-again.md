@@ -15,4 +15,4 @@ all as `up` (`journal/bugs/scripts/nodes/leaver_is_not_dialled_again.py`).
 
 **Test.** `test_a_removed_member_that_cannot_dial_is_dialled_again` in `tests/controller/simulation/test_removal.py`.
 
-Such a member was not told at all if its key was replaced while it was down, because peers dialled only its successor (`journal/bugs/scripts/nodes/replaced_key_is_never_told.py`). They now keep the connection if the old key answers there. The last test of `tests/controller/runtime/test_leaving.py` shows it.
+Such a member was not told at all if its key was replaced while it was down, because peers dialled only its successor (`journal/bugs/scripts/nodes/replaced_key_is_never_told.py`). They now keep the connection if the old key answers there. New files also dropped a removed member's edited address, which a running member now remembers. The last two tests of `tests/controller/runtime/test_leaving.py` show these.

@@ -233,7 +233,11 @@ def test_what_a_liar_serves_beyond_a_window_does_not_pile_up():
         liar.broadcast("abc", batch)
         world.run(0.1)
     world.change()
+    liar.manners.serves = liar.manners.refuses = ()
     for _ in range(12):
-        liar.name("a", liar.sign(liar.sign(None, (1, 0), size=200_000), (1, 1)))
-        world.run(1)
+        old = liar.sign(None, (1, 0), size=200_000)
+        liar.name("a", head := liar.sign(old, (1, 1)))
+        world.run(0.1)
+        liar.say("a", *(wire.Batch(each.header, len(each.body), 0, each.body) for each in (head, old)))
+        world.run(10)
     assert world["a"].machine.context.lanes[world.tap.lane("d")].state.staged_bytes < 500_000

@@ -516,6 +516,8 @@ class Handovers:
                 return
             if any(map(self._unreported, self.named)):  # only the hashes show that they were not delivered
                 return
+            if any(lane.tasks for lane in context.lanes.values()):  # they may yet bring a closed fork
+                return
             self._forgetting = self._forget(context.running.certificate.closed_before)
         for steps, _ in enumerate(self._forgetting):
             if steps == 256:
