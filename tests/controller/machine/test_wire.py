@@ -53,6 +53,7 @@ def busy_group():
         wire.Again(6, 0, 9),
         wire.Receipt(False, ref, (1, 0, 0), ref, (1, 0, 0)),
         wire.ForkedReceipt(False, ref, (1, 0, 0), ref, (1, 0, 0), (ref,)),
+        *(wire.Kept(key, [wire.Claim(1, b"", 1, [2], b"")]) for key in (0, 3)),
         wire.Ask(2, 1),
         wire.Passed(6, ref, True),
         wire.Taken(True),

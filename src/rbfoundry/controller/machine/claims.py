@@ -7,8 +7,18 @@ from rbfoundry.controller.machine.batches import CLAIM, claim_text
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import MAX_TIPS, NOWHERE, Claim, Claimed, Malformed, Place, Saved, pack
+from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.wire import (
+    MAX_TIPS,
+    NOWHERE,
+    Claim,
+    Claimed,
+    Kept,
+    Malformed,
+    Place,
+    Saved,
+    pack,
+)
 
 
 def check_claim(context: Context, key: bytes, claim: Claim) -> None:
@@ -47,18 +57,46 @@ class Claims:
                 if link.claimed:
                     link.say(Saved(self._saved(link.peer), known))
 
+    def pass_on(self, link: Link) -> None:
+        """A removed member may be the last to have a claim, and so may one that has taken over from it."""
+        context = self._context
+        for key in context.chain.latest.keys:
+            if (peer := context.peers.get(key)) and (saved := self._saved(peer)):
+                link.say(Kept(peer.number, saved))
+
+    def on_kept(self, link: Link, kept: Kept) -> list[Claim]:
+        """Returns those of this member's own key."""
+        context = self._context
+        if (lane := context.lane(2 * kept.key)).own:
+            return kept.claims
+        peer = context.peers[lane.key]
+        saved = before = self._saved(peer)
+        for claim in kept.claims if peer.key in context.chain.latest.index else ():
+            saved = self._save(peer, claim)
+        for other in context.common_links() if saved != before else ():
+            if other is not link:
+                other.claims_due.add(kept.key)
+        return []
+
+    def fill(self, link: Link, frame: Frame) -> None:
+        """Before a status, which may say that a removed member has handed over."""
+        context = self._context
+        for number in sorted(link.claims_due):
+            frame.add(pack(Kept(number, self._saved(context.peers[context.numbered[number]]))))
+        link.claims_due.clear()
+
     def _save(self, peer: Peer, claim: Claim) -> list[Claim]:
-        saved = self._saved(peer)
-        if claim not in saved:
+        if claim in (saved := self._saved(peer)):
+            return saved
+        claims = sorted(
+            [*saved, claim], key=lambda each: (each.number, each.settled, each.sound), reverse=True
+        )
+        before = [each for each in claims if each.nonce != claims[0].nonce]
+        wanted = claims[:1] + before[:1] + [each for each in claims if each.settled][:1]
+        if claim in wanted:
             check_claim(self._context, peer.key, claim)
-            claims = sorted(
-                [*saved, claim], key=lambda each: (each.number, each.settled, each.sound), reverse=True
-            )
-            before = [each for each in claims if each.nonce != claims[0].nonce]
-            wanted = claims[:1] + before[:1] + [each for each in claims if each.settled][:1]
             saved = [each for each in claims if each in wanted]
-            if claim in saved:
-                self._context.store.put(rows.CLAIMS + peer.key, pack(saved))
+            self._context.store.put(rows.CLAIMS + peer.key, pack(saved))
         return saved
 
     def _saved(self, peer: Peer) -> list[Claim]:

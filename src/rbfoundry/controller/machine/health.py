@@ -41,6 +41,7 @@ HASHES = "the hashes of delivered broadcasts take over 1 GiB: close the earlier 
 CHANGING = "a change of epoch is under way: the old one runs until a quorum is ready for the new"
 REMOVED = "this member has been removed: it sends and delivers nothing, and stops once it has handed over"
 
+_UNTIL_CLOSING = " (removed, until closing)"
 _MOST_HASH_BYTES = 1 << 30
 _MISSED_SECONDS = 3600  # for which a loss stays a warning, so that monitoring sees it
 
@@ -225,7 +226,10 @@ class Watch:
         if self._confirming.waiting_since <= due:
             waits[UNHELD] = self._confirming.awaited()
         return [
-            text + ", ".join(sorted(context.peers[key].name for key in keys))
+            text
+            + ", ".join(
+                sorted(context.peers[key].name + _UNTIL_CLOSING * (key in context.former()) for key in keys)
+            )
             for text, keys in waits.items()
             if keys
         ]

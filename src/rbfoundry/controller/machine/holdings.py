@@ -144,6 +144,10 @@ class Holdings:
             or context.chain.last_with(key).number < its.whole
         )
 
+    def on_succession(self, keys: list[bytes]) -> None:
+        """These earlier keys ran on this very folder."""
+        self._add_taken(self._context.former().keys() & keys)
+
     def _add_taken(self, keys: Iterable[bytes]) -> None:
         context = self._context
         former = {context.peers[key].number for key in context.former()}

@@ -40,7 +40,7 @@ class Joining:
         self._last: tuple[Ref, Header] | None = None  # that this run has signed
         self._joined: set[Ref] = set()
         self._is_whole = False  # the last one follows all of the key's past
-        self._is_judged = False
+        self._is_judged = self._was_arriving = False
         self._wants: dict[Ref, Want] = {}
         self._needs_round = False
 
@@ -69,9 +69,18 @@ class Joining:
             if lane.awaited or not lane.tasks:  # a delivery may be bringing them
                 fresh = [wants[ref] for ref in refs if not lane.is_old(ref)]
                 self._fetching.pursue(lane, ("start", link.peer), fresh)
-        if self._wants.keys() - wants.keys():
+        was_arriving, self._was_arriving = self._was_arriving, self.is_arriving()
+        if self._wants.keys() - wants.keys() or was_arriving != self._was_arriving:
             context.wake(context.now)
         self._wants = wants
+
+    def is_arriving(self) -> bool:
+        """Whether a batch that has been handed over, perhaps from a removed member, is on its way."""
+        lane, handovers = self._lane, self._handovers
+        return any(
+            handovers.is_coming(lane, ref)
+            for ref in [*handovers.named.get(lane, ()), *handovers.highest(lane)]
+        )
 
     def watch(self) -> None:
         """After that turn. Only a round leads to a higher place, or makes a head of this epoch stable."""

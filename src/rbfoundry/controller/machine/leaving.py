@@ -8,6 +8,7 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.bequests import MOST_HEADS
 from rbfoundry.controller.machine.chains import Chains
+from rbfoundry.controller.machine.claims import Claims
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.log import Log
@@ -18,7 +19,10 @@ from rbfoundry.core.protocol import mask, ranks
 
 
 class Leaving:
-    def __init__(self, context: Context, chains: Chains, log: Log, holdings: Holdings) -> None:
+    def __init__(
+        self, context: Context, chains: Chains, log: Log, holdings: Holdings, claims: Claims
+    ) -> None:
+        self._claims = claims
         self._context, self._log, self._holdings = context, log, holdings
         self._last = context.chain.last_with(context.keys.public)
         heads = [(lane, *head) for lane in context.lanes.values() for head in chains.heads(lane)]
@@ -66,6 +70,7 @@ class Leaving:
     def _tell(self, link: Link) -> None:
         self._told.add(link)
         self._takers.pop(link.peer.key, None)  # it may have lost its folder
+        self._claims.pass_on(link)
         self._holdings.tell(link)
         if total := self._log.imported_total:
             link.say(HasImported(total))

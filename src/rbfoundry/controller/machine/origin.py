@@ -139,6 +139,9 @@ class Origin:
     def drop_turn(self, turn: Turn) -> None:
         self._held_up.discard(turn.ticket)
 
+    def is_past_arriving(self) -> bool:
+        return any(queue.joining.is_arriving() for queue in self._queues)
+
     def has_backlog(self) -> bool:
         """Whether a quorum has yet to get what was given to this member while it was cut off."""
         return bool(self._held_up) or any(queue.window.awaits(queue.held_up) for queue in self._queues)

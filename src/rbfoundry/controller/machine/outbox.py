@@ -64,6 +64,7 @@ class Link:
         self.epoch: EpochId | None = None
         self.bundle = b""
         self.claimed = 0  # the number that it has last claimed on this connection
+        self.claims_due: set[int] = set()  # the keys whose claims it has yet to be passed
         self.answered = False  # this member's claim
         self.receipts: list[Receipt | None] = [None, None]  # its last, for each of this member's lanes
         self.told_receipts: list[Receipt | None] = [None, None]  # and this member's, for its lanes

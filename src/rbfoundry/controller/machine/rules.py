@@ -60,7 +60,15 @@ from rbfoundry.controller.machine.wire import Hello, Malformed, Message, Ref, St
 _STEPS = 128  # rows that one lane may work through in a tick
 _PASSES = 8  # over the lanes in a tick
 _TO_THE_REMOVED = wire.Fetch, wire.Cancel, wire.Ping, wire.Received, wire.Certified, wire.FetchBundle
-_FROM_THE_REMOVED = wire.Batch, wire.Served, wire.Ping, wire.Holding, wire.ImportedList, wire.ImportedPiece
+_FROM_THE_REMOVED = (
+    wire.Batch,
+    wire.Served,
+    wire.Ping,
+    wire.Kept,
+    wire.Holding,
+    wire.ImportedList,
+    wire.ImportedPiece,
+)
 
 
 class Rules:
@@ -127,9 +135,12 @@ class Rules:
             self.holdings,
         )
         self.bequests = Bequests(context, chains, self.handovers, self.imported, self.holdings)
-        self.leaving = Leaving(context, chains, self.log, self.holdings) if self.epochs.removed else None
+        self.leaving = (
+            Leaving(context, chains, self.log, self.holdings, self.claims) if self.epochs.removed else None
+        )
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
+        self.settling.is_arriving = self.origin.is_past_arriving
         self.watch.has_backlog = self.origin.has_backlog
         if epoch := self.epochs.open(self.epochs.proof):
             self._set_epoch(epoch)
@@ -157,6 +168,7 @@ class Rules:
             peer.index = epoch.certificate.index.get(peer.key, -1)
             peer.bit = 1 << peer.index if peer.index >= 0 else 0
         self.confirming.count_closed()
+        self.holdings.on_succession(self.starting.identity.earlier)
         epoch.peers = [peer for peer in self.context.peers.values() if peer.bit]
         self.on_links_changed()
 
@@ -167,7 +179,7 @@ class Rules:
             return
         if epochs.removed:
             epochs.save_removal()
-            self.leaving = Leaving(context, self.chains, self.log, self.holdings)
+            self.leaving = Leaving(context, self.chains, self.log, self.holdings, self.claims)
             for link in context.links:
                 link.begin_epoch(common=False)
                 self._greet(link)
@@ -295,6 +307,8 @@ class Rules:
                     part.on_common(link)
                 self.imported.on_common(link)
                 self.holdings.on_common(link)
+                if self.context.former():
+                    self.claims.pass_on(link)
             else:
                 self.context.alarm(f"{link.peer.name} runs another bundle in this epoch")
         self.epochs.repeat(link)
@@ -353,6 +367,8 @@ class Rules:
                 link.receipts[message.urgent] = message
             case wire.Claimed():
                 self.claims.on_claimed(link, message)
+            case wire.Kept():
+                self.settling.learn(self.claims.on_kept(link, message))
             case wire.Saved():
                 self.settling.on_saved(link, message)
             case wire.CaughtUp():
@@ -540,6 +556,7 @@ class Rules:
         if link.status_due and frame.room > 0 and not self.handovers.is_writing(link):
             link.status_due = False
             if link.common:
+                self.claims.fill(link, frame)
                 self.holdings.fill(link, frame)
             frame.add(pack(self._status(link)))
         if link.common:

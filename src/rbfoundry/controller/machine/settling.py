@@ -4,7 +4,7 @@ No member can tell an image of its disk from a restart, so every run asks its pe
 enough have answered, and *settled* once a lasting set has also saved its number. No timer ends either wait.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -64,6 +64,8 @@ class Settling:
         self._quorums: dict[int, Quorums] = {}
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
+        self.is_arriving: Callable[[], bool] = bool  # whether a batch of this key is being handed over
+        self._spoken_for: list[bytes] = []  # the removed members that have passed on all that they knew
         self.is_attested = False  # at any time in this run
         self._judged: object = None
         self.informed = self._has_lost = False
@@ -108,12 +110,7 @@ class Settling:
 
     def on_saved(self, link: Link, saved: Saved) -> None:
         context = self._context
-        for claim in saved.claims:
-            if claim.nonce != self._nonce and not self.informed:
-                check_claim(context, context.keys.public, claim)
-                self._since = max(self._since, claim.settled)
-                self._meet_run(claim.number)
-                self._add_sound(claim.sound)
+        self.learn(saved.claims)
         heads = []
         for header in saved.heads:
             if not (lane := context.lane(header.lane)).own:
@@ -129,6 +126,15 @@ class Settling:
             for lane, _ in heads:
                 lane.stir()
         self._judged = None
+
+    def learn(self, claims: list[Claim]) -> None:
+        for claim in claims:
+            if claim.nonce != self._nonce and not self.informed:
+                check_claim(self._context, self._context.keys.public, claim)
+                self._since = max(self._since, claim.settled)
+                self._meet_run(claim.number)
+                self._add_sound(claim.sound)
+                self._judged = None
 
     def lacking(self, key: bytes, lane: Lane) -> list[Ref]:
         """The heads that a peer has shown, highest first. Its answer counts once the member has them."""
@@ -232,6 +238,10 @@ class Settling:
 
     def advance(self) -> None:
         context = self._context
+        if context.heard and not self.informed:
+            taken = [key for key, peer in context.peers.items() if peer.is_taken]
+            if taken != self._spoken_for and not self.is_arriving():
+                self._spoken_for, self._judged = taken, None
         for answer in () if self.informed else self._answers.values():
             if answer.heads != (heads := [head for head in answer.heads if self._lacks(*head)]):
                 answer.heads, self._judged = heads, None
@@ -295,11 +305,10 @@ class Settling:
 
     def _uninformed(self) -> Iterator[tuple[Certificate, int]]:
         """The certificates under which too few have answered, each with those that have."""
-        witnesses = [key for key in self._complete() if self._answers[key].witness]
+        witnesses = {key for key in self._complete() if self._answers[key].witness}
         for certificate, quorums in self._open():
-            answered = self._members(certificate, self._complete())
-            sure = sum(1 << certificate.index[key] for key in witnesses if key in certificate.index)
-            if not quorums.is_enough(answered, sure):
+            answered = _mask(certificate, {self._context.keys.public, *self._complete(), *self._spoken_for})
+            if not quorums.is_enough(answered, _mask(certificate, witnesses)):
                 yield certificate, answered
 
     def _unsaved(self) -> Iterator[tuple[Certificate, int]]:
@@ -342,6 +351,10 @@ class Settling:
         if certificate.number > context.running.id[0]:
             absent = certificate.index.keys() - {context.keys.public, *keys}
         return sum(1 << at for key, at in certificate.index.items() if key not in absent)
+
+
+def _mask(certificate: Certificate, keys: set[bytes]) -> int:
+    return sum(1 << at for key, at in certificate.index.items() if key in keys)
 
 
 def _top(lane: Lane) -> Place:

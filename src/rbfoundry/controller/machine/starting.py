@@ -36,6 +36,7 @@ class Identity(msgspec.Struct):
     folder: Folder
     secret: bytes  # for the short hashes
     met: dict[bytes, Folder] = {}  # the first folder that each peer has shown
+    earlier: list[bytes] = []  # the keys that have had this folder
 
 
 def load_identity(
@@ -63,6 +64,7 @@ def load_identity(
     identity = Identity(keys.public, Folder(id, keys.sign(FOLDER, id)), world.random_bytes(16))
     if saved:
         identity.secret, identity.met = saved[0].secret, saved[0].met
+        identity.earlier = [*saved[0].earlier, saved[0].key]
     rows.write_note(store, "identity", [identity])
     return identity
 

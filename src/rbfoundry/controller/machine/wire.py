@@ -387,6 +387,13 @@ class Saved(_Message, frozen=True, tag=22):
     clock: Count = 0  # the sender's, in microseconds
 
 
+class Kept(_Message, frozen=True, tag=25):
+    """The claims of a key that the sender has saved. After a removal, members pass them on."""
+
+    key: Small
+    claims: Annotated[list[Claim], Meta(max_length=3)]
+
+
 class Receipt(_Message, frozen=True, tag=23):
     """What the sender has of one of the receiver's lanes, at places after `skipped`."""
 
@@ -438,6 +445,7 @@ Message = (
     | Loss
     | Claimed
     | Saved
+    | Kept
     | Receipt
     | ForkedReceipt
 )
