@@ -607,3 +607,33 @@ def test_a_peers_copy_from_before_a_closing_does_not_make_an_origin_doubt_its_ow
     world.run(1)
     world.rest()
     assert fate(world, line) == "confirmed"
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize("reaches_b", [False, True])
+def test_a_start_learns_what_only_a_removed_member_knew(has_left, reaches_b):
+    world = World.running("crash-3")
+    world.stop("c")
+    world.run(1)
+    restart(world, "a")  # only b has this claim
+    world.hold("a", "" if reaches_b else "b")
+    lines = world.send("a")
+    disk = world["a"].backup()
+    world.lose_folder("a")
+    world.mend()
+    world.cut("" if has_left else "b")
+    world.certify(roster="acd")
+    world.give_files("ac")
+    for label in "acd":
+        world[label].clock_error = -3600
+    world.start("cd")
+    world.run(10)
+    assert world["b"].is_running != has_left
+    world.start("a")
+    lines += world.send("a", confirm=True, gap=20)
+    assert fate(world, lines[-1]) == ("confirmed" if has_left else "waits")
+    assert has_left or SUSPECT + "b (removed, until closing)" in world["a"].health().warnings
+    world.rest()
+    world.lose_folder("a", disk)
+    world.rest()
+    assert by_version(world, "d") == lines

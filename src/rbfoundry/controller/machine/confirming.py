@@ -60,6 +60,7 @@ class Confirming:
         self._judged: object = None
         self._closed = 0  # a batch from before this certificate has had its chance to become stable
         self._astray: set[tuple[Window, int]] = set()  # this run's numbers with a misplaced batch
+        self._asked: set[Ref] = set()  # a lost folder's batches that a program has asked about
         self._alarmed: set[str] = set()  # the reasons, since it last confirmed anything
         for window in self.windows:
             for table in rows.UNCONFIRMED, rows.STABLE:
@@ -234,6 +235,7 @@ class Confirming:
         if self._lasts(lane, ref):
             self._remove(window, ref, batch)
             self._alarmed.clear()
+            self._asked.discard(ref)
             context.effects.confirmed += [line_id(ref, index) for index in range(batch.lines)]
             return True
         quorums = context.running.quorums
@@ -258,7 +260,7 @@ class Confirming:
     def _is_left_behind(self, lane: Lane, ref: Ref) -> bool:
         """Whether a later run has gone on without an earlier one's batch, so that nothing orders the two."""
         chains, state, record = self._chains, lane.state, self._chains.record(lane, ref)
-        if record is None or (ref.place < state.joined and not record.signed_here):
+        if record is None or (ref.place < state.joined and ref in self._asked):
             return False
         heads = chains.heads(lane)
         beside = [header for head, header in heads if not chains.descends(lane, head, ref)]
@@ -359,6 +361,7 @@ class Confirming:
             return False
         if record.signed_here or (stable and is_sound and self._lasts(lane, ref)):
             return True
+        self._asked.add(ref)
         self.expect(lane, ref, record, stable)
         self.find(line_id(ref, 0))  # which raises if it has just been given up
         return False
