@@ -539,7 +539,13 @@ def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     assert world["a"].machine.is_confirmed(id_of(world, line))
 
 
-def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
+NO_CLOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only that disk knew the higher number"
+)
+
+
+@pytest.mark.parametrize("set_back", ["a", pytest.param("ab", marks=NO_CLOCK)])
+def test_a_pairs_returning_disk_outranks_no_later_confirmed_line(set_back):
     world = World.running("pair")
     world.cut("a")
     restart(world, "a")
@@ -547,7 +553,8 @@ def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
     lines = world.send("a")
     disk = world["a"].backup()
     world.lose_folder("a")
-    world["a"].clock_error = -3600
+    for label in set_back:
+        world[label].clock_error = -3600
     world.rest()
     lines += world.send("a", confirm=True)
     world.lose_folder("a", disk)

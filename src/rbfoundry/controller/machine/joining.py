@@ -14,7 +14,7 @@ from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.settling import Settling
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import MAX_JOINS, Header, Join, Ref
+from rbfoundry.controller.machine.wire import MAX_JOINS, EpochId, Header, Join, Ref
 
 
 class Base(NamedTuple):
@@ -41,18 +41,20 @@ class Joining:
         self._joined: set[Ref] = set()
         self._is_whole = False  # the last one follows all of the key's past
         self._is_judged = self._was_arriving = False
+        self._forked_in: EpochId | None = None
         self._wants: dict[Ref, Want] = {}
-        self._needs_round = False
+        self._is_blocked = False
 
     def advance(self) -> None:
         """Before the lane's turn to sign."""
-        self._needs_round = False
+        self._is_blocked = False
         if not self._settling.informed:
             self._fetch()
         elif not self._is_judged:
             self._is_judged, self._wants = True, {}
             if self._last and self._others():
                 self._settling.disown(self._lane, self._last[0])
+                self._forked_in = max(self._chains.heads(self._lane))[0].epoch
             elif self._last:
                 self._is_whole = True
 
@@ -65,7 +67,9 @@ class Joining:
             for ref in refs:
                 wants[ref] = wants.get(ref) or self._wants.get(ref) or Want(ref, context.now)
                 wants[ref].sources[link.peer] = None
-                self._needs_round |= lane.is_old(ref) and ref.epoch == context.running.id and not lane.tasks
+                if self._settling.is_attested and (wants[ref].tried or lane.is_old(ref)):
+                    self._settling.forgo(link.peer.key, lane, ref)
+                self._is_blocked |= lane.is_old(ref) and ref.epoch == context.running.id and not lane.tasks
             if lane.awaited or not lane.tasks:  # a delivery may be bringing them
                 fresh = [wants[ref] for ref in refs if not lane.is_old(ref)]
                 self._fetching.pursue(lane, ("start", link.peer), fresh)
@@ -85,7 +89,10 @@ class Joining:
     def watch(self) -> None:
         """After that turn. Only a round leads to a higher place, or makes a head of this epoch stable."""
         tally = self._vouching.tally(self._lane)
-        tally.blocked_at = min(tally.blocked_at, self._context.now) if self._needs_round else math.inf
+        if self._forked_in == self._context.running.id:  # the next alarm should not have to wait for it
+            tally.blocked_at = -math.inf
+        else:
+            tally.blocked_at = min(tally.blocked_at, self._context.now) if self._is_blocked else math.inf
 
     def base(self) -> Base | None:
         """What the next batch follows, or None if it must wait."""
@@ -105,7 +112,7 @@ class Joining:
         slot = parent[0].slot + 1 if parent and parent[0].epoch == epoch else 0
         floor = self._settling.floors[lane.urgent]
         if waits or not ((*epoch, slot) > floor or lane.given_up):
-            self._needs_round = floor[0] <= epoch[0]
+            self._is_blocked = floor[0] <= epoch[0]
             return None
         return Base(parent[1] if parent else None, tuple(sorted(ready)[-MAX_JOINS:]))
 

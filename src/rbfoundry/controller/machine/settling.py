@@ -147,6 +147,12 @@ class Settling:
             return False  # one peer's word cannot bring it
         return not (chains.record(lane, ref) or chains.has_passed(lane, ref))
 
+    def forgo(self, key: bytes, lane: Lane, ref: Ref) -> None:
+        """An attested run does not wait for a head that it has failed to fetch."""
+        self._answers[key].heads.remove((lane, ref))
+        self._judged = None
+        self._context.wake(self._context.now)
+
     def disown(self, lane: Lane, ref: Ref) -> None:
         """This run's batches up to here do not follow all of the key's past."""
         self.floors[lane.urgent] = max(self.floors[lane.urgent], ref.place)
@@ -345,7 +351,7 @@ class Settling:
         return self._members(certificate, keys)
 
     def _members(self, certificate: Certificate, keys: list[bytes]) -> int:
-        """With this member, and those that have been removed, whom nobody can ask any more."""
+        """With this member, and the removed ones, or replacing a dead member would hold up `confirmed`."""
         context = self._context
         absent = context.running.certificate.index.keys() - {context.keys.public, *keys}
         if certificate.number > context.running.id[0]:
