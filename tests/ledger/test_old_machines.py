@@ -9,18 +9,22 @@ from unittest.mock import patch
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import REPLICAS, Identity, Meta, birth_of
+from rbfoundry.ledger.disk import REPLICAS, Entry, Identity, Meta, birth_of
 from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.ledger.messages import Status
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.restore import restore
+from rbfoundry.ledger.timing import INSPECT_SECONDS
 from rbfoundry.net import ledger_wire as wire
+from rbfoundry.net.credentials import Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
 from rbfoundry.net.ledger_client import LedgerClient
 from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.net.lineage import choose
+from rbfoundry.net.transport import Channel, Refused
 from rbfoundry.replica.moves import MOVES_FILE, load_moves
 from testbed.ledger.rig import ALL, read
 from testbed.ledger.strays import simulate_strays
@@ -145,6 +149,55 @@ def test_a_backup_that_is_tried_out_on_machines_that_were_left_captures_nobody(r
     trial(body)(rig)
 
 
+@pytest.mark.parametrize("turns", [[(1,), (2,)], [(1, 2)]])
+def test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_are_back(rig, turns):
+    async def body(rig, client):
+        with closing(rig.client()) as earlier:
+            await start_settled(rig, earlier, *ALL)
+        old = restore_at_home(rig)
+        rig.start(1, 2)
+        await until(client, lambda health: all(replica.running for replica in health.replicas[:2]))
+        for number in AWAY:
+            assert (result := await move(rig, number, start_elsewhere(rig, number))).exit_code == 0, (
+                result.output
+            )
+        assert await client.settle(PATIENCE)
+        saved = await fill(client, "saved", 5)
+        start_old(rig, old, rig.addresses, *AWAY)
+        for numbers in turns:
+            rig.kill(*numbers), rig.wipe(*numbers)
+            await start_settled(rig, client, *numbers)
+        await assert_whole(rig, client, saved)
+
+    trial(body)(rig)
+
+
+@trial
+async def test_an_earlier_folder_does_not_stop_a_cold_start_after_two_moves(rig, client):
+    old = layout.replica_folders(rig.data)
+    restore(old[0], rig.data / "new", b"", layout.new_origin(old[0]))
+    rig.folders = layout.replica_folders(rig.data / "new")
+    await start_settled(rig, client, *ALL)
+    saved, moved = await fill(client, "saved", 5), {}
+    for number in 1, 2:
+        moved[number] = await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    rig.kill(*ALL)
+    rig.folders[2] = old[2]
+    for number in ALL:
+        start_elsewhere(rig, number, moved.get(number, rig.addresses[number - 1]))
+    await assert_whole(rig, client, saved)
+
+
+@trial
+async def test_a_coordinator_of_a_release_that_names_no_ledger_is_told_to_upgrade(rig, client):
+    await start_settled(rig, client, *ALL)
+    with closing(rig.client(Role.COORDINATOR)) as old:
+        for call in wire.Submit(bytes(16), 0, 0, b""), wire.Query(b"", 0):
+            with pytest.raises(Refused, match="upgrade"):
+                await old.channels[0].call(call, wire.Answer, PATIENCE)
+
+
 @trial
 async def test_empty_replicas_with_the_old_list_learn_the_moves_from_those_that_call(rig, client):
     await start_settled(rig, client, *ALL)
@@ -205,6 +258,25 @@ def test_a_cold_start_passes_any_broken_link(link):
     assert sum(process.machine.status is Status.RECOVERED for process in world.processes) == REPLICAS
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_so_does_one_whose_latest_log_is_on_one_disk_alone(seed):
+    (world := World(seed)).run(30)
+    leader, *others = sorted(range(REPLICAS), key=lambda index: not world.processes[index].machine.leadership)
+    for index in others:
+        world.crash(index)
+    world.give(
+        world.processes[leader],
+        lambda: world.disks[leader].log.append([Entry(world.disks[leader].meta.view, b"")]),
+    )
+    world.run(5), world.crash(leader)
+    for far in world.chance.sample(others, world.chance.randint(1, 2)):
+        ways = world.chance.sample([(leader, far), (far, leader)], world.chance.randint(1, 2))
+        world.cut |= dict.fromkeys(ways, math.inf)
+    for index in range(REPLICAS):
+        world.restart(index)
+    assert goes_on(world)
+
+
 @pytest.mark.parametrize(
     ("said", "moved", "used", "chosen"),
     [
@@ -245,3 +317,30 @@ def test_status_advises_no_restore_while_a_disk_that_may_hold_more_is_unread(sta
     assert "latest log" not in health.summary and "restore" not in (health.recovery_command or "")
     health = health_with(statuses("recovering", "recovering", head=9)[1])
     assert "Replica 2 has the latest log" in health.summary and "restore" in health.recovery_command
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "said"), [("1-b", "2-a", "of the youngest"), ("b", "a", "may not be")]
+)
+def test_status_does_not_advise_restoring_from_a_ledger_that_was_restored_from(old, new, said):
+    disks = [(old, 9), (old, 9), (new, 5), (new, 6), (None, 0)]
+    replicas = [
+        replace(status, identity=origin and Identity(origin), blank=not origin, head=head)
+        for status, (origin, head) in zip(statuses(*["recovering"] * 5), disks, strict=True)
+    ]
+    summary = assess(replicas).summary
+    assert said in summary and "Keep every folder" in summary
+    assert not birth_of(new) or "replica 4 has the latest log" in summary
+
+
+@trial
+async def test_a_client_that_takes_long_to_connect_finds_its_ledger(rig, client):
+    async def slowly(channel):
+        await asyncio.sleep(1.1 * INSPECT_SECONDS)
+        return await connect(channel)
+
+    await start_settled(rig, client, *ALL)
+    connect = Channel._connect
+    with patch.object(Channel, "_connect", slowly), closing(rig.client()) as distant:
+        await distant.ready(PATIENCE)
+        await fill(distant, "saved", 1)
