@@ -39,9 +39,6 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 74): "confirmed lines on two branches come in the wrong order",
-    (simulate, 7102981): "a start does not ask the removed members that know its past",
-    (hardship.simulate, 331002144): "the same, so that an earlier line outranks a later one",
     (simulate, 330002056): "a new member gets a forking origin's new line as replayed",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
@@ -106,6 +103,7 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a start did not ask the removed members that knew its past": 7102981,
     "a removed member did not hand over closed epochs": 7103528,
     "it left while new members lacked them": 4727,
     "a lane waited for a removed member that had handed over": 4997,
