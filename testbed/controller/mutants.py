@@ -104,6 +104,7 @@ MUTANTS = {
     "close-early": [Patch("health:Watch._state", "link.level", "True")],
     "origins-never-ask": [
         without("origin:Origin._sign", "self._voting.vouching.expect("),
+        first("joining:Joining.watch", "return"),
         without("origin:Origin.resume", "self._voting.vouching.expect("),
     ],
     "deliverers-never-ask": [without("vouching:Vouching.on_decided", "self.expect(")],
@@ -130,6 +131,9 @@ UNDONE = {
     "no-joins": [Patch("joining:Joining.base", "tuple(sorted(ready)[-MAX_JOINS:])", "()")],
     "early-fork-is-confirmed": [first("settling:Settling.disown", "return")],
     "uninformed-word-is-final": [first("positions:Word.shows_new", "return True")],
+    "the-removed-have-answered": [Patch("settling:Settling.advance", "peer.is_taken", "not peer.bit")],
+    "claims-stay-home": [first("claims:Claims.pass_on", "return")],
+    "up-with-a-gap": [first("health:Watch.is_filling_for", "return False")],
     "new-key-overtakes": [first("succession:await_earlier_keys", "return")],
     "silence-is-evidence": [first("skipping:has_evidence", "return True")],
     "skip-alone": [first("skipping:concede", "return True")],

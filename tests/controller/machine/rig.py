@@ -161,7 +161,7 @@ class Rig:
                 return f"{kind} {self._batch(message.lane, ref.place, ref.hash)}"
             case wire.Hello() | wire.Ready() | wire.Ask():
                 return f"{kind} {message.certificate}.{message.round}"
-            case wire.Loss() | wire.Holding() | wire.Claimed() | wire.Saved() | wire.Receipt():
+            case wire.Loss() | wire.Holding() | wire.Claimed() | wire.Kept() | wire.Saved() | wire.Receipt():
                 return None
             case wire.Ping() | wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp():
                 return None

@@ -44,7 +44,7 @@ CAUGHT = {
         starts.test_a_new_group_sends_without_first_start_while_one_member_is_absent,
         "crash-3",
     ),
-    "own-clock-only": (starts.test_a_pairs_returning_disk_outranks_no_later_confirmed_line,),
+    "own-clock-only": (starts.test_a_pairs_returning_disk_outranks_no_later_confirmed_line, "a"),
     "no-joins": (joins.test_a_later_member_gets_both_branches_before_what_follows_them, 1, 1, False),
     "early-fork-is-confirmed": (
         joins.test_an_alarm_at_a_higher_place_is_not_confirmed_if_it_has_passed_a_confirmed_line,
@@ -52,6 +52,9 @@ CAUGHT = {
     "uninformed-word-is-final": (
         joins.test_a_confirmed_line_is_no_second_delivery_on_the_word_of_an_origin_that_forgot_it,
     ),
+    "the-removed-have-answered": (starts.test_a_start_learns_what_only_a_removed_member_knew, False, True),
+    "claims-stay-home": (starts.test_a_start_learns_what_only_a_removed_member_knew, True, False),
+    "up-with-a-gap": (starts.test_an_empty_folder_is_not_up_before_it_has_the_history, "pair", 3, "change"),
     "new-key-overtakes": (starts.test_a_new_keys_lines_come_after_the_old_keys, "crash-4"),
     "silence-is-evidence": (
         skipping.test_a_member_that_has_lost_its_folder_is_no_evidence_against_an_absent_holder,
