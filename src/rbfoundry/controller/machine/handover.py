@@ -1,16 +1,12 @@
-"""Rules 7, 8 and 10 for the batches of earlier epochs: naming them, following them, and forgetting them.
+"""Rules 8 and 10: following the batches of earlier epochs that the peers name, until those epochs are closed.
 
-On entering an epoch a member vouches for its heads. For an epoch that is not closed, one peer's vouch is
-enough to follow, so a member passes on each new vouch with its header. For such a batch that it has delivered
-or skipped already, it only answers the peer that named it.
-
-A list can be very long, so it stays on its sender's disk and is read a page at a time, highest first.
+For an epoch that is not closed, one peer's vouch is enough to follow. For such a batch that a member has
+delivered or skipped already, it only answers the peer that named it. It reads each list a page at a time,
+highest first.
 """
 
 import math
 from collections.abc import Callable, Iterator
-
-import msgspec
 
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import ref_of
@@ -20,8 +16,9 @@ from rbfoundry.controller.machine.delivery import Deliveries
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.listing import Listing
 from rbfoundry.controller.machine.losses import Losses
-from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.outbox import Link, Peer
 from rbfoundry.controller.machine.wire import (
     MAX_HEADERS,
     Covered,
@@ -31,20 +28,9 @@ from rbfoundry.controller.machine.wire import (
     More,
     Probe,
     Ref,
-    pack,
 )
 
 _SHORT_JOBS = 32  # for each peer and lane: fetches of one batch each. A liar makes such forks without waiting
-_NEAR = 32  # the entries below a stable one that are looked at for its ancestors
-
-
-class _Vouch(msgspec.Struct, array_like=True, gc=False):
-    header: Header
-    vouchers: int
-    settled: bool = False  # stable, and delivered or skipped
-
-
-_vouches = msgspec.msgpack.Decoder(_Vouch)
 
 
 class Named:
@@ -76,17 +62,7 @@ class _Reading:
         return bool(self.rest or self.asked or self.put_off)
 
 
-class _Writing:
-    """What one link has yet to be told."""
-
-    def __init__(self, lanes: list[Lane]) -> None:
-        self.pages: dict[Lane, Ref | None] = dict.fromkeys(lanes)  # where each begins
-        self.fresh: list[Header] = []
-        self.more: dict[int, Ref] = {}
-        self.complete = False
-
-
-class Handovers:
+class Handovers(Listing):
     def __init__(
         self,
         context: Context,
@@ -96,20 +72,12 @@ class Handovers:
         losses: Losses,
         confirm: Callable[[Lane, Ref], None],
     ) -> None:
-        self._context, self._chains, self._deliveries, self._fetching = context, chains, deliveries, fetching
-        self._store, self._losses, self._confirm = context.store, losses, confirm
+        super().__init__(context, chains, deliveries, confirm)
+        self._fetching, self._losses = fetching, losses
         self.named: dict[Lane, dict[Ref, Named]] = {}
         self._reading: dict[Link, dict[Lane, _Reading]] = {}
-        self._writing: dict[Link, _Writing] = {}
-        self._first: dict[Link, set[tuple[Lane, Ref]]] = {}  # what each named as it connected
         self._forgetting: Iterator[None] | None = None
         self._doubtful: dict[Lane, Named] = {}  # the unreported batch that was named first, even if put off
-
-    def load(self) -> None:
-        for lane in self._context.lanes.values():
-            for ref, vouch in self._list(lane):
-                if not vouch.settled and self._context.running.quorums.is_quorum(vouch.vouchers):
-                    self._on_stable(lane, ref, vouch)
 
     def begin_epoch(self) -> None:
         """Rule 7: the heads are the handover."""
@@ -120,127 +88,25 @@ class Handovers:
             lane.follow_at = -math.inf
             for ref, header in self._chains.heads(lane):
                 if ref.epoch < self._context.running.id:
-                    self._count(lane, ref, _Vouch(header, 0), self._context.running.bit)
+                    self.name(lane, ref, header)
 
     def on_common(self, link: Link) -> None:
-        self._writing[link] = _Writing(list(self._context.lanes.values()))
-        self._reading[link], self._first[link] = {}, set()
+        super().on_common(link)
+        self._reading[link] = {}
         for waiting in self.named.values():  # it will name them again, unless it has lost its folder
             for ref, named in list(waiting.items()):
                 named.vouchers &= ~link.peer.bit
                 named.want.sources.pop(link.peer, None)
                 if not named.want.sources:
                     del waiting[ref]
-        link.wake()
 
     def on_disconnect(self, link: Link) -> None:
-        self._writing.pop(link, None)
+        super().on_disconnect(link)
         self._reading.pop(link, None)
-        self._first.pop(link, None)
-
-    # This member's list.
-
-    def _key(self, lane: Lane, ref: Ref) -> bytes:
-        return rows.lane_key(rows.NAMED, lane.id) + rows.descending(ref)
-
-    def _find(self, lane: Lane, ref: Ref) -> _Vouch | None:
-        data = self._store.get(self._key(lane, ref))
-        return None if data is None else _vouches.decode(data)
-
-    def _list(self, lane: Lane, start: Ref | None = None, limit: int = -1) -> list[tuple[Ref, _Vouch]]:
-        first = rows.descending(start) if start else b""
-        found = self._store.scan(rows.lane_key(rows.NAMED, lane.id), first, limit)
-        return [(rows.read_descending(key), _vouches.decode(data)) for key, data in found]
-
-    def _count(self, lane: Lane, ref: Ref, vouch: _Vouch, vouchers: int) -> None:
-        is_quorum = self._context.running.quorums.is_quorum
-        if vouchers & ~vouch.vouchers and not is_quorum(vouch.vouchers):
-            vouch.vouchers |= vouchers
-            self._store.put(self._key(lane, ref), pack(vouch))
-            if is_quorum(vouch.vouchers):
-                self._on_stable(lane, ref, vouch)
-
-    def _on_stable(self, lane: Lane, ref: Ref, vouch: _Vouch) -> None:
-        """Rule 4."""
-
-        def settle() -> None:
-            self._confirm(lane, ref)
-            if self._store.get(self._key(lane, ref)) is not None:
-                vouch.settled = True
-                self._store.put(self._key(lane, ref), pack(vouch))
-                self._shorten(lane, ref)
-
-        def is_paced() -> bool:
-            """A member that only catches up gets it at once."""
-            ahead = sum(link.peer.bit for link, heads in self._first.items() if (lane, ref) in heads)
-            return not quorums.is_honest(ahead)
-
-        quorums = self._context.running.quorums
-        self._deliveries.deliver(lane, ref, vouch.header, settle, is_paced if quorums.has_liars else None)
-
-    def _shorten(self, lane: Lane, stable: Ref) -> None:
-        """In an open epoch, the list needs neither a stable batch's ancestors nor what was skipped."""
-        chains = self._chains
-        for ref, vouch in self._list(lane, stable, _NEAR):
-            if chains.is_head(lane, ref):
-                continue
-            skipped = vouch.settled and not chains.has_delivered(lane, ref)
-            brought = (
-                ref != stable and chains.has_delivered(lane, stable) and chains.descends(lane, stable, ref)
-            )
-            if (skipped or brought) and self._is_past(lane, ref):
-                self._store.put(self._key(lane, ref), None)
 
     def _vouch(self, lane: Lane, ref: Ref, named: Named) -> None:
         del self.named[lane][ref]
         self.name(lane, ref, named.header, named.vouchers)
-
-    def name(self, lane: Lane, ref: Ref, header: Header, vouchers: int = 0) -> None:
-        self._context.levels_changed = True
-        for link, writing in self._writing.items():
-            if len(writing.fresh) < MAX_HEADERS // 2:
-                writing.fresh.append(header)
-            else:
-                writing.more[lane.id] = max(ref, writing.more.get(lane.id, ref))
-            link.wake()
-        self._count(lane, ref, _Vouch(header, 0), vouchers | self._context.running.bit)
-
-    def _is_closed(self, ref: Ref) -> bool:
-        return ref.certificate < self._context.running.certificate.closed_before
-
-    def _is_past(self, lane: Lane, ref: Ref) -> bool:
-        """Whether one peer's word is enough to vouch for the batch, with nothing left to do about it."""
-        return not self._is_closed(ref) and self._chains.has_passed(lane, ref)
-
-    def on_probe(self, link: Link, lane: Lane, ref: Ref) -> None:
-        if self._find(lane, ref) or self._is_past(lane, ref):
-            link.say(Covered(lane.id, ref))
-
-    def on_more(self, link: Link, more: More) -> None:
-        self._writing[link].pages[self._context.lane(more.lane)] = more.ref
-        link.wake()
-
-    def is_writing(self, link: Link) -> bool:
-        return link in self._writing and not self._writing[link].complete
-
-    def fill(self, link: Link, frame: Frame) -> None:
-        writing = self._writing[link]
-        page = max(1, min(self._context.limits.heads, MAX_HEADERS) // 2)
-        while frame.room > 0 and (writing.pages or writing.fresh or writing.more or not writing.complete):
-            headers, writing.fresh = writing.fresh, []
-            more, writing.more, answers = list(writing.more.items()), {}, []
-            while writing.pages and len(headers) + page <= MAX_HEADERS:
-                lane = next(iter(writing.pages))
-                start = writing.pages.pop(lane)
-                size = min(4 * page, MAX_HEADERS - len(headers)) if start else page
-                found = self._list(lane, start, size + 1)
-                answers += [lane.id] if start else []
-                headers += [vouch.header for _, vouch in found[:size]]
-                more += [(lane.id, ref) for ref, _ in found[size:]]
-            writing.complete |= not writing.pages
-            frame.add(pack(Handover(headers, more, writing.complete, answers)))
-
-    # The peers' lists.
 
     def on_handover(self, link: Link, handover: Handover) -> None:
         context = self._context
@@ -333,11 +199,6 @@ class Handovers:
         """The top of this member's list, if that is not empty."""
         return [ref for ref, _ in self._list(lane, limit=1)]
 
-    def is_settled(self, lane: Lane, ref: Ref) -> bool:
-        """Whether a head of an earlier epoch is stable in this one, and has been delivered or skipped."""
-        vouch = self._find(lane, ref)
-        return vouch is not None and vouch.settled
-
     def may_follow(self, ref: Ref, named: Named) -> bool:
         """Rules 8 and 10."""
         is_honest = self._context.running.quorums.is_honest
@@ -415,7 +276,7 @@ class Handovers:
         highest = max(batches, key=lambda named: named.want.ref)
         if context.now < due:
             lane.wake(due)
-        elif all(vouch.settled or self._is_closed(ref) for ref, vouch in self._list(lane, limit=_NEAR)):
+        elif all(vouch.settled or self._is_closed(ref) for ref, vouch in self._highest(lane)):
             self._losses.doubt(lane, highest.want.ref, highest.header.lines)
 
     def _probe(self, lane: Lane, named: Named) -> None:
@@ -498,10 +359,8 @@ class Handovers:
             or not self._lacks(lane, ref)
             or (self._is_closed(ref) and not self._context.running.quorums.is_honest(vouch.vouchers))
             for lane in self._context.lanes.values()
-            for ref, vouch in self._list(lane, limit=_NEAR)
+            for ref, vouch in self._highest(lane)
         )
-
-    # Rule 10.
 
     def forget(self) -> None:
         """Once every member has handed over again, drop the short hashes of closed epochs."""

@@ -62,6 +62,7 @@ class Machine(Rules):
         Raises `InputError` if the store is another member's or group's, or is not new at a `first_start`.
         """
         super().__init__(keys, chain, bundle, store, surroundings, limits, first_start)
+        self.resume()
         self._due = -math.inf  # the next timer, apart from the heartbeat
         self._beat_at = self.context.now + limits.timing.heartbeat
         self._has_input = True
