@@ -46,6 +46,7 @@ def order_across_folders(record):
 
     The later one is a risk if it is never confirmed and could not wait. The earlier one is a risk if it was
     never confirmed, and was signed where a quorum may all fail, so that no other disk need know of it.
+    Neither run then sees the other, and only their clocks say which came first.
     """
     for member, earlier, later, losses in _outranked(record):
         if not losses:

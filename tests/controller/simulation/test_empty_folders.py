@@ -136,3 +136,19 @@ def test_a_key_whose_thief_has_signed_the_highest_time_still_outranks_that(urgen
     world.start("a")
     lines += world.send("a", urgent=urgent, gap=20)
     assert (by_version(world, "b"), world.shows("b", "a")) == (lines, "up")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lone-line-outranks-confirmed.md")
+def test_what_half_a_pair_delivered_alone_outranks_no_later_confirmed_line():
+    world = World.running("pair")
+    world.cut("a")
+    world.crash("a")
+    world["a"].clock_error = 3600
+    world.start("a")
+    lines = world.send("a", gap=5)
+    world.lose_folder("a")
+    world["a"].clock_error = 0
+    world.rest()
+    lines += world.send("a", confirm=True)
+    world.rest()
+    assert by_version(world, "a") == lines

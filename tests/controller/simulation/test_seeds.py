@@ -49,6 +49,8 @@ STILL_FAIL = {
     (outages.simulate, 332001028): "a new member misses a lost folder's line that is not old",
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
     (outages.simulate, 332001276): "all are up while a new member lacks the history of an earlier release",
+    (hardship.simulate, 331004741): "a member stays behind for a removed one that has left",
+    (outages.simulate, 332003147): "a line that a peer has shown is a second delivery",
     (outages.simulate, 142): "one correct member waits for the dead where another has skipped",
 }
 
