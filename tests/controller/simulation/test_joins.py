@@ -5,7 +5,7 @@ import pytest
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.machine import wire
 from testbed.controller.world import World
-from tests.controller.simulation.situations import SHARE, liar_in, payloads
+from tests.controller.simulation.situations import SHARE, is_a, liar_in, payloads
 from tests.controller.simulation.test_starts import fate, id_of, restart
 
 
@@ -107,3 +107,38 @@ def test_a_liars_joins_hold_nobody_up_however_deep_they_go(exists):
     world.run(30)
     assert world.got("a") == world.got("b") == world.got("c")
     assert world.got("a")[-1:] == payloads(world, last)
+
+
+def test_an_alarm_does_not_wait_for_the_round_that_a_join_takes():
+    world = World.running("crash-3")
+    fork(world)
+    world.run(10)
+    world.mend()
+    world.run(1)
+    assert fate(world, *world.send("a", urgent=True, confirm=True, gap=1)) == "confirmed"
+
+
+def test_an_attested_start_goes_on_without_a_past_that_it_cannot_fetch():
+    world = World.running("crash-3")
+    fork(world)
+    world.mend()
+    world.hold("b", "ac", trap=is_a(wire.Status))
+    world.run(1)
+    world["a"].machine.attest()
+    assert fate(world, *world.send("a", confirm=True, gap=60)) == "confirmed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-group-goes-on.md")
+def test_an_old_image_confirms_nothing_with_a_removed_partner_that_was_never_told():
+    world = World.running("pair")
+    image, files = world["a"].backup(), world["a"].files
+    world.cut("b")
+    world.change(roster="ac")
+    [line] = world.send("a", confirm=True, gap=5)
+    world.lose_folder("a", image)
+    world["a"].files = files
+    world.cut("c")
+    world.mend("a", "b")
+    world.start("a")
+    [later] = world.send("a", confirm=True, gap=5)
+    assert {fate(world, line), fate(world, later)} != {"confirmed"}
