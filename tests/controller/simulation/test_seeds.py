@@ -47,7 +47,7 @@ STILL_FAIL = {
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
     (outages.simulate, 332001276): "all are up while a new member lacks the history of an earlier release",
     (hardship.simulate, 331004741): "a member stays behind for a removed one that has left",
-    (outages.simulate, 332003147): "a line that a peer has shown is a second delivery",
+    (simulate, 340000147): "a lost folder accepts nothing, waiting for removed members that have left",
     (outages.simulate, 142): "one correct member waits for the dead where another has skipped",
 }
 
