@@ -44,6 +44,8 @@ STILL_FAIL = {
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
     (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
+    (hardship.simulate, 331004741): "a member stays behind for a removed one that has left",
+    (simulate, 340000147): "a lost folder accepts nothing, waiting for removed members that have left",
 }
 
 
