@@ -65,14 +65,20 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
     index = number - 1
     client.credentials.check()
     new = await _inspect_new(client, number, address)
-    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
-    replicas = (await client.health()).replicas
+
+    async def share() -> list[bool]:
+        return await asyncio.gather(
+            *(client.directory.share(one, INSPECT_SECONDS) for one in client.channels)
+        )
+
+    await share()
+    replicas, is_in_reach = (await client.health()).replicas, await share()
     others = [replica for replica in replicas if replica.number != number]
     if (ledger := main_identity(others)) and new.identity and new.identity.origin != ledger.origin:
         raise InputError(
             f"the replica at {address} holds another ledger: expected this one, or an empty folder"
         )
-    if not (present := [replica for replica in others if replica.state != "unreachable"]):
+    if not (present := [replica for replica in others if is_in_reach[replica.number - 1]]):
         raise LedgerUnavailable("no other replica answers, so nothing was moved: check --replicas")
 
     async def found_by(replica: ReplicaStatus, sought: int = number) -> ReplicaStatus:
@@ -100,7 +106,7 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
     # The operator's own list may have the new address already.
     former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
     client.directory.learn([client.directory.draft(index, address, former)])
-    await asyncio.gather(*(client.directory.share(channel, INSPECT_SECONDS) for channel in client.channels))
+    await share()
 
     problems = [
         f"{named([replica])}: {one.problem if one.state == 'unreachable' else 'it finds another process'}"

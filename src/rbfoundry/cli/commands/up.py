@@ -1,5 +1,6 @@
 """`rbfoundry up`: start a whole cluster on this machine, and leave it running."""
 
+import shutil
 import time
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from rbfoundry.client import Client
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting
 from rbfoundry.launch.workers import MAX_WORKERS, WorkerCount, worker_name
+from rbfoundry.ledger.space import LAST_RESERVE_BYTES
 from rbfoundry.system import timeouts
 
 
@@ -76,7 +78,7 @@ def command(
             local.watching(folder, access.running),
         ):
             has_changed = workers is not None or not access.shared
-            status = _wait_until_ready(client, WorkerCount(folder) if has_changed else None)
+            status = _wait_until_ready(client, folder, WorkerCount(folder) if has_changed else None)
     except BaseException:
         if not access.shared and (local.stop(folder, access.running) or not local.find(folder)):
             forget(access.addresses)
@@ -124,7 +126,7 @@ def _surplus(status: Status, count: int) -> list[WorkerStatus]:
     return [worker for worker in status.workers if worker.name in names]
 
 
-def _wait_until_ready(client: Client, count: WorkerCount | None) -> Status:
+def _wait_until_ready(client: Client, folder: Path, count: WorkerCount | None) -> Status:
     deadline = time.monotonic() + timeouts.READY
     try:
         client.alarms(1, whole=False)  # Waits for the ledger, and says at once if too many disks are lost.
@@ -136,4 +138,6 @@ def _wait_until_ready(client: Client, count: WorkerCount | None) -> Status:
                 return status
             time.sleep(0.02)
     except Unavailable as error:
+        if shutil.disk_usage(folder).free < LAST_RESERVE_BYTES:
+            raise click.ClickException(f"the disk of {folder} is full: free some space there") from error
         raise click.ClickException(f"{error}\nThe logs are in the data folder, under logs/.") from error
