@@ -104,6 +104,7 @@ MUTANTS = {
     "close-early": [Patch("health:Watch._state", "link.level", "True")],
     "origins-never-ask": [
         without("origin:Origin._sign", "self._voting.vouching.expect("),
+        first("joining:Joining.watch", "return"),
         without("origin:Origin.resume", "self._voting.vouching.expect("),
     ],
     "deliverers-never-ask": [without("vouching:Vouching.on_decided", "self.expect(")],
@@ -130,6 +131,9 @@ UNDONE = {
     "no-joins": [Patch("joining:Joining.base", "tuple(sorted(ready)[-MAX_JOINS:])", "()")],
     "early-fork-is-confirmed": [first("settling:Settling.disown", "return")],
     "uninformed-word-is-final": [first("positions:Word.shows_new", "return True")],
+    "the-removed-have-answered": [Patch("settling:Settling.advance", "peer.is_taken", "not peer.bit")],
+    "claims-stay-home": [first("claims:Claims.pass_on", "return")],
+    "up-with-a-gap": [first("health:Watch.is_filling_for", "return False")],
     "new-key-overtakes": [first("succession:await_earlier_keys", "return")],
     "silence-is-evidence": [first("skipping:has_evidence", "return True")],
     "skip-alone": [first("skipping:concede", "return True")],
@@ -152,11 +156,18 @@ UNDONE = {
             "record.header.size <= self._context.share",
         )
     ],
-    "walk-past-a-skip": [without("fetching:Fetching._walk", "lane.is_skipped(")],
     "redialling-earns-credit": [Patch("sources:Sources.ask", "search.broken.pop(link.peer, None)", "None")],
-    "rounds-without-end": [Patch("epochs:Epochs._sign", "epoch[1] > LAST_ROUND", "False")],
+    "rounds-without-end": [
+        Patch("epochs:Epochs._sign", "epoch[1] > LAST_ROUND", "False"),
+        Patch("epochs:Epochs.ask", "self.proof.epoch[1] >= LAST_ROUND", "False"),
+    ],
     "files-are-not-paced": [Patch("pacing:Pacing.charge", "record.weight / _LINE_BYTES - record.count", "0")],
 }
+# Either half of that fix prevents the split by itself.
+UNDONE["walk-past-a-skip"] = [
+    *UNDONE["totals-are-trusted"],
+    without("fetching:Fetching._walk", "lane.is_skipped("),
+]
 
 
 def _patched(method, patch):

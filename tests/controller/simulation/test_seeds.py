@@ -39,9 +39,14 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 74): "confirmed lines on two branches come in the wrong order",
-    (simulate, 7102981): "a start does not ask the removed members that know its past",
-    (simulate, 300003632): "with no fault, a change makes a short history give up a line that all have",
+    (simulate, 330002056): "a new member gets a forking origin's new line as replayed",
+    (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
+    (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
+    (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
+    (outages.simulate, 332001028): "a new member misses a lost folder's line that is not old",
+    (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
+    (outages.simulate, 332001276): "all are up while a new member lacks the history of an earlier release",
+    (outages.simulate, 142): "one correct member waits for the dead where another has skipped",
 }
 
 
@@ -98,6 +103,7 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a start did not ask the removed members that knew its past": 7102981,
     "a removed member did not hand over closed epochs": 7103528,
     "it left while new members lacked them": 4727,
     "a lane waited for a removed member that had handed over": 4997,

@@ -539,7 +539,13 @@ def test_an_early_line_is_still_confirmed_after_a_lost_folder(restarts):
     assert world["a"].machine.is_confirmed(id_of(world, line))
 
 
-def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
+NO_CLOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only that disk knew the higher number"
+)
+
+
+@pytest.mark.parametrize("set_back", ["a", pytest.param("ab", marks=NO_CLOCK)])
+def test_a_pairs_returning_disk_outranks_no_later_confirmed_line(set_back):
     world = World.running("pair")
     world.cut("a")
     restart(world, "a")
@@ -547,7 +553,8 @@ def test_a_pairs_returning_disk_outranks_no_later_confirmed_line():
     lines = world.send("a")
     disk = world["a"].backup()
     world.lose_folder("a")
-    world["a"].clock_error = -3600
+    for label in set_back:
+        world[label].clock_error = -3600
     world.rest()
     lines += world.send("a", confirm=True)
     world.lose_folder("a", disk)
@@ -607,3 +614,33 @@ def test_a_peers_copy_from_before_a_closing_does_not_make_an_origin_doubt_its_ow
     world.run(1)
     world.rest()
     assert fate(world, line) == "confirmed"
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize("reaches_b", [False, True])
+def test_a_start_learns_what_only_a_removed_member_knew(has_left, reaches_b):
+    world = World.running("crash-3")
+    world.stop("c")
+    world.run(1)
+    restart(world, "a")  # only b has this claim
+    world.hold("a", "" if reaches_b else "b")
+    lines = world.send("a")
+    disk = world["a"].backup()
+    world.lose_folder("a")
+    world.mend()
+    world.cut("" if has_left else "b")
+    world.certify(roster="acd")
+    world.give_files("ac")
+    for label in "acd":
+        world[label].clock_error = -3600
+    world.start("cd")
+    world.run(10)
+    assert world["b"].is_running != has_left
+    world.start("a")
+    lines += world.send("a", confirm=True, gap=20)
+    assert fate(world, lines[-1]) == ("confirmed" if has_left else "waits")
+    assert has_left or SUSPECT + "b (removed, until closing)" in world["a"].health().warnings
+    world.rest()
+    world.lose_folder("a", disk)
+    world.rest()
+    assert by_version(world, "d") == lines
