@@ -34,6 +34,7 @@ STARTS = (
 )
 """Of the walks, in turn."""
 STAGES = [stage for stage in Reduction if stage not in (Reduction.NONE, Reduction.FULL)]
+NAMED_SWEEPS = dict(zip(("sweep", "sweep with relays"), SWEEPS, strict=True))
 LIMITS = (Reason.STATE_LIMIT, Reason.MEMORY_LIMIT, Reason.TIME_LIMIT, Reason.TOO_LARGE)
 LARGEST_LITERAL_GROUP = 5
 SECONDS_FOR_A_FORCED_SWEEP = 0.2  # It can take a minute on a case for which the checker would not choose it.
@@ -132,7 +133,7 @@ def compare(case: Case, limits: Limits) -> tuple[Counter[str], list[str]]:
     searches = [("checker", Reduction.FULL, None, limits.full)]
     searches.append(("another order", Reduction.FULL, ORDERS[1 + number % (len(ORDERS) - 1)], limits.stage))
     if case.n <= LARGEST_SWEPT_GROUP:
-        searches.append(("sweep", Reduction.FULL, SWEEPS[number % len(SWEEPS)], limits.stage))
+        searches += [(name, Reduction.FULL, sweep, limits.stage) for name, sweep in NAMED_SWEEPS.items()]
     if case.n <= LARGEST_STAGED_GROUP:
         searches.append(("earlier stage", STAGES[number % len(STAGES)], None, limits.stage))
     if case.n <= LARGEST_LITERAL_GROUP:

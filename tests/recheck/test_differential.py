@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from rbfoundry.core.model import Model
-from testbed.differential import Case, Limits, compare, make_cases, shortfalls
+from testbed.differential import NAMED_SWEEPS, Case, Limits, compare, make_cases, shortfalls
 from testbed.near_misses import second_opinion
 
 LIMITS = Limits(full=30_000, exhaustive=5_000)
@@ -24,7 +24,8 @@ def test_checker_and_rechecker_agree_on_near_misses(seed):
     assert tally["literal search agrees on failed (n under 4)"] > 0
     assert tally["one role a node, verified"] and tally["one role a node, failed"]
     assert tally["another order agrees on verified"] >= 100
-    assert tally["sweep agrees on verified"] >= 50 and tally["sweep agrees on failed"] >= 50
+    for sweep in NAMED_SWEEPS:
+        assert tally[f"{sweep} agrees on verified"] >= 50 and tally[f"{sweep} agrees on failed"] >= 50
     assert all(tally[f"uses {word}"] for word in ("relay", "and", "next"))
 
 

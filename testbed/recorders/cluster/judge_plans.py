@@ -333,7 +333,10 @@ def judge(events):
         elif path == "status" and event["status"] == 200 and event["reply"]["counts"]:
             event["reply"]["counts"]["requests"] -= len(new)
             rest.append(event)
-        elif not path.startswith("requests/") or not (path.split("/")[1] in new or event["status"] == 409):
+        elif path.startswith("requests/") and event["status"] == 409:
+            if event["method"] != "PUT":  # Those have been judged above.
+                rest.append(event)
+        elif not path.startswith("requests/") or path.split("/")[1] not in new:
             rest.append(event)
     is_broken, line = judge_the_rest(rest)
     bad = [promise for promise in broken if broken[promise]]

@@ -138,7 +138,8 @@ def judge(events):
             continue
         expect(
             "J22 no internal or unexpected error",
-            call["status"] in (0, 200, 403, 404, 409, 503)
+            call["status"] in (0, 200, 403, 404, 503)
+            or (call["status"] == 409 and call["method"] == "PUT")
             or (call["status"] == 400 and call["method"] == "PUT" and "expected" in str(call["reply"])),
             during(call["t"]),
             path,
