@@ -1,4 +1,4 @@
-"""Work that has stopped counting makes room: a proof that nobody waits for, and a late worker's search."""
+"""A proof that nobody waits for makes room, and no search counts on a worker that is late."""
 
 import pytest
 
@@ -20,17 +20,16 @@ def test_a_proof_that_nobody_waits_for_leaves_a_worker_only_if_that_is_full(held
     assert queue.workers["w0"].jobs.keys() == ({*awaited} if held == MOST_JOBS else {spare, *awaited})
 
 
-def test_a_search_gets_another_worker_as_soon_as_its_own_is_late():
+@pytest.mark.parametrize(("late", "other"), [("w0", "w1"), ("w1", "w0")])
+def test_a_late_worker_is_given_no_search_until_it_is_heard_again(late, other):
     world = World(2)
-    world.submit("a", "ada", n=20, seconds=99)
-    world.submit("b", "bob", n=21, seconds=99)
     world.run(0)
-    late, other = sorted(world.orders, key=lambda name: world.orders[name].search.problem.n)
-    assert world.sizes() == {20: 1, 21: 1}
     world.silent = {late}
     world.scheduler.answered(world.scheduler.workers[late], world.now)
-    helped = set()
-    for _ in range(round(timing.SILENT / 2 / TICK)):
-        world.run(TICK)
-        helped.add(world.orders[other].search.problem.n)
-    assert helped == {20, 21}
+    world.run(timing.LATE + TICK)
+    world.submit("a", n=20, seconds=99)
+    world.run(1)
+    assert world.orders[other].search and not world.orders[late].search
+    world.silent = set()
+    world.run(1)
+    assert world.sizes() == {20: 2}

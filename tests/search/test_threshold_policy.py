@@ -3,6 +3,7 @@
 import math
 import struct
 from random import Random
+from statistics import geometric_mean
 
 import pytest
 
@@ -40,9 +41,9 @@ def noting_dials(policy, seed):
     return guide, dials
 
 
-def trained_on(search, head):
+def trained_on(search, head, seed=0):
     """The dials, with no random turns, after one round of such searches."""
-    trainer, seed = Trainer(ZEROS), 0
+    trainer = Trainer(ZEROS)
     while not trainer.policy().rounds(head.name):
         guide, dials = noting_dials(ZEROS, seed := seed + 1)
         search(dials, Random(seed))
@@ -85,10 +86,11 @@ def test_dials_move_towards_more_gains_a_second_and_not_an_excursion():
             gained = random.random() < 0.05 * math.sqrt(length) * help_
             dials.note_excursion(turns, 0.02 * length, has_gained=gained)
 
-    tactics, turns = trained_on(search, EXCURSIONS).for_excursion(TACTICS)
-    assert tactics["stall"] < TACTICS["stall"] / 1.2
-    assert tactics["patience"] > TACTICS["patience"] * 2
-    assert not turns
+    rounds = [trained_on(search, EXCURSIONS, 1000 * at).for_excursion(TACTICS) for at in range(12)]
+    stalls = [TACTICS["stall"] / tactics["stall"] for tactics, _ in rounds]
+    assert min(stalls) > 1.2
+    assert geometric_mean(stalls) > 1.3
+    assert all(tactics["patience"] > TACTICS["patience"] * 2 and not turns for tactics, turns in rounds)
 
 
 def test_a_walk_gathers_the_motifs_that_the_policy_favours():

@@ -8,13 +8,17 @@ from tests.controller.simulation.situations import ECHO, INIT, READY, delay, lia
 
 
 def forged(world, liar):
-    """A first batch in a's lane of the first epoch, with a time that would outrank every other."""
-    return liar.sign(None, (1, 0), lane=world.tap.lane("a"), time=1 << 61)
+    """A first batch in a's lane of the first epoch, with a time that outranks all. Any liar serves it."""
+    batch = liar.sign(None, (1, 0), lane=world.tap.lane("a"), time=1 << 61)
+    world.tap.headers[batch.ref.hash], world.tap.bodies[batch.ref.hash] = batch.header, batch.body
+    world.tap.refs[batch.header.signature] = batch.ref
+    return batch
 
 
 def back(liar, peers, batch):
     """In every way that there is, whichever epoch the peers are in."""
     known, liar.epochs = liar.epochs, dict.fromkeys(peers, batch.ref.epoch)
+    liar.manners.serves = peers
     liar.vote(peers, batch, types=[INIT])
     liar.vote(peers, batch, types=[READY])
     liar.vouch(peers, batch)
@@ -40,7 +44,7 @@ def test_a_liar_forges_nothing_in_an_earlier_epoch_that_allowed_none(before, aft
     batch = forged(world, liars[0])
     for liar in liars:
         assert "c" in liar.links
-        liar.epochs = dict.fromkeys(world.honest, (1, 0))
+        liar.epochs, liar.manners.serves = dict.fromkeys(world.honest, (1, 0)), world.honest
         getattr(liar, way)(world.honest, batch, *[[INIT]] * (way == "vote"))
     world.run(15)
     world.rest()
@@ -66,7 +70,7 @@ def test_a_removed_liars_vote_and_its_successors_forge_nothing(pause):
         back(liar, "abe", batch)
     world.run(15)
     world.rest()
-    assert [world.got(label) for label in "abe"] == [[]] * 3
+    assert [world.got(label, "a") for label in "abe"] == [[]] * 3
 
 
 def test_a_removed_liar_and_a_present_one_forge_nothing_at_a_member_that_starts_with_the_new_files():

@@ -128,7 +128,7 @@ def test_a_greeting_from_before_a_lost_folder_makes_no_later_restart_doubt_the_n
         assert (world.got("f", kind="delivery")[-1:], world["f"].alarms) == (lines, alarms)
 
 
-def test_unfinished_bodies_in_ever_lower_slots_take_no_more_memory_than_the_quota():
+def test_unfinished_bodies_in_ever_lower_slots_take_no_more_room_than_the_quota():
     limits = Limits(payload_bytes=1 << 20)
     world = World.running("liar-4", limits=limits)
     liar, before = liar_in(world, "d"), memory(world["a"])
@@ -137,7 +137,7 @@ def test_unfinished_bodies_in_ever_lower_slots_take_no_more_memory_than_the_quot
         for at in range(0, len(batch.body) - 1, 1 << 14):
             liar.say("a", wire.Batch(batch.header, len(batch.body), at, batch.body[:-1][at : at + (1 << 14)]))
         world.run(1)
-        assert memory(world["a"]) - before < 1.5 * limits.payload_bytes
+        assert memory(world["a"]) - before + world["a"].store.size < 1.5 * limits.payload_bytes
 
 
 def test_losing_bodies_take_a_bounded_share_though_each_winners_payload_is_the_losers_digest():
