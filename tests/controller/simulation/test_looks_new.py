@@ -3,6 +3,7 @@
 import pytest
 
 from testbed.controller.designs import DESIGNS, EAGER, Design
+from testbed.controller.network import Throttle
 from testbed.controller.world import World
 from tests.controller.simulation.test_starts import by_version, fate, restart
 
@@ -65,3 +66,17 @@ def test_a_false_first_start_that_has_met_nobody_confirms_nothing_beside_its_pas
     [line] = world.send("a", confirm=True, gap=5)
     world.rest()
     assert fate(world, line) == "failed"
+
+
+def test_a_new_member_that_stops_before_it_has_caught_up_still_looks_new():
+    world = World()
+    world.certify("crash-3", "abc")
+    world.start("bc")
+    world.send("b", size=50_000, gap=5)
+    world.throttle("bc", "a", Throttle(10_000))
+    world["a"].start(gives_position=False)
+    world.run_until(lambda: world["a"].machine.settling.is_settled)
+    world.crash("c")
+    world.network.lift_throttles()
+    restart(world, "a")
+    assert world.send("a", gap=10) == world.got("b", "a")

@@ -162,7 +162,8 @@ class Watch:
             return end.slot < self._vouching.tally(lane).own_slots and (
                 end.place > lane.state.delivered or self._vouching.covers(lane, end)
             )
-        return end.certificate >= epoch.certificate.closed_before or self._handovers.is_coming(lane, end)
+        ends = [end, *(ref for ref in self._handovers.highest(lane) if ref > end)]
+        return any(self._handovers.is_coming(lane, ref) for ref in ends)
 
     def _state(self, peer: Peer) -> str:
         context, link = self._context, peer.link

@@ -202,7 +202,7 @@ class Settling:
 
     def on_caught_up(self) -> None:
         self._context.suspect = False
-        self._save(suspect=False)
+        self._save(suspect=False, new=self._note.new and not self.settled)
 
     def attest(self) -> None:
         """The operator's word that the absent members know nothing of this key that the others do not."""
@@ -272,7 +272,9 @@ class Settling:
             self.settled, self._attested = running.number, False
             self._since = max(self._since, running.number)
             self._quorums.clear()
-            self._save(settled_number=self.number, settled=self.settled, new=False)
+            self._save(
+                settled_number=self.number, settled=self.settled, new=self._note.new and context.suspect
+            )
             self._tell_all()
         if before != (self.informed, self._is_usable, self.number):
             context.stir_all()
