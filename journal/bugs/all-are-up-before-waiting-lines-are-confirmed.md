@@ -1,6 +1,6 @@
 # All members are `up` while broadcasts that were given during a cut are still unconfirmed
 
-Status: open
+Status: fixed
 
 Found by a second reading of the controller's changed tests, and shown in simulation only.
 
@@ -8,6 +8,6 @@ Found by a second reading of the controller's changed tests, and shown in simula
 
 **Cause.** The later broadcasts wait for room, so they are signed only after the link has mended, and `up` does not wait for them. The test of release 0.6.0 had them accepted during the cut, past that wait.
 
-**Fix.** None has been tried.
+**Fix.** A member shows itself as `behind` until a quorum has all that it was given while it was cut off.
 
-**Test.** `test_lines_that_were_overtaken_are_confirmed_once_all_are_up` in `tests/controller/simulation/test_coincidences.py` is expected to fail. The test before it shows that what was accepted before the change is confirmed by then.
+**Test.** `test_lines_that_were_overtaken_are_confirmed_once_all_are_up` in `tests/controller/simulation/test_coincidences.py`.

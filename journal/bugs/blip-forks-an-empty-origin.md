@@ -1,6 +1,6 @@
 # One reset makes an origin on an empty folder reverse its broadcasts
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
@@ -10,3 +10,7 @@ and at a member that caught up later (`journal/bugs/scripts/nodes/blip_forks_an_
 **Promise.** Each origin's broadcasts come in its order. The known exception is for urgent ones, with no holder in reach.
 
 **Cause.** From reading the code: a fetch that a reset ends counts as `tried`, so `Starting.has_caught_up` no longer waits for that head of an earlier epoch, and the origin signs a fork. See also [up-before-the-history.md](up-before-the-history.md).
+
+**Fix.** A start [is informed only once it has the heads that its peers show](confirmed-commands-reversed.md), however often a fetch fails.
+
+**Test.** `test_a_reset_does_not_make_an_empty_folder_fork_its_lane` in `tests/controller/simulation/test_starts.py`. The script passes.

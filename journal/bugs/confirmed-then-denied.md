@@ -1,6 +1,6 @@
 # After a lost folder, `confirmed(id)` raises `NotConfirmed` for a confirmed broadcast
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of controllers' starts, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 
@@ -9,6 +9,6 @@ The member loses its folder and catches up. `confirmed(id)` now raises `NotConfi
 
 **Cause.** Only the origin's folder records that an early batch was judged sound. `Confirming.is_confirmed` and `expect` go by `header.informed`, and `_judge` gives up every early batch of another run.
 
-**Partial fix.** An early batch is confirmed again if a peer shows that its run settled under that number. Peers keep only two claims, so for older runs `confirmed(id)` says that it cannot know.
+**Fix.** Each claim lists the runs and lanes whose early batches were sound, up to 128. Peers keep a key's last settled claim, and each run takes the list over. Beyond that, `confirmed(id)` says that it cannot know.
 
-**Test.** `test_an_early_line_is_still_confirmed_after_a_lost_folder` in `tests/controller/simulation/test_starts.py`, of which one case is expected to fail.
+**Test.** `test_an_early_line_is_still_confirmed_after_a_lost_folder` in `tests/controller/simulation/test_starts.py`.

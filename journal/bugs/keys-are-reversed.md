@@ -1,6 +1,6 @@
 # A new key's broadcasts come first, though every peer holds the old key's
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of controllers under faults.
 
@@ -13,3 +13,7 @@ Rank 1. Found by the testing of controllers under faults.
 
 **Cause.** From reading `succession.py`: `is_coming` is false for the moment in which no source has a link, which ends the wait for good. And a closed head is vouched for at once, but becomes a head only after its own
 lane's wait, so `_ends` finds it in neither place.
+
+**Fix.** A holder counts as absent only once a quorum has been in reach without it for four seconds. The wait covers the highest batch that the member vouches for, even if that is no head yet.
+
+**Test.** `test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys` in `tests/controller/simulation/test_starts.py`. Both scripts pass. The test of a closing beside it does not meet the second race.

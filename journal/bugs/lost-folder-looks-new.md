@@ -1,6 +1,6 @@
 # A member on a lost folder passes for new, and its later setting is outranked
 
-Status: open
+Status: fixed, unless most clocks in reach went back too, where no fix is possible
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too, and even confirms the later setting.
 
@@ -10,4 +10,9 @@ If b keeps its folder, a waits, and the later setting wins. For an empty folder,
 
 **Cause.** `Settling.looks_new` counts every peer that has not heard of the key, even one that has lost its own folder. `Starting.has_caught_up` then ends the wait.
 
-**Test.** `test_a_peer_that_lost_its_folder_cannot_show_that_a_key_is_new` in `tests/controller/simulation/test_looks_new.py`, expected to fail.
+**Fix.** It cannot wait, because a new group sees the same messages, and [must send](new-group-never-delivers.md). A run that signs early takes the time that most of its peers have reached, so its versions are right.
+Its word on where its lane ends now covers only its own run, or b got `limit=old` as a second `delivery`.
+
+**Cost.** If most peers in reach are ahead of time at such a start, its versions are too, as if its own clock had been.
+
+**Test.** `test_a_lost_folder_that_passes_for_new_outranks_its_past_though_its_clock_went_back` in `tests/controller/simulation/test_looks_new.py`.

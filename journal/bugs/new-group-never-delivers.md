@@ -1,6 +1,6 @@
 # A new group without `--first-start` accepts no ordinary broadcast while one of seven is absent
 
-Status: open
+Status: fixed
 
 Rank 2. Found in the testing of controllers' starts, by reading the code, and shown on real processes. Release 0.6.0 does not have it.
 
@@ -10,6 +10,6 @@ The same befalls a seventh member that is added while one other is down. Health 
 
 **Cause.** `Settling` makes an empty folder suspect. No peer can be a witness for a key that has never settled, so `Quorums.is_enough` needs all seven.
 
-**Partial fix.** An empty folder sends early once peers that cannot all fail have answered, and none knows its key. With fewer, as with two of three, one lost folder looks the same, so it still waits for them or for `attest`.
+**Fix.** A folder that began empty sends and votes once a quorum has answered, if none has met its key on another folder. That holds across restarts. One that is wholly alone still waits, as every replaced device of a pair looks so.
 
-**Test.** `test_a_new_group_sends_without_first_start_while_one_member_is_absent` in `tests/controller/simulation/test_starts.py`, of which one case is expected to fail.
+**Test.** `test_a_bare_quorum_of_a_new_group_delivers_without_first_start` in `tests/controller/simulation/test_looks_new.py`.

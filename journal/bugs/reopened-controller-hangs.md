@@ -1,6 +1,6 @@
 # A controller that is entered again after a failure hangs
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of controllers under faults.
 
@@ -10,3 +10,7 @@ Rank 2. Found by the testing of controllers under faults.
 **Promise.** The calls raise `ControllerStopped` if the disk fails. The manual does not say whether an object may be entered twice.
 
 **Cause.** `Driver.__aenter__` neither clears nor raises `_failure`, so `_on_synced` never tells the machine of a sync.
+
+**Fix.** Entering a controller clears the state of its last run.
+
+**Test.** `test_a_controller_that_has_failed_works_when_it_is_entered_again` in `tests/controller/runtime/test_confirming.py`.

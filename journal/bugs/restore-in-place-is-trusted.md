@@ -1,6 +1,6 @@
 # A folder restored with `cp -a` passes for sound, and a later setting is outranked
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too, and even confirms the later setting.
 
@@ -10,4 +10,6 @@ After `cp -r` it waits, and the later setting wins. The manual says that such a 
 
 **Cause.** `seal.fingerprint` uses the seal's `st_mtime_ns`, which `cp -a` restores. It used `st_ctime_ns`, which shows this copy, but which a harmless `chown` changes too.
 
-**Test.** `test_a_restore_that_keeps_times_changes_the_fingerprint` in `tests/controller/runtime/test_restore_in_place.py`, expected to fail.
+**Fix.** The seal gets a new name at each start, so a restore in place leaves two. A backup from within the lost run still looks like an image, but it has that run's number, so its versions are right.
+
+**Test.** `tests/controller/runtime/test_restore_in_place.py`.

@@ -103,6 +103,7 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a short history gave up a line that all had": 300003632,
     "a member stayed behind for a batch that it held and never vouched for": 520087,
     "a start did not ask the removed members that knew its past": 7102981,
     "a removed member did not hand over closed epochs": 7103528,

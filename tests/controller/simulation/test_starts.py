@@ -6,6 +6,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.events import NotConfirmed
 from rbfoundry.controller.machine import batches, wire
 from rbfoundry.controller.machine.health import SUSPECT, UNHELD, UNSETTLED
+from rbfoundry.controller.machine.origin import leave_unsent
 from rbfoundry.core.errors import InputError
 from testbed.controller import hardship
 from testbed.controller.designs import DESIGNS, EAGER, Design
@@ -410,8 +411,7 @@ def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
     assert (machine.epoch, world.got("a")) == ((1, last), lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new key does not wait for an absent holder")
-def test_a_new_keys_lines_come_after_those_of_the_old_that_only_an_absent_member_has():
+def test_a_new_key_goes_on_without_an_absent_holder_whose_lines_then_come_as_replayed_and_rank_lower():
     world = World.running("two-crashes-3", share=SHARE)
     world.stop("c")
     lines = world.send("b", 8)
@@ -422,9 +422,10 @@ def test_a_new_keys_lines_come_after_those_of_the_old_that_only_an_absent_member
     world.start("c")
     world.run(2)
     world.cut("ab")
-    lines += world.send("b2", gap=30)
+    new = world.send("b2", gap=30)
+    assert world.got("c") == new  # for all that it can tell, a and b are dead
     world.rest()
-    assert world.got("c") == lines
+    assert (world.got("c", kind="replayed"), by_version(world, "c")) == (lines, lines + new)
 
 
 def test_an_alarm_goes_above_a_past_that_cannot_be_fetched_while_the_rest_waits_for_it():
@@ -644,3 +645,35 @@ def test_a_start_learns_what_only_a_removed_member_knew(has_left, reaches_b):
     world.lose_folder("a", disk)
     world.rest()
     assert by_version(world, "d") == lines
+
+
+@pytest.mark.parametrize("later", [0, 1])
+def test_a_copy_from_before_the_first_start_does_not_resend_what_an_upgrade_left(later):
+    world = World()
+    world.certify("crash-3", "abc")
+    for payload in (lines := [b"open", b"close"]):
+        leave_unsent(world["a"].store, payload, urgent=False)
+    world["a"].store.commit()
+    world["a"].store.sync()
+    copy = world["a"].backup()
+    world.start("abc")
+    world.run(1)
+    lines += world.send("a", later)
+    world.lose_folder("a", copy)
+    world.start("a")
+    lines += world.send("a", gap=5)
+    assert world.got("b") == lines
+
+
+def test_a_reset_does_not_make_an_empty_folder_fork_its_lane():
+    world = World.running("liar-4")
+    world.send("a", 20, 50_000, confirm=True)
+    world.change()
+    world.lose_folder("a")
+    world.throttle("bcd", "a", Throttle(200_000))
+    world.start("a")
+    world.send("a", confirm=True, gap=3)
+    world.reset("a")
+    world.run(10)
+    world.rest()
+    assert len(world.record.heads(("a", False))) == 1

@@ -69,6 +69,9 @@ class _Queue:
         self.window, self.joining = window, joining
         self.waiting: deque[_Waiting] = deque()
         self.waiting_bytes = 0
+        self.total = (
+            header.lines if (header := window.lane.state.highest_header) else 0
+        )  # of the lane's lines
         self.unstarted: deque[Ref] = deque()
         self.sign_at = -math.inf
         self.held_up: Ref | None = None  # the last batch with a line that had waited for a quorum
@@ -224,6 +227,7 @@ class Origin:
         if not settling.may_sign or not (base := queue.joining.base()):
             return False
         parent, joins = base
+        self._drop_resent(lane, queue, parent.lines if parent else 0)
         counts = (parent.slot, parent.lines, parent.size) if parent else ()
         if not (taken := self._take(lane, queue, max(settling.number, self._time, *counts) > _MOST)):
             return False
@@ -245,6 +249,7 @@ class Origin:
         record = Record(header, weight_of(body), len(lines), taken[-1].time, signed_here=True)
         self._chains.add(lane, ref, record, body)
         queue.joining.on_signed(ref, header)
+        queue.total = header.lines
         self._voting.vouching.expect(lane, ref, owed=True)
         queue.unstarted.append(ref)
         if self._held_up and (held_up := self._held_up.intersection(each.ticket for each in taken)):
@@ -257,6 +262,13 @@ class Origin:
                 context.effects.accepted.append((each.ticket, line_id(ref, index)))
         self._confirming.expect(lane, ref, record)
         return True
+
+    def _drop_resent(self, lane: Lane, queue: _Queue, total: int) -> None:
+        """What an upgrade has left is signed first, so a later state of this folder has begun with it."""
+        while queue.total < total and queue.waiting and queue.waiting[0].row:
+            line = queue.waiting.popleft()
+            queue.total, queue.waiting_bytes = queue.total + 1, queue.waiting_bytes - line.size
+            self._refuse(lane, line, "this folder is a copy from before it was sent")
 
     def _number(self, line: _Waiting) -> int:
         """A line stays below any that has passed it, and what an earlier release accepted stays below all."""
