@@ -57,16 +57,17 @@ def launch(data: Path, workers: int | None, lasting: Lasting | None, locks: Lock
         cleanup.callback(os.close, described)
         cleanup.callback(os.close, describing)
         keep = [*locks, described, *(sock.fileno() for sock in plan.sockets.values())]
-        run = partial(supervise, plan, locks, described)
+        run = partial(supervise, plan, locks, described, fresh=not any(data.glob("replica-*")))
         pid = fork(Child("supervisor", run, keep), outlives_parent=True)
         hosts = [plan.advertise, *filter(str.isascii, [socket.gethostname()])]
         ensure_credentials(plan.layout.credentials, hosts)
+        prepare_ledger(data)  # A token that is issued before this would not open it.
         running = describe(plan, pid)
         os.write(describing, b"!")
         return running
 
 
-def supervise(plan: Plan, locks: Locks, described: int) -> None:
+def supervise(plan: Plan, locks: Locks, described: int, *, fresh: bool) -> None:
     """Run the cluster until this process is told to stop.
 
     The command writes a byte to the pipe `described` once other commands can find the cluster.
@@ -78,7 +79,6 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
     metrics = _MetricsPorts(plan)
     _logged(plan, "supervisor", partial(metrics.open, workers=0))
     gate, gate_keeper = os.pipe()
-    fresh = not any(plan.data.glob("replica-*"))
     shared = [gate, locks.cluster, *(sock.fileno() for sock in plan.sockets.values())]
     kinds = Role.WORKER, Role.COORDINATOR, Role.REPLICA
     parents = [
@@ -88,7 +88,6 @@ def supervise(plan: Plan, locks: Locks, described: int) -> None:
     family = Family(parents, plan.restart, strict=True)
     try:
         _let_go(plan)
-        prepare_ledger(plan.data)
         if not os.read(described, 1):
             return  # It died before it wrote `cluster.json`, so nobody could find this cluster or stop it.
         os.close(gate_keeper)
