@@ -50,3 +50,8 @@ The exported TLA+ model was not run, and no `proof.drat` was checked, for lack o
 With the bug planted in a real cluster: offers mixed in a batch, an idle `uniform`, a plan of a disputed protocol, and plans lost under a new tariff.
 With only the history changed: too few drills, a fork that nobody made, and `none-found` without the search's time.
 It cannot see a liar that died early, since it reads no node's log. It has only one build, asks nothing of a restored ledger, and makes no pricing fail. Those bugs have tests of their own.
+
+## Later leads about live runs
+
+- A correct node that died as a liar posed to it held the run for its whole `--time`, since its host keeps the port open. The liar now gives up after 10 s, and `posing` is then not named. The test is in test_false_alarms.py.
+- Resets during the repair left 3 of 476 runs `unfinished`, since a live run allows no round. That outcome is true, and a cluster runs it again.

@@ -6,6 +6,7 @@ import pytest
 
 from rbfoundry.core.model import Model
 from rbfoundry.live import LocalHost, orders, run_live, run_live_async
+from rbfoundry.live.script import Script
 from rbfoundry.live.stage import NodeLost, Stage
 from rbfoundry.proof.prove import prove
 from testbed.known import source
@@ -105,3 +106,24 @@ def test_connections_that_are_reset_as_the_logs_are_read_accuse_nobody(tmp_path,
     monkeypatch.setattr(Stage, "logs", logs)
     result = run_live(source("bracha"), Model(4, 1), folder=tmp_path, faulty=[3], proven=True)
     assert (result.outcome, result.messages) == ("confirmed", result.expected_messages), result.summary()
+
+
+def test_an_alarm_that_never_leaves_its_origin_accuses_no_protocol(tmp_path, monkeypatch):
+    plant(monkeypatch, "from rbfoundry.live import actor\nactor.Actor.offer = lambda *_: None\n")
+    result = run_live(source("bracha"), Model(4, 1), folder=tmp_path, proven=True)
+    assert result.outcome == "unfinished" and "never began" in result.reason, result.summary()
+
+
+def test_a_node_that_is_lost_as_a_liar_poses_to_it_does_not_use_up_the_run(tmp_path, monkeypatch):
+    honest = Script._tell
+
+    async def tell(script, given):
+        poses = {node: own.pop() for node, own in given.items() if isinstance(own[-1], orders.Pose)}
+        await honest(script, given)
+        for liar, pose in poses.items():
+            await script._stage._call(orders.Signal(script._stage._run, pose.target, "kill"))
+            await script._stage.tell(liar, pose)
+
+    monkeypatch.setattr(Script, "_tell", tell)
+    result = run_live(source("bracha"), Model(4, 1), folder=tmp_path, proven=True, seconds=40)
+    assert result.outcome == "unfinished" and "not quiet" not in result.reason

@@ -48,6 +48,7 @@ LOG, ERRORS, DATA, OLD_DATA = "log.jsonl", "errors.txt", "data", "old-data"
 _TIMING = Timing(pace=0, lag=0, redial=0.01, stuck=math.inf)
 _LIMITS = Limits(window=WINDOW, vote_bytes=128 << 10, silence_seconds=1e9, timing=_TIMING)
 _AWAIT_SECONDS = 0.05
+_POSE_SECONDS = 10  # a dead node's host keeps its port open
 
 _decode_setup = msgspec.msgpack.Decoder(Setup).decode
 _decode_orders = msgspec.msgpack.Decoder(list[orders.Order]).decode
@@ -216,7 +217,7 @@ class Actor(Controller):
             await asyncio.get_running_loop().create_connection(
                 lambda: channel, *split_address(target.address)
             )
-            await channel.greeted.wait()
+            await asyncio.wait_for(channel.greeted.wait(), _POSE_SECONDS)
             if channel.is_open:
                 raise RuntimeError(f"{target.name} has let an impostor in")
             self.machine.voting.log_faults("posing")

@@ -74,6 +74,10 @@ class Script:
                 raise Spoiled(node, "its log does not show the death that was ordered")
         self.faults.update(line.fault for log in logs for line in log if isinstance(line, orders.Injected))
         behaving = stage.alive if drills else set()
+        begun = {
+            node for node, log in enumerate(logs) if any(isinstance(one, orders.Proposed) for one in log)
+        }
+        unsent = sorted(self.broadcast.keys() - begun) if drills else []  # That is no fault of the protocol.
         record = Record(
             self._subject.names,
             logs,
@@ -85,7 +89,7 @@ class Script:
             lost_disk=frozenset(node for node, disk in self._disks.items() if disk != "current"),
             drills=drills,
             caught_up=self._vouching,
-            held_up=held_up,
+            held_up=held_up or bool(unsent),
         )
         self.findings = audit(record)
         if drills and record.drill_results:
@@ -95,6 +99,8 @@ class Script:
             isinstance(line, orders.Delivered) for node in record.correct for line in logs[node]
         )
         self._note(f"quiet; the audit of {self.deliveries} deliveries has {len(self.findings)} findings")
+        if unsent and not self.findings:
+            raise NodeLost(f"nodes {unsent} never began their broadcasts")
         return not self.findings
 
     async def _audit_at_rest(self) -> bool:
