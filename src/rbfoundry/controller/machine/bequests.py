@@ -47,6 +47,7 @@ class Bequests:
         self._imported, self._holdings = imported, holdings
         self._offers: dict[Link, _Offer] = {}
         self._lacking: dict[Peer, list[_Head]] = {}  # of each list that has yet to be taken whole
+        self._met: set[Peer] = set()  # those that have made an offer since the start
         self._holders: dict[_Head, set[Peer]] = {}  # of the heads that it has asked about
         for key, peer in context.peers.items():
             peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[_Head], [])
@@ -77,6 +78,9 @@ class Bequests:
         if not message.complete:
             return
         heads, offer.pages = offer.pages, {}
+        if peer not in self._met:
+            self._met.add(peer)
+            peer.bequeathed_at = context.now
         if heads and not peer.bequest:
             peer.bequest, peer.bequeathed_at = list(heads), context.now
             rows.write_note(context.store, f"bequest {peer.key.hex()}", peer.bequest)
@@ -106,10 +110,17 @@ class Bequests:
                     self._handovers.inherit(link, context.lane(id), ref, header)
         while lacking and (self._has(*lacking[-1]) or (offer.heeded and self._is_reported(*lacking[-1]))):
             lacking.pop()
-        has_old = not self._imported.is_reading(link) if offer.heeded else self._holdings.has_past
-        if not lacking and (has_old or not offer.imported):
+        if not lacking and (not offer.imported or self._has_old_history(link, offer)):
             del self._lacking[link.peer]
             self._holdings.on_taken(link)
+
+    def _has_old_history(self, leaver: Link, offer: _Offer) -> bool:
+        context, is_reading = self._context, self._imported.is_reading
+        if offer.heeded:
+            return not is_reading(leaver)
+        read = sum(link.peer.bit for link in context.common_links() if not is_reading(link))
+        holders = self._holdings.holders_of_past()
+        return self._holdings.has_past or context.running.quorums.is_honest(holders & read)
 
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.running.certificate.closed_before
@@ -130,9 +141,9 @@ class Bequests:
         """Only while that makes progress, or a removed liar could put off the closing that silences it."""
         context = self._context
         return any(
-            context.now < max(peer.bequeathed_at, context.lane(id).progressed_at) + context.timing.overdue
+            context.now < at + context.timing.overdue
             for peer, lacking in self._lacking.items()
-            for id, _ in lacking
+            for at in (peer.bequeathed_at, *(context.lane(id).progressed_at for id, _ in lacking))
         )
 
     def _answer(self, leaver: Link, offer: _Offer) -> None:
