@@ -6,7 +6,7 @@ from rbfoundry.controller.config import Limits
 from rbfoundry.controller.machine import wire
 from testbed.controller.designs import DESIGNS
 from testbed.controller.world import World
-from tests.controller.simulation.situations import INIT, delay, liar_in, short
+from tests.controller.simulation.situations import ECHO, INIT, delay, liar_in, short
 from tests.controller.simulation.test_bounds import growth, memory
 from tests.controller.simulation.test_catching_up import gets_all, gets_the_last, lagging
 
@@ -187,3 +187,46 @@ def test_junk_in_a_correct_origins_lane_raises_no_alarm_about_a_member_that_pass
             world.run(10)
             blamed |= {alarm.split()[0] == label for peer in world.honest for alarm in world[peer].alarms}
     assert blamed == {True}
+
+
+FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer hands its votes back")
+
+
+@pytest.mark.parametrize(
+    "folder", ["its own", *(pytest.param(each, marks=FORGETS) for each in ("an old copy", "empty"))]
+)
+def test_a_restarted_member_never_contradicts_its_lock(folder):
+    world = World.running("liar-4")
+    world.restores_copies = True
+    liar, copy = liar_in(world, "a", quiet=False), world["b"].backup()
+    liar.broadcast("b", first := liar.sign(), types=[INIT])
+    world.run(4)
+    world.crash("b")
+    if folder != "its own":
+        world.lose_folder("b", copy if folder == "an old copy" else None)
+    world.start("b")
+    world.run_until(world.all_are_up)
+    liar.broadcast("b", liar.sign(None, (1, 0)), types=[INIT])
+    world.run(4)
+    assert {vote.batch for vote in world.record.votes if vote.sender == "b"} == {first.ref.hash}
+
+
+@pytest.mark.parametrize("helped", ["", "b", "c", "d", "bc", "bd", "cd"])
+def test_a_second_vote_after_a_lost_folder_splits_nothing(helped):
+    """The liar gives some members its votes for the first side, and the rest those for the second."""
+    world = World.running("liar-4")
+    liar = liar_in(world, "a", quiet=False)
+    first, second = liar.sign(), liar.sign()
+    liar.broadcast("bc", first, types=[INIT])
+    liar.vote("c", first, types=[ECHO])
+    world.run(0.1)
+    world.lose_folder("b")
+    world.start("b")
+    world.run_until(world.all_are_up)
+    liar.manners.vouches = ()
+    liar.broadcast("bd", second, types=[INIT])
+    for label in "bcd":
+        liar.vote(label, first if label in helped else second)
+    world.run(30)
+    world.rest()
+    assert set(world.got("b")) == set(world.got("c")) == set(world.got("d"))
