@@ -11,3 +11,5 @@ Rank 1. Found by the simulator, in outage seed 332001028.
 **Fix.** Hashes are dropped only while no delivery is under way.
 
 **Test.** That seed, in `tests/controller/simulation/test_seeds.py`.
+
+**Still open.** Members drop their hashes at different moments. A liar's closed fork that comes in between is delivered by some and reported as `missed` by the rest (hard seed 331002559, expected to fail).
