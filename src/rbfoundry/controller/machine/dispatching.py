@@ -48,6 +48,8 @@ class Dispatching(Linking):
             case Status():
                 if link.common:
                     self.vouching.on_status(link, message)
+                    if not link.introduced:  # rule 12 waits for it
+                        context.stir_all()
                     link.introduced, link.filling = True, message.filling
                     self.watch.changed |= link.down != message.down
                     link.started, link.level, link.down = message.started, message.level, message.down

@@ -28,8 +28,6 @@ from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import NOWHERE, CaughtUp, Folder, Hello, Place, Ref
 from rbfoundry.core.errors import InputError
 
-_LOOKS = 8  # in the time of one retry
-
 
 class Identity(msgspec.Struct):
     key: bytes
@@ -217,8 +215,8 @@ class Starting:
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
-            if not epoch.quorums.is_quorum(context.spoken()):  # an epoch has just begun
-                lane.wake(context.now + context.timing.retry / _LOOKS)
+            may_lag = insists or lane in self._goals  # a new epoch must not wipe the goal
+            if may_lag and not epoch.quorums.is_quorum(context.spoken()):
                 return False
             slots = max(
                 (
