@@ -1,6 +1,6 @@
 # A folder restored with `cp -a` passes for sound, and a later setting is outranked
 
-Status: fixed
+Status: fixed for the outranked setting; a backup from within the lost run still passes for sound
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too, and even confirms the later setting.
 
@@ -12,4 +12,6 @@ After `cp -r` it waits, and the later setting wins. The manual says that such a 
 
 **Fix.** The seal gets a new name at each start, so a restore in place leaves two. A backup from within the lost run still looks like an image, but it has that run's number, so its versions are right.
 
-**Test.** `tests/controller/runtime/test_restore_in_place.py`.
+**What is left.** Such a restore leaves what a crash at the time of the backup and a `chown -R` would leave, and that folder must send. Renaming the seal while the member runs would show it, but would make live backups fail.
+
+**Test.** `tests/controller/runtime/test_restore_in_place.py`, in which that case is expected to fail.

@@ -34,3 +34,12 @@ def test_setting_the_owner_and_mode_keeps_the_fingerprint(folder):
         os.chown(path, os.getuid(), os.getgid())
         path.chmod(0o700)
     assert fingerprint(folder) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place-is-trusted.md")
+def test_a_restore_of_a_backup_from_within_the_lost_run_changes_the_fingerprint(folder, tmp_path):
+    before = fingerprint(folder)
+    shutil.copytree(folder, tmp_path / "backup")
+    (folder / DATABASE).write_text("new")
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    assert fingerprint(folder) != before
