@@ -259,13 +259,15 @@ class Member:
     def _record_doubt(self, terms):
         """A first start counts as one only if those that are absent could not alone know better.
 
-        Who has spoken, and when the wait ends, are taken from the network and not from the machine.
+        Who has spoken, and how soon the wait may end, are taken from the network and not from the machine.
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
-        if not absent or (has_waited and terms.faults.allow(crashers=absent)):
+        if self.machine.context.heard and (
+            not absent or (has_waited and terms.faults.allow(crashers=absent))
+        ):
             self._listens = False
             incarnation.first_start = not terms.faults.may_hide(terms.roster, absent)
 

@@ -148,6 +148,7 @@ UNDONE = {
     "up-without-the-removed": [first("holdings:Holdings.awaited", "return []")],
     "leave-with-the-past": [Patch("bequests:Bequests._has", "self._holdings.has_past", "True")],
     "wait-for-those-that-left": [Patch("skipping:may_bequeath", "peer.is_taken or peer.liar", "False")],
+    "runs-are-counted-as-one": [Patch("lane:Lane.lacks", "each > run > 0", "False")],
     "old-history-stays-home": [first("imported:Imported.on_ask", "return")],
     "totals-are-trusted": [
         Patch(

@@ -6,8 +6,7 @@ from testbed.controller.judge.record import Violation
 def _absent(record, correct):
     """A liar may be silent, so it is absent. So is a removed member that stopped before it could leave."""
     newest = record.certificates[max(record.certificates)]
-    dead = {member for member, program in record.programs.items() if program.is_down}
-    return {*newest.roster, *dead} - set(correct)
+    return {*newest.roster, *filter(record.is_lost, record.programs)} - set(correct)
 
 
 def _awaited(record, member, correct):
@@ -106,7 +105,7 @@ def waits_are_named(record, correct):
     """While a line waits, a warning names a member that it waits for."""
     for member in {member for member, each in _unconfirmed(record, correct) if each.failed_at is None}:
         awaited = confirmation_awaits(record, member, correct)
-        if awaited and not record.names_any(member, awaited):
+        if awaited and not record.names_any(member, awaited | _awaited(record, member, correct)):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 
 

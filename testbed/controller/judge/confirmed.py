@@ -120,17 +120,10 @@ def _is_gone(record, member, batch):
 
     A closing is the operator's word that the removed members have stopped. If one has not, the others must
     still see that they need it. They cannot if a holder runs on an old image, which looks like a restart.
-
-    An old key cannot run beside its successor, which takes its address. So where the other members may all
-    fail, as in a pair, to start the successor without the old folder is to lose that folder.
     """
     program, removal, closed_at = record.programs[member], record.removal(member), record.closed_at(batch)
-    for heir in removal.roster if removal else ():
-        is_emptied = record.programs[heir].name == program.name and not record.programs[heir].inherited
-        if is_emptied and removal.faults.allow(crashers=set(removal.roster) - {heir}):
-            return True
-    if program.is_down or not (removal and removal.at <= closed_at <= record.now):
-        return program.is_down
+    if record.is_lost(member) or not (removal and removal.at <= closed_at <= record.now):
+        return record.is_lost(member)
     losses = (loss for peer, each in record.honest() if record.has_had(peer, batch) for loss in each.losses())
     return program.was_down(closed_at) or any(batch.at <= x.at <= closed_at and not x.empty for x in losses)
 

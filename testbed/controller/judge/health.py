@@ -48,7 +48,7 @@ def _awaits_a_holder(record, member, correct):
 
 def _awaits_a_removed_member(record, member):
     """Whether it names one that is down or lies, and whose group may have had too many faults."""
-    absent = {peer for peer, each in record.programs.items() if each.is_down} | record.liars
+    absent = set(filter(record.is_lost, record.programs)) | record.liars
     for terms in record.certificates_from(record.certificates[max(record.certificates)].closed_before):
         since = record.last_reunion(terms.at)
         programs = {peer: record.programs[peer] for peer in terms.roster}

@@ -286,6 +286,19 @@ class Record:
         later = (terms for terms in self.certificates.values() if terms.number > self.joined(member))
         return next((terms for terms in later if member not in terms.roster), None)
 
+    def is_lost(self, member):
+        """Whether it is down, or its folder was needed and has not been kept.
+
+        An old key cannot run beside its successor, which takes its address. So where the other members may
+        all fail, as in a pair, to start the successor without the old folder is to lose that folder.
+        """
+        program, removal = self.programs[member], self.removal(member)
+        return program.is_down or any(
+            not self.programs[heir].inherited and removal.faults.allow(crashers=set(removal.roster) - {heir})
+            for heir in (removal.roster if removal else ())
+            if self.programs[heir].name == program.name
+        )
+
     def names_any(self, member, others):
         """Whether one of the member's latest warnings does."""
         words = {word.strip(",.:;") for text in self.last_health(member).warnings for word in text.split()}

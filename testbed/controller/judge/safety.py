@@ -211,7 +211,10 @@ def _may_be_refused(record, member, sent):
     if sent.refused_as_removed:
         removal = record.removal(member)
         begun = (number for each in record.programs.values() for since, number in each.ran if since <= at)
-        return bool(removal) and max(begun) >= removal.number
+        if removal is None or at < removal.at:
+            return False
+        # Liars may show it a quorum that is ready, and hide that from the rest.
+        return max(begun) >= removal.number or not record.liars.isdisjoint(removal.roster)
     possible = (terms for terms in record.certificates_from(sent.number) if terms.at <= at)
     if not all(sent.payload.startswith(terms.prefixes.get(member, b"")) for terms in possible):
         return True

@@ -10,6 +10,7 @@ import pytest
 from testbed.controller import fate, outages
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import UNDONE, planted
+from tests.controller.simulation import test_exact_outcomes as exact
 from tests.controller.simulation import test_joins as joins
 from tests.controller.simulation import test_looks_new as new
 from tests.controller.simulation import test_removal as removal
@@ -68,6 +69,7 @@ CAUGHT = {
     ),
     "leave-with-the-past": (removal.test_a_removed_member_hands_over_closed_epochs, "pair", "ae"),
     "wait-for-those-that-left": (fate.simulate, 849),
+    "runs-are-counted-as-one": (exact.test_a_later_runs_line_is_not_taken_for_one_of_those_that_are_skipped,),
     "old-history-stays-home": (seeds, 50),
     "totals-are-trusted": (skipping.test_totals_that_start_again_with_each_share_fill_no_disk,),
     "walk-past-a-skip": (skipping.test_a_branch_on_a_batch_that_only_some_have_delivered_reaches_all,),
