@@ -27,7 +27,7 @@ Every excuse in the simulator's judge, in its faults and in `chaos controllers` 
 | Case | Why |
 |---|---|
 | An unconfirmed line ranks too low after a wrong clock, from an image, an alarm, or an empty folder that no peer in reach knows | The start looks like one that must send |
-| A line accepted where a quorum may all fail outranks a later one, after a lost folder and wrong clocks | Neither run sees the other. Ranking every settled run first would protect confirmed lines, but would put an image's alarms too low even with right clocks. So this is a choice |
+| A line accepted where a quorum may all fail outranks a later one, after a lost folder and wrong clocks | Neither run sees the other. Ranking every settled run first would protect confirmed lines, but would put an image's alarms too low even with right clocks. So this is a choice, and an [open bug](../bugs/lone-line-outranks-confirmed.md) |
 | A lane waits for an absent holder while only members that could be liars have pruned the batch | It must either wait, or skip on silence |
 | An empty folder that has never met a peer sends only alarms | Every replaced device looks so while its links are down |
 | A closing gives up a removed holder that is cut off, if the other holder runs on an image | That looks like a restart beside a dead, removed member. The manual says to close once the removed have stopped |
@@ -53,6 +53,8 @@ The judge was wrong at first in these cases.
 | 26, 72 | `confirmed` for a line that its origin's full history had dropped during a fault |
 | 5303, hard 2306 | That a first start count the word of a liar whom it had caught |
 | Hard 941, 3979 | An exit or a delivery that a rightful wait held up |
+| 350004527 | That health name a dead member which had answered, where it named the removed one that it waited for |
+| Hard 521315 | That a correct member enter an epoch before a removed one refuses lines, where liars had completed the quorum |
 | Hard 4321 | Ordinary lines from a lost folder, after a rest at which one member still showed another as `behind` |
 
 ## Tests that had lost cases
@@ -66,11 +68,12 @@ That was right, but it left empty folders with ordinary lines untested, and a th
 The test for skipping alone passed without its fix, because the judge let the other members wait. The end of a walk at a skipped place is caught only together with the check of totals, since either prevents the split.
 The blaming of relays and the checks before a conversion lie outside the machine, so they have no mutant here.
 
-SEEDS
+Seeds alone are much weaker than those scenarios. Of 18 such mutants that were each tried on 400 `--outages` seeds, they caught nine. A thousand missed `silence-is-evidence`.
+They also still missed the model's `parent-only-vouched`, `prune-early` and `voters-never-ask`, although `fork_and_die` was written for the last. Scenarios catch all four.
 
 ## Real processes
 
 `chaos controllers` now counts each liar's `missed` apart. Its last quiet wait stays at 9 s, since no promise names a shorter time, and a longer one also shows more strays.
 
 The [recorder](../../testbed/recorders/controllers/README.md) had no liars, no clock that jumped while a member ran, and no removal amid faults. It has them now, and one command runs all four groups.
-With seed 3 it showed two known faults of pairs: a confirmed line that an earlier one outranked, and confirmed lines out of order.
+With seed 3 it showed two known faults of pairs: a confirmed line that an earlier one outranked, and confirmed lines out of order. After their fixes, seed 4 showed the first again, with both clocks behind. The three groups of seven held with both seeds.

@@ -39,12 +39,13 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 330002056): "a new member gets a forking origin's new line as replayed",
+    (simulate, 330002056): "a first start disregards a peer's status, and so replays new lines",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
     (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
-    (hardship.simulate, 331004741): "a member stays behind for a removed one that has left",
+    (hardship.simulate, 351000383): "a member stays behind for a removed one that has left",
+    (simulate, 350003986): "a member stays behind in a lane that its peers have given up",
     (simulate, 340000147): "a lost folder accepts nothing, waiting for removed members that have left",
 }
 
