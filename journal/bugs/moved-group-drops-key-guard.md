@@ -1,0 +1,13 @@
+# A rollout of moved groups makes a second key, and does not check its log
+
+Status: open
+
+Rank 2. Found by the testing of the fixes for fleets.
+
+**How it showed.** A group is moved to a new rollout as the manual says, with `--key`. A later run that lacks `--key` is not refused. It makes `DIR/foundry.key` and signs a new group with it, and the folder then refuses its true key. `fleet log` names no edited run there either.
+
+**Promise.** "A folder that has epochs refuses any other key", and "`fleet log` names any that was edited since".
+
+**Cause.** `epochs._own_groups` leaves out a group for as long as it has `operator.key`, even after this rollout's key has signed its latest epoch. The manual does not say to delete that file. `fleet log` checks nothing if it finds no signer.
+
+**Script.** `scripts/fleet2/moved_group_drops_key_guard.py`.
