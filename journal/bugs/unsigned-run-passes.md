@@ -1,0 +1,13 @@
+# An edited run of the log passes if its signature is gone
+
+Status: open
+
+Rank 3. Found by the testing of the fixes for fleets.
+
+**How it showed.** This release wrote two runs. The first one's note was edited and its `signature` deleted. `fleet log` names nothing, and the dossier is `complete`. Only the page's column Signed says no. Renumbering a signed run goes unnoticed too.
+
+**Promise.** "`fleet log` names any that was edited since", and `check-dossier` checks that "no run was edited after it was signed".
+
+**Cause.** `records.edited_runs` takes all unsigned runs at the start for those of 0.6.0. A signature covers neither the run's number nor the runs before it.
+
+**Script.** `scripts/fleet2/unsigned_run_passes.py`.
