@@ -1,6 +1,6 @@
 # A rollout of moved groups makes a second key, and does not check its log
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of the fixes for fleets.
 
@@ -11,3 +11,7 @@ Rank 2. Found by the testing of the fixes for fleets.
 **Cause.** `epochs._own_groups` leaves out a group for as long as it has `operator.key`, even after this rollout's key has signed its latest epoch. The manual does not say to delete that file. `fleet log` checks nothing if it finds no signer.
 
 **Script.** `scripts/fleet2/moved_group_drops_key_guard.py`.
+
+**Fix.** A group that brought its key counts again once a run in this folder's log has signed for it.
+
+**Test.** `test_a_group_that_has_moved_guards_the_key_of_its_new_rollout`.

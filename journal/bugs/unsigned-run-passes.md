@@ -1,6 +1,6 @@
 # An edited run of the log passes if its signature is gone
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fixes for fleets.
 
@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the fixes for fleets.
 **Cause.** `records.edited_runs` takes all unsigned runs at the start for those of 0.6.0. A signature covers neither the run's number nor the runs before it.
 
 **Script.** `scripts/fleet2/unsigned_run_passes.py`.
+
+**Fix.** Each run signs a digest of the one before. A log that has lost every signature looks like one of 0.6.0, and `fleet log` and the dossier say that it is not signed.
+
+**Test.** `test_a_later_run_shows_that_the_first_was_edited_and_lost_its_signature`.

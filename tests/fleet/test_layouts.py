@@ -20,7 +20,8 @@ def test_a_row_of_another_width(tmp_path, row):
     assert [bool(group.problem) for group in found.groups] == [False, True]
     answers = dict.fromkeys(keys(found), "read")
     assert sizes(read(tmp_path, text, answers=answers)) == {"Harbour": 7, "North": 16}
-    assert keys(read(tmp_path, text + "Moor,7,90,2", answers=answers)) == [("fields", "Moor | 7 | 90 | 2")]
+    text += "Moor,7,90,2\nWeir,7,90,3,0"
+    assert keys(read(tmp_path, text, answers=answers)) == [("fields", "Moor | 7 | 90 | 2")]
 
 
 def test_one_question_for_a_program_that_leaves_out_the_last_empty_fields(tmp_path):
@@ -206,7 +207,7 @@ def test_adjacent_groups_of_one_name_that_only_their_rooms_tell_apart(tmp_path):
     assert 14 not in sizes(read(tmp_path, text)).values()
 
 
-@pytest.mark.parametrize(("cut", "asked"), [(3, []), (7, [("group", "Ring 1")]), (9, [])])
+@pytest.mark.parametrize(("cut", "asked"), [(3, []), (9, [("group", "Ring 1")]), (11, [])])
 def test_a_repeated_header_parts_a_group_only_into_blocks_that_could_be_whole(tmp_path, cut, asked):
     rows = rings(1, 7)[:7] + rings(2, 7)
     assert keys(read(tmp_path, lines(LISTED, *rows[:cut], LISTED, *rows[cut:]))) == asked
@@ -215,3 +216,26 @@ def test_a_repeated_header_parts_a_group_only_into_blocks_that_could_be_whole(tm
 def test_different_rows_of_a_group_on_both_sides_of_a_header(tmp_path):
     text = lines(COUNTS, "Ring 1,7,300,,2", COUNTS, "Ring 1,7,300,3,")
     assert keys(read(tmp_path, text, both="separately")) == [("group", "Ring 1")]
+
+
+def in_room(name, numbers, room, is_merged=False):
+    return [f"{name},RTU-{k},1 crash,300,{'' if is_merged and k != numbers[0] else room}" for k in numbers]
+
+
+@pytest.mark.parametrize("twist", ["merged cells", "a late row", "a page break"])
+def test_two_groups_of_one_name_are_seen_through_a_further_twist(tmp_path, twist):
+    header, is_merged = f"{LISTED},Room", twist == "merged cells"
+    rows = in_room("Ashby", range(10, 15), "R1", is_merged) + in_room("Moor", range(20, 25), "R2", is_merged)
+    if twist == "a page break":
+        rows += header, *in_room("Moor", range(30, 33), "R2"), header, *in_room("Moor", range(33, 35), "R2")
+    else:
+        rows += in_room("Moor", range(30, 35), "R3", is_merged) + in_room(
+            "Moor", [40] * (not is_merged), "R2"
+        )
+    assert keys(read(tmp_path, lines(header, *rows))) == [("group", "Moor")]
+
+
+@pytest.mark.parametrize("ends", [("90,4,", "4,", "90,4"), ("90", "1,200", "90")])
+def test_a_row_of_the_headers_width_is_not_trusted_among_rows_of_another(tmp_path, ends):
+    rows = (f"{name},5,1 crash,{end}" for name, end in zip(("Ashby", "Moor", "Weir"), ends, strict=True))
+    assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups[1].problem

@@ -138,3 +138,17 @@ def test_the_status_key_is_not_taken_for_a_members_old_key_file(desk):
     desk.roll()
     with pytest.raises(InputError, match="status key"):
         Keys.load(Path("out/status.key"))
+
+
+def test_a_later_run_shows_that_the_first_was_edited_and_lost_its_signature(desk):
+    desk.roll("--note", "order 1")
+    desk.roll("--renew", "North")
+    for change in ("order 1", "order 9"), ('"signature"', '"other"'):
+        edit("out/applied.log/000001.json", *change)
+    assert desk.run("fleet", "log", "out", "--json")["edited"] == [1]
+
+
+def test_a_group_that_has_moved_guards_the_key_of_its_new_rollout(desk):
+    test_a_group_moves_to_a_rollout_that_has_no_other(desk)
+    Path("out/foundry.key").rename("foundry.key")
+    assert "name the key" in desk.run("fleet", "fleet.csv", "--rollout", "out", "--offline", code=2)

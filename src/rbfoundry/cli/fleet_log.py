@@ -46,6 +46,8 @@ def command(folder: Path, group: str | None, as_json: bool) -> None:
         paragraph(
             f"run {number} is not as the rollout's key signed it, so it was edited or damaged", "warning: "
         )
+    if log and not any(one.signature for one in log.values()):
+        paragraph("none of these runs is signed, so an edit would not show", "note: ")
     if group and log:
         table(
             ("Run", "When", "Who", "Group", "Epoch", "Finished", "Protocol", "Why"),

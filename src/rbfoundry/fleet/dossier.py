@@ -184,7 +184,9 @@ def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
                     bundle = epochs.bundle_of(home.parent, roster)
                     found = found._replace(roster=roster, bundle=bundle)
                     found.gaps.extend(_gaps_in_files(entry.group, roster, bundle, trusted))
-                    found.gaps.extend(_gaps_in_proofs(bundle, dossier.proofs.get(entry.proofs, ())))
+                    found.gaps.extend(
+                        dict.fromkeys(_gaps_in_proofs(bundle, dossier.proofs.get(entry.proofs, ())))
+                    )
                     found.gaps.extend(
                         f"the log lacks its epoch {one.number}"
                         for one in (roster.chain if isinstance(roster, Certified) else ())

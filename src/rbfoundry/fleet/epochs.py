@@ -24,6 +24,7 @@ from rbfoundry.controller.keys import public_key
 from rbfoundry.controller.signing_keys import public_half, public_path, read_signing_key, signing_key
 from rbfoundry.controller.upgrade.groups import EarlierGroup, load_any_group
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.records import read_log
 from rbfoundry.system.durable import locked, make_folder, new_folder
 
 Roster = Group | EarlierGroup
@@ -92,8 +93,12 @@ def _key_for(folder: Path, key_file: Path | None) -> Signer:
 
 
 def _own_groups(folder: Path) -> list[str]:
-    """A group that has come from another rollout says nothing of this one's key."""
-    return [name for name in groups_in(folder) if not (folder / name / OPERATOR_KEY).exists()]
+    """A group from another rollout says nothing of this one's key, until a run has signed for it."""
+    brought = {name for name in groups_in(folder) if (folder / name / OPERATOR_KEY).exists()}
+    with suppress(InputError):
+        keys = {run.key for run in read_log(folder).values()} if brought else set()
+        brought = {name for name in brought if roster_of(epochs_of(folder, name)[-1]).foundry not in keys}
+    return [name for name in groups_in(folder) if name not in brought]
 
 
 def signers_of(folder: Path) -> Iterator[str | None]:

@@ -3,9 +3,9 @@
 import re
 import unicodedata
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
-from itertools import combinations, groupby, pairwise
+from itertools import accumulate, combinations, groupby, pairwise
 from statistics import median
 
 from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted, word_set
@@ -72,21 +72,24 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
         None,
         *(one for one, sort in table.sorts.items() if sort == "describing" and one not in table.locations),
     ):
-        blocks = {group: _blocks(entries, column) for group, entries in listed.items()}
-        sure = (group for group, its in blocks.items() if len(its) == 1 or min(map(len, its)) < _SMALLEST)
-        whole = min((len(listed[group]) for group in sure), default=0)
-        for group, (first, *others) in blocks.items():
-            if others and group not in sized and min(map(len, (first, *others))) >= max(whole, _SMALLEST):
+        lesser = {group: _lesser_block(entries, column) for group, entries in listed.items()}
+        whole = min((len(listed[group]) for group, size in lesser.items() if size < _SMALLEST), default=0)
+        for group, (first, *_) in listed.items():
+            if group not in sized and lesser[group] >= max(whole * (column is not None), _SMALLEST):
                 what = "a repeated header" if column is None else quoted(table.title(column))
-                text = f"The group {quoted(first[0].name)} is parted by {what}, so it may be two groups."
-                yield Doubt(("group", first[0].name), others[0][0].place(), text, _ONE_GROUP, [group])
+                text = f"The group {quoted(first.name)} is parted by {what}, so it may be two groups."
+                yield Doubt(("group", first.name), first.place(), text, _ONE_GROUP, [group])
 
 
-def _blocks(entries: list[Entry], column: int | None) -> list[list[Entry]]:
-    def mark(entry: Entry) -> object:
-        return bisect(entry.table.repeats, entry.row.number) if column is None else entry.row.cell(column)
-
-    return [list(block) for _, block in groupby(entries, mark)]
+def _lesser_block(entries: list[Entry], column: int | None) -> int:
+    """The most rows that a second group could have, if a column's values or a repeated header part them."""
+    if column is None:
+        numbers = [entry.row.number for entry in entries]
+        cuts = (bisect(numbers, row) for row in entries[0].table.repeats)
+        return max((min(cut, len(entries) - cut) for cut in cuts), default=0)
+    written = [fold(entry.row.cell(column)) for entry in entries]
+    cells: Iterator[str] = accumulate(written, lambda above, cell: cell or above)
+    return [*sorted(Counter(cells).values(), reverse=True), 0][1]
 
 
 def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:
@@ -97,7 +100,7 @@ def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:
             continue
         for other in latest[entry.group].values():
             mine, its = (one.table.roles.keys() & REQUIREMENTS for one in (entry, other))
-            is_restated = _blocks([other, entry], None)[1:] and entry.row.cells != other.row.cells
+            is_restated = _lesser_block([other, entry], None) and entry.row.cells != other.row.cells
             if (is_restated or _part(entry) != _part(other)) and (mine == its or mine & its):
                 text = f"The group {quoted(entry.name)} has a size in {other.place()} too, so it may be two."
                 yield Doubt(("group", entry.name), entry.place(), text, _ONE_GROUP, [entry.group])

@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
+from hashlib import sha256
 from itertools import dropwhile
 from pathlib import Path
 from typing import Literal
@@ -23,8 +24,9 @@ from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.files import pretty, read_json
 from rbfoundry.controller.group import Group
 from rbfoundry.controller.keys import sign, verify
+from rbfoundry.controller.upgrade.groups import EarlierGroup
+from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.addresses import file_name
-from rbfoundry.fleet.epochs import Roster
 from rbfoundry.system.durable import write_file
 
 LOG = "applied.log"  # No group's folder has a dot in its name.
@@ -89,7 +91,7 @@ def find_record(folder: Path, certificate: Certificate) -> EpochRecord | None:
     return None
 
 
-def record_of(folder: Path, roster: Roster) -> EpochRecord:
+def record_of(folder: Path, roster: Group | EarlierGroup) -> EpochRecord:
     record = find_record(folder, roster.certificate) if isinstance(roster, Group) else None
     return record or EpochRecord()
 
@@ -118,6 +120,7 @@ class Applied(Struct, frozen=True):
     proposed_by: Stamp | None = None
     steps: tuple[Step, ...] = ()
     finished: float | None = None
+    follows: str = ""  # the digest of the run before it, with that one's number
     signature: bytes = b""  # by `key`, of all the rest. Runs up to 0.6.0 have none.
 
     @property
@@ -144,11 +147,21 @@ def _entries(folder: Path) -> list[Path]:
     return sorted(path for path in folder.glob(f"{LOG}/*.json") if path.stem.isdecimal())
 
 
+def _read(path: Path) -> Applied:
+    return read_json(path, Applied, "an entry of the log")
+
+
+def _digest(number: int, run: Applied) -> str:
+    return sha256(msgspec.json.encode((number, run))).hexdigest()
+
+
 @contextmanager
 def logged(folder: Path, entry: Applied, key: Ed25519PrivateKey) -> Iterator[None]:
     """The entry is on disk before any of its epochs, so there is no epoch that the log does not name."""
     number = max((int(path.stem) for path in _entries(folder)), default=0) + 1
     path = folder / LOG / f"{number:06}.json"
+    with suppress(InputError):  # There is none, or it is damaged, which stops no change.
+        entry = replace(entry, follows=_digest(number - 1, _read(path.with_stem(f"{number - 1:06}"))))
     write_file(path, pretty(entry.signed(key)))
     yield
     write_file(path, pretty(replace(entry, finished=time.time()).signed(key)))
@@ -156,13 +169,17 @@ def logged(folder: Path, entry: Applied, key: Ed25519PrivateKey) -> Iterator[Non
 
 def read_log(folder: Path) -> dict[int, Applied]:
     """Oldest first."""
-    return {int(path.stem): read_json(path, Applied, "an entry of the log") for path in _entries(folder)}
+    return {int(path.stem): _read(path) for path in _entries(folder)}
 
 
 def edited_runs(log: dict[int, Applied], trusted: Collection[bytes]) -> list[int]:
-    """Those that lack a trusted signature, from the first that has any."""
+    """Those without a trusted signature, from the first that has any, or that the next does not follow."""
     runs, keys = dropwhile(lambda number: not log[number].signature, log), {key.hex() for key in trusted}
-    return [number for number in runs if not (log[number].key in keys and log[number].is_signed)]
+    edited = {number for number in runs if not (log[number].key in keys and log[number].is_signed)}
+    followed = (number for number in log if number + 1 in log and number + 1 not in edited)
+    return sorted(
+        edited | {one for one in followed if log[one + 1].follows not in ("", _digest(one, log[one]))}
+    )
 
 
 def is_logged_in(log: dict[int, Applied]) -> Callable[[Certificate], bool]:

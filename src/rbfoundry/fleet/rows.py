@@ -123,25 +123,28 @@ def fill(table: Table, rows: list[Row], reading: Reading) -> list[Loose]:
 
 def _check_widths(table: Table, reading: Reading) -> None:
     """In a row with a field too few or too many, any value may stand in another's column."""
-    widths = Counter(len(entry.row.cells) for entry in table.entries)
-    usual, header = max(widths, key=widths.__getitem__, default=0), table.header.cells
+    widths = Counter(len(entry.row.cells) for entry in table.entries if entry.row.cells[1:])
+    header = table.header.cells
+    usual = max(widths, key=lambda one: (widths[one], one == len(header)), default=0)
     is_padded = usual <= len(header) and not any(header[usual:])
     width = usual if is_padded or not header else len(header)
     # Where lines end with a separator, the empty field after it makes up for a missing one.
-    longer = sum(len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries)
-    all_trail = not any(entry.row.cells[-1] for entry in table.entries)
-    may_trail = width < len(header) or longer >= (1 if all_trail else max(2, len(table.entries) / 3))
+    may_trail = width < len(header) or any(
+        len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries
+    )
     doubts = [
         Doubt(
             ("fields", entry.row.text),
             entry.place(),
             f"The row {quoted(entry.row.text)} has {count} fields, "
-            + (f"where the table has {width}." if count != width else "but ends with a separator."),
+            + (f"where the table has {min(others)}." if others else "but ends with a separator."),
             {"read": "each of its values stands in the right column"},
             [entry.group],
         )
         for entry in table.entries
-        if (count := len(entry.row.cells)) not in (1, width) or (may_trail and not entry.row.cells[-1])
+        for count in [len(entry.row.cells)]
+        for others in [{width, usual} - {count}]
+        if (others and count > 1) or (may_trail and not entry.row.cells[-1])
     ]
     summary = f"Some rows do not have the table's {width} fields"
     reading.confirm(("rows", "fields"), summary, "rows differ only in empty fields at their ends", doubts)
