@@ -197,6 +197,7 @@ describes the code as it was when the entry was written. The [manual](../README.
 - [0.3.0 against 0.4.0, side by side](testing/release-timing.md), and 0.5.0 against 0.6.0
 - [Figures of releases 0.4.0 and 0.5.0](testing/figures-of-earlier-releases.md)
 - [A second reading of the tests that changed after 0.4.0](testing/review-of-changed-tests.md)
+- [A review of loosened tests, unexplained failures and ports that were made from names](testing/review-of-loosened-tests.md)
 - [A review of the checker's new orders, the shortcuts for speed, and changed tests](testing/review-of-orders-and-shortcuts.md)
 - [A second reading of the tests that were ported or loosened for 0.6.0](testing/review-of-ported-tests.md)
 - [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)
