@@ -57,6 +57,18 @@ The judge was wrong at first in these cases.
 | Hard 521315 | That a correct member enter an epoch before a removed one refuses lines, where liars had completed the quorum |
 | Hard 4321 | Ordinary lines from a lost folder, after a rest at which one member still showed another as `behind` |
 
+## Fresh seeds
+
+At 2f4d7e1c, 10 of 8,000 fresh seeds failed. In each, a member names one that is dead, lying or removed, and waits for it where the judge allows no wait. None gave a wrong order or a repeat. They were sorted by their warnings, and not traced.
+
+| Kind | First seed | Seeds | Core-seconds each, on a busy machine | Lines are held up | A member stays `behind`, `recovering` or unconfirmed |
+|---|---|---|---|---|---|
+| Plain | 360000000 | 4,000 | 0.12 | 360002916 | 360003860 |
+| `--hard` | 361000000 | 2,500 | 0.19 | 361000614, 361000975, 361001245, 361001288, 361001302 | 361000508 |
+| `--outages` | 362000000 | 1,500 | 0.26 | | 362000115, 362000165 |
+
+Of 300 seeds on sparse links, 1287 also left a member `behind`.
+
 ## Tests that had lost cases
 
 The scenarios of 0.6.0 in `test_worst_cases.py`, `test_lost_folders.py` and `test_exact_outcomes.py` were run on the new machine. Their ports use images or alarms, since an empty folder no longer forks.
