@@ -125,8 +125,8 @@ class Leaving:
         answers = {at: self._takers[key] for key, at in certificate.index.items() if key in self._takers}
         takers, assurers = mask(answers), mask(at for at, taken in answers.items() if taken.by_enough)
         is_kept = not quorums.may_all_fail(takers)
-        if quorums.has_liars and (self._log.imported_total or certificate.closed_before):
-            is_kept &= quorums.is_quorum(takers | ~heirs)  # then an honest set must be left
+        if quorums.has_liars:  # an honest set must be left, to attest the past and this handover
+            is_kept &= quorums.is_quorum(takers | ~heirs)
         is_safe = is_kept or quorums.is_honest(assurers) or not (stayed or near) & ~assurers
         if is_safe or last.number < certificate.closed_before:
             return 0
