@@ -44,7 +44,6 @@ STILL_FAIL = {
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
     (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
-    (hardship.simulate, 351000383): "a member stays behind for a removed one that has left",
     (simulate, 350003986): "a member stays behind in a lane that its peers have given up",
     (simulate, 340000147): "a lost folder accepts nothing, waiting for removed members that have left",
 }
@@ -77,7 +76,7 @@ def test_a_seed_that_still_fails(run, seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042]
+    "seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042, 351000383]
 )
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]

@@ -150,17 +150,19 @@ class Bequests:
         if offer.answer and offer.answer.by_enough:
             return
         is_on_network = self._context.chain.last_with(leaver.peer.key).layout is not None
-        answer = Taken(by_enough=is_on_network and self._ask_around(offer))
+        answer = Taken(by_enough=is_on_network and self._ask_around(leaver.peer, offer))
         if answer != offer.answer:
             offer.answer = answer
             leaver.say(answer)
 
-    def _ask_around(self, offer: _Offer) -> bool:
+    def _ask_around(self, leaver: Peer, offer: _Offer) -> bool:
         """Returns whether members that cannot all fail have it all."""
         context, epoch = self._context, self._context.running
         heads = [head for head in offer.headers or () if not self._is_closed(head[1])]
         has_past = bool(offer.imported) or len(heads) < len(offer.headers or ())
         holders = self._holdings.holders_of_past() if has_past else epoch.quorums.everyone
+        if not epoch.quorums.has_liars:  # this member's word has then told them of the handover
+            holders &= self._holdings.takers_of(leaver)
         for head in heads:
             holders &= sum(peer.bit for peer in self._holders.setdefault(head, set()))
         if not epoch.quorums.may_all_fail(epoch.bit | holders):

@@ -139,6 +139,9 @@ class Holdings:
 
     # Removed members.
 
+    def takers_of(self, leaver: Peer) -> int:
+        return self._peers(lambda holding: leaver.number in holding.taken)
+
     def on_taken(self, leaver: Link) -> None:
         self._add_taken([leaver.peer.key])
 
