@@ -41,7 +41,7 @@ The controller's simulator and `chaos controllers` were reviewed separately.
 | `test_a_real_search_saves_notes` | **Cause found.** Its seed was random, and before 4304f4e8 an untrained search had lessons only when its per-node walk ran. On that commit's parent, seed 49 of 0 to 50 fails, and the others take 1 to 28 of the 50 CPU-seconds. Today seeds 0 to 49 pass in at most 5 |
 | The controller's order at 6182fa6e | The run's record is gone, so the cause is likely and not proved. That commit delivers `close` before `open` in the test of 55701f40, which passes today. Two more runs of `chaos controllers` on that commit held |
 | Promise 15 at 6182fa6e | The same holds. That commit says `none-found` where resizing gives 27 messages in the test of 4fac4c6c, which passes today. It takes a race between two proofs, which fits a single failure. `chaos` was not repeated |
-| A run with `--strike` did not end in 420 s | No hang was seen. With the same faults, 40 groups on 5 workers ended in 194 s. It was not repeated at full size |
+| A run with `--strike` did not end in 420 s | It was probably only slow. With the same faults, and groups and visits scaled to 5 workers, all 78 groups ended in 396 s, and the workers were 96% busy. Another run of 40 ended too. It was **not** repeated at full size |
 | A planted bug keeps a proof that nobody waits for on a full worker | The old test never filled the worker. `test_giving_way.py` catches it, and also a scheduler that ignores lateness |
 | d10629b4 | Sound. It adds four planted bugs and three altered histories, and changes no existing case. Its edit to the judge compares the same sizes as before |
 | The deadline in `testbed/ledger/faults.py` | It is the same tick. The clock starts at 0, `run` sets it to exactly `STORM_TICKS`, and ending the storm takes no time |
