@@ -19,6 +19,8 @@ class Bug(NamedTuple):
     fault: str
     promise: int
     symptom: str
+    rounds: int = 1
+    """More for a bug that shows only after several requests in a row. The run ends once it has shown."""
 
     def shows_in(self, history: History) -> bool:
         list(PROMISES.values())[self.promise - 1](Facts(history), finding := Finding(""))
@@ -91,7 +93,7 @@ ON_NETWORKS = {
         "catalog/starts.py", "yield from _plans(tables, query, first)", "pass", "kill", 17, "has lost a plan"
     ),
     "keeping the plan of a disputed protocol": Bug(
-        "catalog/plans.py", "tie(tables, twin.key, command.key)", "pass", "kill", 16, "and shown at"
+        "catalog/plans.py", "tie(tables, twin.key, command.key)", "pass", "kill", 16, "and shown at", 4
     ),
     "sharing the results of offers in a batch": Bug(
         "catalog/views.py",
@@ -100,6 +102,7 @@ ON_NETWORKS = {
         "kill",
         18,
         "has changed what came of its offers",
+        4,
     ),
 }
 
@@ -138,7 +141,9 @@ IN_TRAINING = {
 def test_a_planted_bug_is_caught(name: str, tmp_path: Path) -> None:
     bug = (BUGS | ON_NETWORKS | IN_TRAINING)[name]
     source = planted(tmp_path / "source", bug.file, bug.right, bug.wrong)
-    code, report = run_until(bug.shows_in, tmp_path / "run", "--only", bug.fault, source=source)
+    code, report = run_until(
+        bug.shows_in, tmp_path / "run", "--only", bug.fault, f"--rounds={bug.rounds}", source=source
+    )
     assert code == 10, report
     assert bug.symptom in breaches(report, bug.promise), report
 

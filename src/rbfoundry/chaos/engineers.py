@@ -100,12 +100,16 @@ class Engineer:
             self.follow()
             self._look_back()
 
-    def maintain(self) -> None:
-        """Get a group's plans, and ask again as its tariff changes. Also ask what must be refused."""
-        answered = self._request(samples.network_question(self._random, plain=True))
+    def maintain(self, give_up: threading.Event) -> None:
+        """Get a group's plans, and ask again as its tariff changes. Also ask what must be refused.
+
+        On a slow machine the first answer may take the whole load, so each kind of question outlasts `stop`.
+        """
+        answered = self._request(samples.network_question(self._random, plain=True), give_up)
         for turn in count() if answered and answered.plans else ():
             self._call(_Job(f"{self.name}-refused", samples.REFUSED, doomed=False), "submit")
-            if not (answered and self._request(samples.follow_up(self._random, answered, turn))):
+            until = give_up if turn < samples.FOLLOW_UPS else self._stop
+            if not (answered and self._request(samples.follow_up(self._random, answered, turn), until)):
                 return
             self._stop.wait(min(turn, TARIFF_SECONDS))
 
@@ -192,15 +196,15 @@ class Engineer:
 
     def _answer(self, question: api.Question) -> tuple[api.Found, ...]:
         """Its protocols, unless `stop` comes first."""
-        request = self._request(question)
+        request = self._request(question, self._stop)
         return request.answer.protocols if request and request.answer else ()
 
-    def _request(self, question: api.Question) -> api.Request | None:
-        """As it has ended, unless `stop` comes first."""
-        job = None if self._stop.is_set() else self.begin(question)
+    def _request(self, question: api.Question, until: threading.Event) -> api.Request | None:
+        """As it has ended, unless that event comes first."""
+        job = None if until.is_set() else self.begin(question)
         while job:
             got = self._call(job, "read").got if self.follow() else None
-            if isinstance(got, api.Request) or self._stop.wait(PAUSE_SECONDS):
+            if isinstance(got, api.Request) or until.wait(PAUSE_SECONDS):
                 return got if isinstance(got, api.Request) else None
         return None
 

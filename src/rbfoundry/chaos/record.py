@@ -135,7 +135,7 @@ class _Recording:
             engineer("surveyor", CROWD_WAIT_SECONDS).survey,
             partial(engineer("doubter").doubt, self._writers[0].to_dispute.append),
             engineer("networker", CROWD_WAIT_SECONDS).connect,
-            engineer("maintainer", CROWD_WAIT_SECONDS).maintain,
+            partial(engineer("maintainer", CROWD_WAIT_SECONDS).maintain, self._give_up),
             engineer("steerer", CROWD_WAIT_SECONDS).steer,
             partial(self._operator.operate, notes.follow),
             partial(self._outsider.try_coordinators, self._stop),

@@ -52,6 +52,7 @@ _SMALLEST_GROUPS = {
     ("crash:4",): 6,
 }
 """The shapes that are asked for with default options. The first six are also grown."""
+FOLLOW_UPS = 3
 _GROWING = 6
 _OFFERED = {"right.rbp": RIGHT, "wrong.rbp": WRONG, "notes.rbp": "This is not a protocol.\n"}
 _LARGEST_GROUP = 16
@@ -109,7 +110,9 @@ def follow_up(random: Random, answered: api.Request, turn: int) -> api.Question:
         {"offered": tuple(api.OfferedProtocol(source, name) for name, source in files.items())},
     ]
     prefer = random.choice(api.PREFERENCES)
-    return api.Question(asked.n, asked.faults, seconds=0, network=network, prefer=prefer, **options[turn % 3])
+    return api.Question(
+        asked.n, asked.faults, seconds=0, network=network, prefer=prefer, **options[turn % FOLLOW_UPS]
+    )
 
 
 def with_other_files(question: api.Question) -> list[api.Question]:
