@@ -14,6 +14,6 @@ Rank 1. Found by the simulator, in hard seed 40203.
 
 **What stays.** A member that runs on an old image which nothing reveals looks like one that has restarted beside a dead peer. The manual therefore says to close only once the removed members have stopped.
 
-**Cost.** If such a removed member is really dead, the member stays `behind` until the operator attests it or closes. So it does if all that heard the handover have lost their folders (seed 340000147). There are two new messages.
+**Cost.** If such a removed member is really dead, the member stays `behind` until the operator attests it or closes. So it does if too few are left of those that heard the handover (hard seed 351000122, expected to fail). There are two new messages.
 
 **Tests.** Those from `test_all_are_not_up_while_a_removed_member_may_be_the_last_holder` on, in `tests/controller/simulation/test_removal.py`.

@@ -39,13 +39,12 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
-    (simulate, 330002056): "a first start disregards a peer's status, and so replays new lines",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
     (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
     (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
     (simulate, 350003986): "a member stays behind in a lane that its peers have given up",
-    (simulate, 340000147): "a lost folder accepts nothing, waiting for removed members that have left",
+    (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
 
@@ -102,6 +101,7 @@ def test_an_outage_that_once_failed(seed):
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a removed member left when only one neighbour knew of its handover": 340000147,
     "a short history gave up a line that all had": 300003632,
     "a member stayed behind for a batch that it held and never vouched for": 520087,
     "a start did not ask the removed members that knew its past": 7102981,
