@@ -1,6 +1,6 @@
 # A login keeps the old authority after a renewal
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the ledger's fixes, one of which caused it.
 
@@ -10,3 +10,7 @@ Rank 3. Found by the testing of the ledger's fixes, one of which caused it.
 The error advises `RBFOUNDRY_CA`, and names neither `--ca` nor the copy.
 
 **Cause.** `remember` (access.py) saves a copy of the file, and forgets where that came from.
+
+**Fix.** A login keeps the path too, and uses the copy only if that file cannot be read.
+
+**Test.** `test_a_login_follows_an_authority_that_is_renewed_in_place` in `tests/net/test_tokens.py`.

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import make_folder, write_file
@@ -50,6 +51,8 @@ class Login(msgspec.Struct, frozen=True):
     token: str
     ca_file: str | None = None
     version: int = 1
+    ca_copy: str | None = None
+    """It stands in for `ca_file` once that is gone."""
 
 
 def is_loopback(host: str) -> bool:
@@ -92,7 +95,10 @@ def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | N
     places = endpoints(addresses)
     folder = _login_file(places[0]).parent
     make_folder(folder, secret=True)
-    login = Login(tuple(map(str, places)), token, _keep_copy(Path(ca_file), folder) if ca_file else None)
+    login = Login(tuple(map(str, places)), token)
+    if ca_file:
+        authority = Path(ca_file).resolve()
+        login = replace(login, ca_file=str(authority), ca_copy=_keep_copy(authority, folder))
     with contextlib.suppress(InputError):
         if replaced := recall(places):  # Its other addresses must not go on as the earlier engineer.
             kept = set(map(_login_file, places))
@@ -121,9 +127,12 @@ def recall(places: Sequence[Endpoint]) -> Login | None:
         path = _login_file(endpoint)
         with contextlib.suppress(OSError):
             try:
-                return msgspec.json.decode(path.read_bytes(), type=Login)
+                login = msgspec.json.decode(path.read_bytes(), type=Login)
             except msgspec.DecodeError as error:
                 raise InputError(f"{path} is damaged ({error}): run `rbfoundry login` again") from error
+            if login.ca_file and login.ca_copy and not os.access(login.ca_file, os.R_OK):
+                return replace(login, ca_file=login.ca_copy)
+            return login
     return None
 
 

@@ -94,3 +94,11 @@ def test_a_login_outlasts_its_authoritys_file(tmp_path, monkeypatch):
     remember("127.0.0.1:1", "token", authority)
     authority.unlink()
     assert Path(recall(endpoints("127.0.0.1:1")).ca_file).read_text() == "certificate"
+
+
+def test_a_login_follows_an_authority_that_is_renewed_in_place(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    (authority := tmp_path / "authority.pem").write_text("certificate")
+    remember("127.0.0.1:1", "token", authority)
+    authority.write_text("renewed")
+    assert Path(recall(endpoints("127.0.0.1:1")).ca_file).read_text() == "renewed"
