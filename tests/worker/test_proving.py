@@ -13,6 +13,7 @@ import pytest
 from rbfoundry.catalog.records import ResizeJob, unpack_verdict
 from rbfoundry.catalog.verdicts.admission import require_sound
 from rbfoundry.check import check
+from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.verdict import Reason
@@ -76,6 +77,26 @@ def test_a_check_moves_to_shards_at_the_local_limit_but_not_at_the_callers(monke
     monkeypatch.setattr(proving, "LOCAL_STATES", 2)
     assert outcome(Shards()) == "verified"
     assert outcome(Shards(), max_states=2) == "inconclusive"
+
+
+def test_a_check_that_begins_on_shards_ends_with_a_violation_that_one_process_finds():
+    class Endless(Shards):
+        async def check(self, *_, **__):
+            await asyncio.Event().wait()
+
+    prover = proving.Prover("worker", Endless(), Endless(), Offload())
+    proof = prover.evidence(source("wrong-echo-quorum"), Model(18, liars=2), None, Reduction.ORDER, shards=2)
+    assert asyncio.run(asyncio.wait_for(proof, 60)).verdict.outcome == "failed"
+
+
+def test_shards_go_on_if_the_search_beside_them_dies(monkeypatch):
+    class Slow(Shards):
+        async def check(self, *arguments, **_):
+            await asyncio.sleep(0.5)
+            return await super().check(*arguments)
+
+    monkeypatch.setattr(proving, "check", lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL))
+    assert outcome(Slow(), shards=2) == "verified"
 
 
 def after_computing(work):

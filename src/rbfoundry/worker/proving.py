@@ -130,6 +130,24 @@ def evidence_of(
     return Evidence(record_of(form.text, verdict, note), None)
 
 
+async def _unless_refuted(
+    sharded: Awaitable[Verdict], lookout: Awaitable[Evidence | None]
+) -> Verdict | Evidence:
+    """The shards' verdict, or a violation that `lookout` finds sooner. They go on without it if it dies."""
+    checking, looking = asyncio.ensure_future(sharded), asyncio.ensure_future(lookout)
+    both: list[asyncio.Future[Any]] = [checking, looking]
+    try:
+        await asyncio.wait(both, return_when=asyncio.FIRST_COMPLETED)
+        with contextlib.suppress(ChildFailed):
+            if not checking.done() and (found := looking.result()):
+                return found
+        return await checking
+    finally:
+        checking.cancel()
+        looking.cancel()
+        await asyncio.gather(*both, return_exceptions=True)
+
+
 class _Fills:
     """The tries of one check that ended with a full shard.
 
@@ -209,7 +227,7 @@ class Prover:
             on, model = None, under
         gauge = pace.current().gauge = pace.Gauge()
 
-        def locally() -> Evidence:
+        def search(progress: Callable[..., None] | None = None) -> Verdict:
             most = min(max_states or LOCAL_STATES, LOCAL_STATES)
             verdict = check(
                 parse(source, model),
@@ -218,9 +236,16 @@ class Prover:
                 max_states=most,
                 seconds=None,
                 max_bytes=LOCAL_BYTES,
-                progress=gauge.checking,
+                progress=progress,
             )
             lift_cpu_limit()
+            return verdict
+
+        def violation() -> Evidence | None:
+            return conclude(verdict) if (verdict := search()).outcome is Outcome.FAILED else None
+
+        def locally() -> Evidence:
+            verdict = search(gauge.checking)
             if local and verdict.detail == NO_MEMORY:
                 raise Unable(NO_MEMORY)
             if local and verdict.reason is Reason.ERROR:
@@ -248,7 +273,14 @@ class Prover:
                 if local or not (capped or reason is Reason.MEMORY_LIMIT):
                     return evidence
         with pace.current().delegated():
-            verdict = await self._on_shards(parse(source, model), model, reduce, max_states, reservation())
+            sharded = self._on_shards(parse(source, model), model, reduce, max_states, reservation())
+            if shards is None:
+                verdict = await sharded
+            else:  # Shards search wide, and can fill long before they meet what one process finds at once.
+                lookout = self.offload.in_child("check", violation, Evidence | None, nice, LOCAL_SECONDS)
+                if isinstance(first := await _unless_refuted(sharded, lookout), Evidence):
+                    return first
+                verdict = first
         if verdict.reason is Reason.LOST:  # Another worker may reach them, or be reached.
             raise Unable(f"its shards were lost: {verdict.detail}")
         return await self.offload.in_child("recheck", lambda: conclude(verdict), Evidence)
