@@ -14,7 +14,7 @@ A candidate names the moves that it knows, and in a cold start nobody votes for 
 **What failed.** The first fix had a blank disk join no cold start for 1.5 s, which only narrowed the race. Refusing only the third move fails on paper, since one move lets the ledger go on if the new machines have the whole new list.
 Once three folders know of no move, nothing can help: with two empty ones they have the bytes of a ledger that has lost two disks, which must start. So folders that were copied elsewhere without `ledger move` must still be deleted.
 
-**Cost.** Once a ledger has started, at most two replicas move at a time. If three addresses are gone, every role is restarted with the new list. Beside two empty disks, old machines can still end a moved replica's vote for 10 s.
+**Cost.** Once a ledger has started, at most two replicas move at a time. If three addresses are gone, the operator must [vouch that their folders are too](no-way-back-for-three.md). Beside two empty disks, old machines can still end a moved replica's vote for 10 s.
 
 **Tests.** `test_three_replicas_are_not_moved_at_once` and `test_the_old_folders_of_three_moved_replicas_start_no_ledger_with_two_empty_ones` in `tests/ledger/test_moves.py`.
 Without the first rule, 72 of 300 seeds of `simulate_rivals` in `testbed/ledger/operations.py` fail, and without the second, 3.

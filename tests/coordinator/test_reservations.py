@@ -208,6 +208,16 @@ def test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes():
         world.fail_over()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like workers that were removed")
+def test_a_check_waits_for_workers_that_had_been_away_for_ten_minutes_when_it_began():
+    world = lending(4, "ada")
+    world.run(1)
+    world.silent = {"w2", "w3"}
+    world.run(timing.AWAY + 2 * timing.LEASE)
+    world.borrow("ada")
+    assert world.scheduler.hosts_for("ada") == 4
+
+
 def test_it_does_not_wait_for_ever_for_workers_that_were_drained():
     world = lending(4, "ada")
     world.run(1), world.borrow("ada")

@@ -53,7 +53,9 @@ def start_cold_with_three(patch):
         return own.header.status is Status.DOUBTFUL and not own.blank and len(doubtful) >= 2
 
     turn = election.cold_start_turn
-    patch.setattr(election, "cold_start_turn", lambda *known: 0 if any_three(*known) else turn(*known))
+    patch.setattr(
+        election, "cold_start_turn", lambda *known, **how: 0 if any_three(*known) else turn(*known, **how)
+    )
     patch.setattr(election.Campaign, "_enough", lambda self, votes: len(votes) >= 2)
 
 

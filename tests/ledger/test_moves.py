@@ -1,11 +1,12 @@
 """Replicas that move to other addresses, on real processes."""
 
 import asyncio
+import errno
 import itertools
 import random
 import shutil
 import signal
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from unittest.mock import patch
 
 import pytest
@@ -14,6 +15,7 @@ from rbfoundry.catalog.application import Catalog
 from rbfoundry.coordinator.process import Coordinator
 from rbfoundry.coordinator.service import Service
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger.health import ReplicaStatus
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role, ensure_credentials
@@ -21,7 +23,9 @@ from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address, Layout, listen
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.ledger_wire import ShareMoves, Whereabouts
+from rbfoundry.net.transport import Channel, Unreachable
 from rbfoundry.replica.moves import MOVES_FILE, load_moves, require_reachable, save_moves
+from rbfoundry.system.durable import write_file
 from rbfoundry.system.tasks import beside
 from rbfoundry.worker.process import Worker
 from testbed.ledger.rig import ALL, read, write
@@ -309,6 +313,105 @@ def test_three_replicas_are_not_moved_at_once(rig, is_list_new):
         await assert_silent(client)
 
     trial(body)(rig)
+
+
+async def until_running(client, *numbers: int):
+    return await until(client, lambda health: all(health.replicas[n - 1].running for n in numbers))
+
+
+@trial
+async def test_a_replica_that_can_save_no_move_is_no_witness(rig, client):
+    await start_settled(rig, client, *ALL)
+    for folder in rig.folders[1:3]:
+        (folder / MOVES_FILE).mkdir()
+    rig.kill(1)
+    result = await move(rig, 1, address := start_elsewhere(rig, 1))
+    assert result.exit_code == 2 and "only replicas 4, 5 would" in result.output, result.output
+    assert not any(str(address) in replica.peers for replica in (await client.health()).replicas)
+
+
+def fail_to_save_any_move() -> None:
+    def write_unless_moved(path, content):
+        if b"former" in content:
+            raise OSError(errno.EIO, "Input/output error")
+        write_file(path, content)
+
+    patch("rbfoundry.replica.moves.write_file", write_unless_moved).start()
+
+
+@trial
+async def test_a_move_does_not_succeed_if_its_witnesses_disks_fail_meanwhile(rig, client):
+    rig.start(2, 3, prepare=fail_to_save_any_move)
+    await start_settled(rig, client, 1, 4, 5)
+    rig.kill(1)
+    result = await move(rig, 1, start_elsewhere(rig, 1))
+    assert result.exit_code and "only 2 other replicas have saved it" in result.output, result.output
+
+
+@trial
+async def test_three_go_back_at_once_on_the_operators_word_that_no_folder_is_left(rig, client):
+    await start_settled(rig, client, *ALL)
+    for number in 1, 2, 3:
+        await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    saved = await fill(client, "saved", 5)
+    rig.kill(*ALL), rig.start(*ALL)
+    await until_running(client, 4, 5)
+
+    async def move_back(number: int, *options: str):
+        """A client would follow the saved move away from this address."""
+        with closing(
+            Channel(address := rig.addresses[number - 1], client.credentials, Role.REPLICA)
+        ) as direct:
+            async with asyncio.timeout(PATIENCE):
+                while True:
+                    with suppress(Unreachable):
+                        if (await direct.call(wire.Inspect(), ReplicaStatus, PATIENCE)).running:
+                            break
+                    await asyncio.sleep(0.02)
+        return await command("move", number, address, *rig.options, *options)
+
+    result = await move_back(1)
+    assert result.exit_code == 2 and "--old-folder-is-gone" in result.output, result.output
+    for number in 1, 2, 3:
+        result = await move_back(number, "--old-folder-is-gone")
+        assert result.exit_code == 0, result.output
+    assert await client.settle(PATIENCE) and await read(client, saved) == saved
+
+
+@trial
+async def test_three_folders_that_were_left_before_the_first_start_start_no_ledger(rig, client):
+    rig.start(4, 5)
+    await until_running(client, 4, 5)
+    for number in 1, 2, 3:
+        rig.copy_disk(number)
+        assert (result := await move(rig, number, start_elsewhere(rig, number))).exit_code == 0, result.output
+    await fill(client, "saved", 5)
+    rig.kill(*ALL), rig.wipe(4, 5)
+    rig.folders[:3] = [rig.data / f"old-{number}" for number in (1, 2, 3)]
+    rig.start(*ALL)
+    with closing(rig.client()) as with_the_old_list:
+        health = await until_running(with_the_old_list, *ALL)
+        await assert_silent(with_the_old_list)
+    assert "never run" in health.summary
+
+
+@trial
+async def test_a_ledger_that_loses_two_disks_before_its_first_start_can_be_attested(rig, client):
+    rig.wipe(4, 5), rig.start(*ALL)
+    await until_running(client, *ALL)
+    assert (result := await command("attest", "--current", "1,2,3", *rig.options)).exit_code == 0, (
+        result.output
+    )
+    assert await client.settle(PATIENCE)
+
+
+@trial
+async def test_four_replicas_are_not_moved_at_once_even_before_the_first_start(rig, client):
+    rig.start(5)
+    await until_running(client, 5)
+    result = await move(rig, 1, start_elsewhere(rig, 1))
+    assert result.exit_code == 2 and "only replica 5 would" in result.output, result.output
 
 
 def tell_no_moves() -> None:

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import math
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 from unittest.mock import patch
 
 import msgspec
@@ -21,7 +21,7 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.layout import Address
-from rbfoundry.net.ledger_client import LedgerClient
+from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.ledger_wire import Whereabouts
 from rbfoundry.net.lineage import choose
 from rbfoundry.net.transport import Channel, Refused
@@ -170,6 +170,24 @@ def test_empty_disks_end_up_in_the_restored_ledger_though_three_lost_machines_ar
         await assert_whole(rig, client, saved)
 
     trial(body)(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing in reach knows of the restore")
+@trial
+async def test_two_empty_disks_start_no_earlier_ledger_while_the_moved_replicas_are_silent(rig, client):
+    with closing(rig.client()) as earlier:
+        await start_settled(rig, earlier, *ALL)
+    old = restore_at_home(rig)
+    await start_settled(rig, client, *ALL)
+    for number in AWAY:
+        await replace_machine(rig, number)
+        assert await client.settle(PATIENCE)
+    saved = await fill(client, "saved", 5)
+    rig.kill(*ALL), rig.wipe(1, 2)
+    rig.start(1, 2), start_old(rig, old, rig.addresses, *AWAY)
+    with closing(rig.client()) as fresh, suppress(LedgerUnavailable):
+        if await read(fresh, saved, timeout=PATIENCE) != saved:
+            pytest.fail("the ledger from before the restore answered")
 
 
 @trial

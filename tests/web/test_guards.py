@@ -162,6 +162,14 @@ def test_a_coordinator_that_cannot_read_the_revocations_serves_only_whoami_and_s
         rig.client.whoami()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no replica in reach knows of it")
+def test_a_token_is_refused_that_was_revoked_at_three_replicas_out_of_reach(rig):
+    rig.coordinator.read_at = -math.inf
+    rig.ledger.peek.return_value = [Mock(revoked=[], restored_as="")] * 2
+    with pytest.raises((api.Unauthorized, api.Unavailable)):
+        rig.client.whoami()
+
+
 @pytest.mark.parametrize("in_reach", range(4))
 def test_status_names_no_work_unless_enough_replicas_answer_to_know_of_every_revocation(rig, in_reach):
     rig.coordinator.read_at, rig.coordinator.layout.coordinators = -math.inf, ()

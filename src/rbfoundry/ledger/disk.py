@@ -61,6 +61,13 @@ class Meta(msgspec.Struct, frozen=True):
     """Where the log ended when the disk was last attested."""
     oldest_era: int = 0
     """What `oldest_era_at` gave then."""
+    first_view: int | None = None
+    """The view in which the disk was formatted or restored. Those up to format 6 did not say."""
+
+    @property
+    def is_unused(self) -> bool:
+        """Whether it has taken part in no election since."""
+        return self.view == self.first_view
 
     @property
     def origin(self) -> str | None:

@@ -82,7 +82,12 @@ def should_stand(own: Report, reports: Iterable[Report], *, defer: bool) -> bool
     return not defer and bool(heirs) and not any(map(could_win, heirs))
 
 
-def cold_start_turn(own: Report, reports: Collection[Report]) -> int | None:
+def disks_needed(*, is_first: bool) -> int:
+    """How many must hold data in a cold start. Three may have been left behind before a ledger's first."""
+    return QUORUM + 1 if is_first else QUORUM
+
+
+def cold_start_turn(own: Report, reports: Collection[Report], *, is_first: bool = False) -> int | None:
     """None unless all five are here, too few are recovered to elect anyone, and this one has the latest log.
 
     The best placed has turn 0. In turn 1, an equal disk stands in for better ones that do not hear everyone.
@@ -99,7 +104,7 @@ def cold_start_turn(own: Report, reports: Collection[Report]) -> int | None:
         and all(report.leaderless for report in everyone)
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
-        and sum(not report.blank for report in everyone) >= QUORUM
+        and sum(not report.blank for report in everyone) >= disks_needed(is_first=is_first)
         and all(map(stands_in_for, better))
     )
     return int(bool(better)) if may_stand else None

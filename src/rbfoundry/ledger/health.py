@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Identity, Position, birth_of
-from rbfoundry.ledger.election import leader_of
+from rbfoundry.ledger.election import disks_needed, leader_of
 from rbfoundry.ledger.space import Room
 
 RECENT_SECONDS = 600
@@ -94,6 +94,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The numbers of another ledger's replicas that keep calling it."""
     untrusted: bool = False
     """It runs, but its certificate was refused."""
+    unused: bool = False
+    """Its disk has taken part in no election since it was formatted or restored."""
 
     @property
     def last(self) -> Position:
@@ -305,6 +307,14 @@ def _without_quorum(
     ):
         advice = f"move the other ledger's folder at {named(foreign)} away, and start on an empty one there"
         return f"{why} All are running. If this lasts, {advice}.", None, False
+    needed = disks_needed(is_first=all(r.unused for r in holders))
+    if not down and len(holders) < needed:
+        advice = (
+            f"These folders have never run, and a first start needs {needed} from `format` or `restore`. "
+            "If the ledger has run on copies of them, start those instead. If it has never run anywhere, "
+            "put the missing folders in place, or make it again."
+        )
+        return f"{why} {advice}", start, False
     if not down:
         return f"{why} All are running, and starting together. If this lasts, check their links.", None, False
     if faulty := [r for r in down if r not in silent]:

@@ -34,6 +34,7 @@ Only RECOVERED incarnations vote, count toward a commit, or confirm a read. Two 
   may already vote for a log that ends in the winner's view or later (`election.may_vote`).
   A moved replica leaves a folder behind, so nobody votes for a candidate that has missed a move. Three others
   hear of each move (`replica/moves.py`), so of any three such folders one knows that another was left.
+  Before the first start two are enough, since that start needs four disks with data.
 
 A disk error stops an incarnation but not its process, which remembers what the disk must hold. If the disk
 still holds that, the same incarnation goes on (`resume`). To the others it was only paused. One that was
@@ -440,7 +441,7 @@ class Machine:
             defer = self._patience.overdue < DEFER_TICKS
             if election.should_stand(own, reports, defer=defer):
                 self._stand(reports, cold=False)
-            elif (turn := election.cold_start_turn(own, reports)) is None:
+            elif (turn := election.cold_start_turn(own, reports, is_first=self.disk.meta.is_unused)) is None:
                 self._cold_since = None
             else:
                 self._cold_since = now if self._cold_since is None else self._cold_since

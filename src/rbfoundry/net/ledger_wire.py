@@ -150,6 +150,10 @@ class ShareMoves(_Wire, frozen=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = 0.0
 
 
+class SaveMoves(_Wire, frozen=True):
+    """From an operator. Answered with the Whereabouts that the replica has just written and synced."""
+
+
 class Borrow(_Wire, frozen=True):
     """From a replica or an operator. Answered with a Loan of a snapshot that includes op `through`."""
 
@@ -193,6 +197,7 @@ Request = (
     | Attest
     | Invite
     | ShareMoves
+    | SaveMoves
     | Borrow
     | Fetch
 )

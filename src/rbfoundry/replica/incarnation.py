@@ -233,6 +233,7 @@ class Incarnation:
             oldest_era=meta.oldest_era_at(machine.log.last),
             copied=self.volume.copied,
             settled=self.volume.settled,
+            unused=self.volume.meta.is_unused,
             hears=tuple(index + 1 for index in leading.in_touch(IN_TOUCH_TICKS)) if leading else (),
         )
 

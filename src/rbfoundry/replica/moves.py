@@ -12,7 +12,8 @@ import msgspec
 
 from rbfoundry.access import is_loopback
 from rbfoundry.core.errors import InputError
-from rbfoundry.ledger.disk import QUORUM
+from rbfoundry.ledger.disk import QUORUM, REPLICAS
+from rbfoundry.ledger.election import disks_needed
 from rbfoundry.ledger.health import ReplicaStatus, main_identity, named
 from rbfoundry.ledger.storage.folder import checked, with_checksum
 from rbfoundry.ledger.timing import INSPECT_SECONDS
@@ -24,6 +25,7 @@ from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.system.durable import write_file
 
 MOVES_FILE = "moves"
+SAVE_SECONDS = 30.0
 
 _log = logging.getLogger(__name__)
 
@@ -37,9 +39,12 @@ def load_moves(folder: Path) -> wire.Whereabouts:
     return wire.Whereabouts()
 
 
-def save_moves(folder: Path, known: wire.Whereabouts) -> None:
-    if known != (saved := load_moves(folder)) and (known.moves or saved.moves):
+def save_moves(folder: Path, known: wire.Whereabouts, *, anew: bool = False) -> None:
+    """`anew` writes whatever the file seems to hold, since its last sync may have failed."""
+    if anew or (known != (saved := load_moves(folder)) and (known.moves or saved.moves)):
         write_file(folder / MOVES_FILE, with_checksum(msgspec.json.encode(known)))
+        if not known.moves:
+            (folder / MOVES_FILE).unlink()
 
 
 def listen_across_move(listed: Address, moved: Address) -> list[socket.socket]:
@@ -57,7 +62,9 @@ def listen_across_move(listed: Address, moved: Address) -> list[socket.socket]:
     return listeners
 
 
-async def move(client: LedgerClient, number: int, address: Address) -> list[ReplicaStatus]:
+async def move(
+    client: LedgerClient, number: int, address: Address, *, leaves_a_folder: bool = True
+) -> list[ReplicaStatus]:
     """Have every role look for a replica at the address where its new process runs. It is idempotent.
 
     Returns the replicas that are out of reach. They hear of it from the others.
@@ -94,19 +101,39 @@ async def move(client: LedgerClient, number: int, address: Address) -> list[Repl
         found = await asyncio.gather(*(found_by(replica, one.number) for replica in unsure))
         return all(other.started == one.started for other in found)
 
+    async def saved_by(one: ReplicaStatus) -> list[wire.Move] | None:
+        with contextlib.suppress(Unreachable, Refused):
+            channel = client.channels[one.number - 1]
+            saved: wire.Whereabouts = await channel.call(wire.SaveMoves(), wire.Whereabouts, SAVE_SECONDS)
+            return saved.moves
+        return None
+
+    async def can_witness(one: ReplicaStatus) -> bool:
+        return await is_in_place(one) and await saved_by(one) is not None
+
     require_reachable(address, [Address.parse(replica.address) for replica in others])
     found = [replicas[index], *await asyncio.gather(*map(found_by, present))]
     if any(
         one.state != "unreachable" and one.number == number and one.started != new.started for one in found
     ):
         raise InputError(f"replica {number} still runs at its old address: stop it there first")
-    if new.blank or any(r.settled for r in (new, *present)):  # Before its first start, none is left behind.
-        require_witnesses(list(itertools.compress(present, await asyncio.gather(*map(is_in_place, present)))))
+    witnesses, needed = [], 0
+    if leaves_a_folder:
+        needed = REPLICAS + 1 - disks_needed(is_first=all(r.unused for r in (new, *present)))
+        witnesses = list(itertools.compress(present, await asyncio.gather(*map(can_witness, present))))
+        require_witnesses(witnesses, needed)
 
     # The operator's own list may have the new address already.
     former = [Address.parse(replica.peers[index]) for replica in present if replica.peers]
-    client.directory.learn([client.directory.draft(index, address, former)])
+    client.directory.learn([drafted := client.directory.draft(index, address, former)])
     await share()
+    if (
+        count := sum(drafted in (one or ()) for one in await asyncio.gather(*map(saved_by, witnesses)))
+    ) < needed:
+        raise LedgerUnavailable(
+            f"the move was sent, but only {count} other replicas have saved it and {needed} must. "
+            "Delete the folder at the old address, check their disks, and run this again"
+        )
 
     problems = [
         f"{named([replica])}: {one.problem if one.state == 'unreachable' else 'it finds another process'}"
@@ -131,15 +158,15 @@ def require_reachable(address: Address, others: Sequence[Address]) -> None:
         )
 
 
-def require_witnesses(witnesses: Sequence[ReplicaStatus]) -> None:
+def require_witnesses(witnesses: Sequence[ReplicaStatus], needed: int = QUORUM) -> None:
     """Three folders that were left behind, and know of no move, would start a ledger with two empty ones."""
-    if len(witnesses) < QUORUM:
+    if len(witnesses) < needed:
         who = f"only {named(witnesses)}" if witnesses else "none"
         raise InputError(
-            f"nothing was moved: {QUORUM} other replicas must hear of a move at their present addresses, "
-            f"and {who} would. Start the others where they were, and move at most two at a time. If that "
-            "cannot be done, delete the folders at the old addresses, and restart every role with "
-            "the new list"
+            f"nothing was moved: {needed} other replicas must hear of a move at their present addresses and "
+            f"save it, and {who} would. Start the others where they were, on disks that work. If that "
+            "cannot be done, delete the folder at the old address, or make sure that it never starts again, "
+            "and add --old-folder-is-gone. Three that are left can start a rival ledger and lose records"
         )
 
 

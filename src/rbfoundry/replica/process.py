@@ -184,9 +184,9 @@ class _Replica:
             self._incarnation.machine.moves = self._directory.versions
         self._save_moves()
 
-    def _save_moves(self) -> None:
+    def _save_moves(self, *, anew: bool = False) -> None:
         try:
-            save_moves(self._folder, self._directory.known)
+            save_moves(self._folder, self._directory.known, anew=anew or self._has_unsaved_moves)
             self._has_unsaved_moves = False
         except OSError as error:
             if not self._has_unsaved_moves:
@@ -316,6 +316,12 @@ class _Replica:
                 if peer.role is Role.OPERATOR and request.known.ledger and not self._directory.ledger:
                     self._directory.begin_with(request.known)
                 return self._directory.tell(request, is_trusted=peer.role in (Role.REPLICA, Role.OPERATOR))
+            case wire.SaveMoves():
+                self._allow(peer, Role.OPERATOR)
+                self._save_moves(anew=True)
+                if self._has_unsaved_moves:
+                    raise Refused(f"replica {self._number} cannot write to its folder")
+                return self._directory.known
             case wire.Borrow():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():

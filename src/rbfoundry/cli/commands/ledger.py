@@ -77,15 +77,21 @@ def attest(current: str, **where: Any) -> None:
 @command.command(short_help="Give a replica a new address.")
 @click.argument("number", type=click.IntRange(1, 5))
 @click.argument("address", metavar="HOST:PORT")
+@click.option(
+    "--old-folder-is-gone",
+    is_flag=True,
+    help="Your word that the folder at the old address never starts again. Fewer replicas need then answer.",
+)
 @ledger_options
-def move(number: int, address: str, **where: Any) -> None:
+def move(number: int, address: str, old_folder_is_gone: bool, **where: Any) -> None:
     """Tell the running cluster that replica NUMBER is now at HOST:PORT.
 
     Stop its old process and start the new one first. No other role needs a restart, and no quorum is needed.
     """
 
     async def work(client: LedgerClient) -> None:
-        absent = await moves.move(client, number, new := Address.parse(address))
+        new = Address.parse(address)
+        absent = await moves.move(client, number, new, leaves_a_folder=not old_folder_is_gone)
         click.echo(f"Replica {number} is now at {new}. It counts toward the quorum once it has caught up.")
         if absent:
             click.echo(f"The others will tell {named(absent)}, which did not answer.")

@@ -314,7 +314,7 @@ def _make_folders(data: Path, fill: Callable[[Path], Label] | None, identity: Id
             if fill is None:
                 write_floor(folder, 0)
             label = Label() if fill is None else fill(folder)
-            meta = Meta(identity, label.meta.view, blank=False)
+            meta = Meta(identity, label.meta.view, blank=False, first_view=label.meta.view)
             write_label(folder, Label(meta=meta, state=label.state))
         sync_path(draft)
         move(draft, data / _FORMATTING)
