@@ -103,7 +103,9 @@ class Walk:
         g.delays = {frozenset((name, peer)): 0.03 for peer in peers}
         await g.start(name)
         for _ in range(rng.randrange(1, 5)):
-            await self.act(rng.choice("send send send restart peer epoch reset hold".split()), name)
+            await self.act(
+                rng.choice(["send", "send", "send", "restart", "peer", "epoch", "reset", "hold"]), name
+            )
             await asyncio.sleep(rng.choice([0, 0.5, 2.5]))
         g.mend()
         await rig.require("all being up after the loss", g.all_up, 90)
