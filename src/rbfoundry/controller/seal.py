@@ -1,11 +1,14 @@
 """Tells a data folder from a copy of its files. A disk image passes."""
 
+import re
 import secrets
 from pathlib import Path
 
 from rbfoundry.controller.disk import DATABASE
 from rbfoundry.system.birth import born_ns
 from rbfoundry.system.durable import sync_path
+
+_NAME = re.compile("seal-[0-9a-f]{16}")  # the folder may hold the user's files too
 
 
 def fingerprint(folder: Path) -> str:
@@ -15,7 +18,7 @@ def fingerprint(folder: Path) -> str:
     files, even with its times, puts a second seal beside it.
     """
     seal, database = folder / f"seal-{secrets.token_hex(8)}", folder / DATABASE
-    found = list(folder.glob("seal*"))
+    found = [each for each in folder.iterdir() if _NAME.fullmatch(each.name)]
     if len(found) == 1:
         found.pop().rename(seal)
     else:

@@ -36,6 +36,14 @@ def test_setting_the_owner_and_mode_keeps_the_fingerprint(folder):
     assert fingerprint(folder) == before
 
 
+@pytest.mark.parametrize("names", [["seal"], ["sealer.keys", "seal-settings.json"]])
+def test_a_start_leaves_the_users_files_alone(folder, names):
+    for name in names:
+        (folder / name).write_text(name)
+    assert fingerprint(folder) == fingerprint(folder)
+    assert [(folder / name).read_text() for name in names] == names
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place-is-trusted.md")
 def test_a_restore_of_a_backup_from_within_the_lost_run_changes_the_fingerprint(folder, tmp_path):
     before = fingerprint(folder)
