@@ -377,8 +377,9 @@ def a_protocol_that_leaves_unnamed(history: h.History) -> None:
 
 
 def planned(history: h.History) -> h.PlansCall:
-    """The first call that showed a request without limits done."""
-    return next(call for call in history.of(h.PlansCall) if call.got and call.got.state == "done")
+    """The first call that showed the networker's first request done, which has no limits."""
+    done = (call for call in history.of(h.PlansCall) if call.got and call.got.state == "done")
+    return next(call for call in done if call.got.engineer == "networker")
 
 
 def change_plan(history: h.History, **fields: object) -> None:

@@ -82,7 +82,7 @@ def never_compact() -> None:
     keep_little_log()
     options = table._options()
     options.set_disable_auto_compactions(True)
-    table._options = lambda: options
+    table._options = lambda *_: options
 
 
 def lead_until_set_aside(folder: Path, prepare) -> None:
