@@ -216,3 +216,14 @@ def test_a_file_that_was_only_checked_answers_nothing_but_is_named_where_it_woul
     assert piece.verdict.key[:12] in bench.submit("dearer", seconds=0).warnings[0]
     dispute(bench, 0)
     assert not bench.request("dearer").warnings
+
+
+@pytest.mark.parametrize("why", ["slower", "floodable"])
+def test_a_checked_file_that_would_not_win_is_not_named(why):
+    flood = "on SPARE from 1 of all: relay MORE to all\n" * (why == "floodable")
+    piece, bench = proved(committee(7) + flood, Model(7, liars=1)), Bench()
+    bench.do(c.SubmitCheck(CheckJob("k", "bob", api.CheckQuestion(piece.verdict.source, 7, "byzantine:1"))))
+    piece = replace(piece, verdict=replace(piece.verdict, note=None))
+    bench.do(c.SaveCheck(bench.stamp, "k", piece.verdict.body, piece))
+    bench.offer(evidence("bracha"))
+    assert not bench.submit("r", seconds=0, prefer="cheapest" if flood else "fastest").warnings

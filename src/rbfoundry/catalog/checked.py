@@ -1,13 +1,17 @@
 """Files that engineers have only checked. None answers a request, but an answer names one that beats it."""
 
+from contextlib import suppress
 from itertools import islice
 
 from rbfoundry import api
 from rbfoundry.catalog.records import CheckRecord, text_digest, unpack_verdict
 from rbfoundry.catalog.tables import Tables, place
 from rbfoundry.catalog.verdicts.standing import is_retracted
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
 from rbfoundry.core.verdict import Outcome
+from rbfoundry.language.cost import floodable
+from rbfoundry.language.parse import parse
 
 MOST_SCANNED = 256
 
@@ -16,10 +20,18 @@ def note(tables: Tables, record: CheckRecord) -> None:
     if tables.format >= 7 and record.key and not record.job.question.network:
         verdict = unpack_verdict(record.body)
         if verdict.outcome is Outcome.VERIFIED and isinstance(verdict.faults, Model):
+            if not _may_be_offered(record.job.question.source, verdict.faults):
+                return
             name = f"{place(verdict.messages)}/{text_digest(record.job.question.source)}"
             tables.checked.put(
                 _under(verdict.faults) + name, (record.key, verdict.messages, verdict.steps or 0)
             )
+
+
+def _may_be_offered(source: str, model: Model) -> bool:
+    with suppress(InputError):  # An earlier release may have had wider limits.
+        return not floodable(parse(source, model), model)
+    return False
 
 
 def better(tables: Tables, question: api.Question, messages: int | None) -> str | None:

@@ -279,7 +279,8 @@ class Requests:
             )
             record = replace(record, given_up=self._search(question.problem()).given_up)
         fewest = admitted[0].messages if admitted else None
-        record = replace(record, checked=checked.better(self._tables, question, fewest))
+        if fewest is None or question.preference == "cheapest":
+            record = replace(record, checked=checked.better(self._tables, question, fewest))
         winner = self._winner(question)
         for text in dict.fromkeys(filter(None, (*record.texts, record.simplest, record.nearest))):
             if protocol := self._fronts.found(text, models):
