@@ -361,6 +361,24 @@ def test_a_new_keys_lines_come_after_the_old_keys(design):
     assert world.got("c") == lines
 
 
+@pytest.mark.parametrize("urgent", [False, True])
+def test_a_new_keys_lines_come_after_those_that_only_its_folder_holds(urgent):
+    world = World.running("liar-4")
+    world.cut("d")
+    lines = world.send("d", 20, urgent=urgent)
+    world.stop("d")
+    world.certify(roster=["a", "b", "c", "d2"])
+    world.give_files("abc")
+    world.run(5)
+    world.mend()
+    world["d2"].take_folder_of(world["d"])
+    world.hold(["d2"], "abc", trap=is_a(wire.Batch))
+    world.start(["d2"])
+    lines += world.send("d2", urgent=urgent, gap=1)
+    world.rest()
+    assert world.got("a") == world.got("b") == world.got("c") == lines
+
+
 @pytest.mark.parametrize("away", [0, 30])
 def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(away):
     world = World.running("liar-4")

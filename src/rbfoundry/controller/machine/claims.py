@@ -5,7 +5,7 @@ import msgspec
 from rbfoundry.controller.machine import rows
 from rbfoundry.controller.machine.batches import CLAIM, claim_text
 from rbfoundry.controller.machine.chains import Chains
-from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Frame, Link, Peer
 from rbfoundry.controller.machine.wire import (
@@ -20,6 +20,8 @@ from rbfoundry.controller.machine.wire import (
     pack,
 )
 
+_SLOWEST = 999_000  # the microseconds that any sound clock gains in one second of another
+
 
 def check_claim(context: Context, key: bytes, claim: Claim) -> None:
     text = claim_text(context.group, claim.number, claim.nonce, claim.settled, claim.sound)
@@ -32,21 +34,31 @@ class Claims:
         self._context, self._chains = context, chains
         self._known = context.chain.latest.number
         self._pasts: dict[Peer, tuple[Place, Place]] = {}  # as a settled run first told them since this start
+        self._started_at = context.now
+        self._clocks = {  # what each one's claims imply that its clock showed at that time
+            peer: saved[0].number for peer in context.peers.values() if (saved := self._saved(peer))
+        }
 
     def on_claimed(self, link: Link, message: Claimed) -> None:
         context, peer, claim = self._context, link.peer, message.claim
+        reckoned = self._reckon(peer, claim)
         saved = self._save(peer, claim)
         if not link.claimed:
             heads = (sorted(self._chains.heads(lane))[-MAX_TIPS:] for lane in self._lanes(peer))
             headers = [header for each in heads for _, header in each]
-            link.say(
-                Saved(saved, context.chain.latest.number, headers, self._is_witness(peer), context.clock())
-            )
+            known, is_witness = context.chain.latest.number, self._is_witness(peer)
+            link.say(Saved(saved, known, headers, is_witness, context.clock(), reckoned))
         elif link.claimed != claim.number:
             link.say(Saved(saved, context.chain.latest.number))
         link.claimed = claim.number or -1
         if claim.settled:
             self._pasts.setdefault(peer, message.past)
+
+    def _reckon(self, peer: Peer, claim: Claim) -> int:
+        """The least that the peer's clock shows unless it went back. This member's own has no say in that."""
+        passed = int((self._context.now - self._started_at) * _SLOWEST)
+        self._clocks[peer] = max(self._clocks.get(peer, 0), claim.number - passed)
+        return min(self._clocks[peer] + passed, LATEST)
 
     def advance(self) -> None:
         """A run confirms under a new certificate only once the earlier group knows of it."""

@@ -13,6 +13,7 @@ from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.settling import Settling
+from rbfoundry.controller.machine.succession import Legacy
 from rbfoundry.controller.machine.vouching import Vouching
 from rbfoundry.controller.machine.wire import MAX_JOINS, EpochId, Header, Join, Ref
 
@@ -44,10 +45,12 @@ class Joining:
         self._forked_in: EpochId | None = None
         self._wants: dict[Ref, Want] = {}
         self._is_blocked = False
+        self._legacy = Legacy(context, handovers, lane)
 
     def advance(self) -> None:
         """Before the lane's turn to sign."""
         self._is_blocked = False
+        self._legacy.advance()
         if not self._settling.informed:
             self._fetch()
         elif not self._is_judged:
@@ -96,6 +99,8 @@ class Joining:
 
     def base(self) -> Base | None:
         """What the next batch follows, or None if it must wait."""
+        if self._legacy.holds_up():
+            return None
         lane, epoch, informed = self._lane, self._context.running.id, self._settling.informed
         parent, others = self._last, []
         if not parent or (informed and lane.state.other_heads):

@@ -138,6 +138,11 @@ class Listing:
         vouch = self._find(lane, ref)
         return vouch is not None and vouch.settled
 
+    def is_spreading(self, lane: Lane, ref: Ref) -> bool:
+        """Whether this member's vouch is enough for the others to follow, and a quorum has yet to."""
+        vouch = None if self._is_closed(ref) else self._find(lane, ref)
+        return vouch is not None and not self._context.running.quorums.is_quorum(vouch.vouchers)
+
     def _is_closed(self, ref: Ref) -> bool:
         return ref.certificate < self._context.running.certificate.closed_before
 

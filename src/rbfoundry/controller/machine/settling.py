@@ -50,6 +50,7 @@ class _Answer:
     known: int = 0  # its latest certificate
     witness: bool = False
     started: int = 0  # when this run did, by the peer's clock
+    went_back: bool = False  # this member's clock has, by the peer's reckoning
     heads: list[tuple[Lane, Ref]] = field(default_factory=list)  # that it has, and this member lacks
 
 
@@ -79,8 +80,8 @@ class Settling:
             self.suspect()
         elif last.suspect or (empty and not first_start):
             self._hold_back()
-        self._started_at = context.now
-        self._claim(max(context.clock(), last.number + 1, FIRST_RUN))
+        self._started_at, self._clock = context.now, context.clock()
+        self._claim(max(self._clock, last.number + 1, FIRST_RUN))
         self._is_usable = True  # each peer saves it before its status, and no start ends without a quorum's
 
     def _save(self, **changes: object) -> None:
@@ -122,7 +123,9 @@ class Settling:
         if not link.answered:
             link.answered = True
             answer.witness, answer.heads = saved.witness or (answer.witness and not answer.heads), heads
-            answer.started = saved.clock - round((context.now - self._started_at) * 1e6)
+            passed = round((context.now - self._started_at) * 1e6)
+            answer.started = saved.clock - passed
+            answer.went_back |= saved.reckoned - passed > self._clock + _SKEW
             for lane, _ in heads:
                 lane.stir()
         self._judged = None
@@ -282,16 +285,22 @@ class Settling:
     def _keep_time(self) -> None:
         """Only a clock puts this run above one that no answer shows, and its own may have been set back.
 
-        So it takes the time that most of its peers have reached.
+        So it takes the time that most of its peers have reached. To follow a fast clock would put it above
+        later runs, so one clock decides only if the member's own is known to have gone back.
         """
         context = self._context
         times = [
             (each.started, bit) for key, each in self._answers.items() if (bit := context.peers[key].bit)
         ]
+        is_honest = context.running.quorums.is_honest
+        went_back = max(self._last.number, self.outranked) > self._clock + _SKEW or is_honest(
+            sum(context.peers[key].bit for key, each in self._answers.items() if each.went_back)
+        )
         members = 0
         for time, bit in sorted(times, reverse=True):
             members |= bit
-            if 2 * members.bit_count() > len(times) and context.running.quorums.is_honest(members):
+            spare = [0] if went_back else [each for _, each in times]
+            if 2 * members.bit_count() > len(times) and all(is_honest(members & ~each) for each in spare):
                 if time > self.number + _SKEW:
                     if self._has_lost:  # the lost folder may outrank what has been signed so far
                         self.outranked = max(self.outranked, self.number)

@@ -19,13 +19,33 @@ def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, l
     """A step of a delivery."""
     if lane.state.delivered != NOWHERE:
         return
-    for number, key in enumerate(context.numbered[: lane.id >> 1]):
-        if context.chain.name_of(key) == lane.name:
-            while not context.is_handed_over():
-                yield _wait(context, lane)
-            if earlier := context.lanes.get(2 * number + lane.urgent):
-                for ref in _ends(context, handovers, earlier):
-                    yield from _await(context, chains, handovers, lane, earlier, ref)
+    for id in _earlier_lanes(context, lane):
+        while not context.is_handed_over():
+            yield _wait(context, lane)
+        if earlier := context.lanes.get(id):
+            for ref in _ends(context, handovers, earlier):
+                yield from _await(context, chains, handovers, lane, earlier, ref)
+
+
+class Legacy:
+    """What earlier keys have left on a new key's folder. Peers do not wait for it on one member's word."""
+
+    def __init__(self, context: Context, handovers: Handovers, lane: Lane) -> None:
+        self._context, self._handovers, self._lane = context, handovers, lane
+        lanes = () if lane.state.highest else map(context.lanes.get, _earlier_lanes(context, lane))
+        self._heads = [(each, each.state.highest) for each in lanes if each and each.state.highest]
+
+    def advance(self) -> None:
+        self._heads = [head for head in self._heads if self._handovers.is_spreading(*head)]
+
+    def holds_up(self) -> bool:
+        """The lane's first batch waits until a quorum has it all. This member can serve it."""
+        return bool(self._heads) and _wait(self._context, self._lane)
+
+
+def _earlier_lanes(context: Context, lane: Lane) -> list[int]:
+    keys = enumerate(context.numbered[: lane.id >> 1])
+    return [2 * number + lane.urgent for number, key in keys if context.chain.name_of(key) == lane.name]
 
 
 def _await(

@@ -387,6 +387,7 @@ class Saved(_Message, frozen=True, tag=22):
     heads: Annotated[list[Header], Meta(max_length=2 * MAX_TIPS)] = []
     witness: bool = False  # it has forgotten nothing of that key
     clock: Count = 0  # the sender's, in microseconds
+    reckoned: Count = 0  # what the receiver's clock has reached, by its claims and the time since
 
 
 class Kept(_Message, frozen=True, tag=25):

@@ -1,0 +1,51 @@
+"""One wrong clock must not reverse an origin's versions, whichever member has it."""
+
+import pytest
+
+from testbed.controller.world import World
+from tests.controller.simulation.test_starts import by_version, fate, restart
+
+
+@pytest.mark.parametrize("folder", ["sound", "empty"])
+def test_a_peers_fast_clock_lets_no_earlier_setting_win(folder):
+    world = World.running("crash-3")
+    world.stop("ca")
+    if folder == "empty":
+        world.lose_folder("a")
+    world["b"].clock_error = 3600
+    world.start("a")
+    lines = world.send("a", urgent=True, gap=5)
+    world.lose_folder("a")
+    world.cut("b")
+    world.start("ca")
+    lines += world.send("a", urgent=True, gap=5)
+    world.rest()
+    assert by_version(world, "b") == lines
+
+
+def test_a_peer_that_kept_running_notices_a_clock_that_went_back_by_less_than_the_last_run():
+    world = World.running("pair")
+    world.run(600)
+    world.cut("a")
+    restart(world, "a")
+    lines = world.send("a")
+    disk = world["a"].backup()
+    world.lose_folder("a")
+    world["a"].clock_error = -300
+    world.rest()
+    lines += world.send("a", confirm=True)
+    world.lose_folder("a", disk)
+    world.rest()
+    world.run(30)
+    assert by_version(world, "b") == lines
+
+
+def test_a_clock_that_was_always_slow_costs_half_a_pair_no_line():
+    world = World.running("pair")
+    world["b"].clock_error = 3
+    world.lose_folder("a")
+    world.cut("a")
+    world.start("a")
+    lines = world.send("a") + world.send("a", urgent=True, gap=5)
+    world.rest()
+    assert [fate(world, line) for line in lines] == ["confirmed"] * 2
