@@ -312,10 +312,12 @@ class Record:
         return self.programs[member].lost_between(self.last_reunion(at), at)
 
     def has_lost_time(self, member):
-        """Whether its clock went back, or peers that cannot all be taken for liars showed it a later time."""
+        """Whether its clock went back, or two more peers than can be liars showed it a later time."""
         ahead = {peer for peer, each in self.programs.items() if each.clock_ran_ahead} - {member} | self.liars
         return self.programs[member].clock_went_back or any(
-            member in terms.roster and not terms.faults.allow(ahead & set(terms.roster))
+            member in terms.roster
+            and (its := ahead & set(terms.roster))
+            and not any(terms.faults.allow(its - {one}) for one in its)
             for terms in self.certificates.values()
         )
 

@@ -49,3 +49,21 @@ def test_a_clock_that_was_always_slow_costs_half_a_pair_no_line():
     lines = world.send("a") + world.send("a", urgent=True, gap=5)
     world.rest()
     assert [fate(world, line) for line in lines] == ["confirmed"] * 2
+
+
+def test_a_lost_folders_claim_that_came_late_does_not_silence_a_sound_folder():
+    world = World.running("two-crashes-5")
+    world.cut("a", "bcd")
+    world["a"].clock_error = 3600
+    restart(world, "a")
+    world.lose_folder("a")
+    world["a"].clock_error = 0
+    world.mend()
+    world.cut("a", "e")
+    world.start("a")
+    lines = world.send("a", confirm=True, gap=10)
+    world.rest()
+    world.stop("cd")
+    restart(world, "a")
+    lines += world.send("a", gap=10)
+    assert world.got("b") == lines

@@ -35,7 +35,7 @@ _SKEW = 1_000_000  # microseconds by which the clocks of sound members may diffe
 
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
-    number: int = 0  # the last that this folder has claimed
+    number: int = 0  # the highest that this folder has claimed, or been shown once it was informed
     settled_number: int = 0  # the last under which it has settled
     settled: int = 0  # and the certificate
     suspect: bool = False
@@ -93,7 +93,7 @@ class Settling:
     def _claim(self, number: int) -> None:
         self.number, self.settled, self._is_usable = min(number, MAX_COUNT), 0, False
         self._numbers.add(self.number)
-        self._save(number=self.number)
+        self._save(number=max(self.number, self._note.number))
         self._tell_all()
 
     def _tell_all(self) -> None:
@@ -138,6 +138,9 @@ class Settling:
                 self._meet_run(claim.number)
                 self._add_sound(claim.sound)
                 self._judged = None
+            elif claim.number > self._note.number:  # it must not make the next start doubt this folder
+                check_claim(self._context, self._context.keys.public, claim)
+                self._save(number=claim.number)
 
     def lacking(self, key: bytes, lane: Lane) -> list[Ref]:
         """The heads that a peer has shown, highest first. Its answer counts once the member has them."""
