@@ -145,6 +145,7 @@ class Disk:
         self._format = self._check_format(path)
         os.chmod(path, 0o600)  # SQLite gives its log the same mode
         self._db = sqlite3.connect(path, timeout=0, check_same_thread=False)
+        files.callback(_leave_log, path)
         files.callback(self._db.close)
         self._db.text_factory = bytes  # a damaged row may pass for text
         self._db.executescript(_PRAGMAS)
@@ -159,20 +160,22 @@ class Disk:
         for _ in range(2) if path.exists() else ():
             with suppress(Damaged), ExitStack() as files, self._naming_errors():
                 self._connect(path, files)
-                self._check_all()
+                self.check()
                 return marker.rmdir()
             for name in _FILES:
                 with suppress(FileNotFoundError), (self._folder / name).open("rb") as file:
                     file_digest(file, "sha256")
         return self._move_files_aside()
 
-    def _check_all(self) -> None:
-        if self._db.execute("PRAGMA integrity_check(1)").fetchall() != [(b"ok",)]:
-            raise self._damaged()
-        with closing(self._db.execute("SELECT key, value, sum FROM rows")) as rows:
-            for row in rows:
-                self._checked(*row)
-        self._replay()
+    def check(self) -> None:
+        """Reads every row. Only before the first commit."""
+        with self._naming_errors():
+            if self._db.execute("PRAGMA integrity_check(1)").fetchall() != [(b"ok",)]:
+                raise self._damaged()
+            with closing(self._db.execute("SELECT key, value, sum FROM rows")) as rows:
+                for row in rows:
+                    self._checked(*row)
+            self._replay()
 
     def _move_files_aside(self) -> None:
         for name in _FILES:
@@ -374,6 +377,12 @@ class Disk:
             while (stop := start + count * width) <= len(fields):
                 self._db.execute(statement.format(",".join([item] * count)), fields[start:stop])
                 start = stop
+
+
+def _leave_log(path: Path) -> None:
+    """A backup with an empty log overwrites a killed run's, which SQLite would apply to the older file."""
+    with suppress(OSError):
+        Path(f"{path}-wal").touch(0o600, exist_ok=False)
 
 
 def _create(path: Path) -> None:

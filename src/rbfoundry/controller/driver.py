@@ -20,6 +20,7 @@ from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.machine.effects import Surroundings
 from rbfoundry.controller.machine.member import Machine
+from rbfoundry.controller.machine.settling import has_run_on
 from rbfoundry.controller.machine.store import MemoryStore, Store
 from rbfoundry.controller.messages import Verdict
 from rbfoundry.controller.saver import Saver
@@ -139,6 +140,8 @@ class Driver:
                 resources.enter_context(unshared(self.folder.stat()))
             damaged = store.set_aside if isinstance(store, Disk) else None
             mark = fingerprint(self.folder) if isinstance(store, Disk) else ""
+            if isinstance(store, Disk) and not has_run_on(store, mark):
+                store.check()  # a copy may be torn or mixed, and peers would take it for a holder
             self.machine = self._open_machine(store, first_start and not damaged, mark)
             listening = self._listen(self.machine)
             resources.callback(listening.close)

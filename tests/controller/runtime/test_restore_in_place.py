@@ -2,11 +2,14 @@
 
 import os
 import shutil
+from contextlib import closing
 
 import pytest
 
-from rbfoundry.controller.disk import DATABASE
+from rbfoundry.controller.disk import DATABASE, Disk
+from rbfoundry.controller.redo import CAPACITY
 from rbfoundry.controller.seal import fingerprint
+from tests.controller.runtime.rig import Rig, numbered
 
 
 @pytest.fixture
@@ -51,3 +54,38 @@ def test_a_restore_of_a_backup_from_within_the_lost_run_changes_the_fingerprint(
     (folder / DATABASE).write_text("new")
     shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
     assert fingerprint(folder) != before
+
+
+def test_a_backup_that_is_copied_over_a_killed_runs_files_opens_as_it_was(tmp_path):
+    data, backup, killed = (tmp_path / name for name in ("data", "backup", "killed"))
+    disk = Disk(data)
+    disk.put(b"k", b"old")
+    disk.commit()
+    disk.sync()
+    disk.close()
+    shutil.copytree(data, backup)
+    disk = Disk(data)
+    disk.put(b"k", bytes(CAPACITY))  # which goes straight to the database
+    disk.commit()
+    disk.sync()
+    shutil.copytree(data, killed)
+    disk.close()
+    shutil.copytree(backup, killed, dirs_exist_ok=True)
+    with closing(Disk(killed)) as disk:
+        assert disk.get(b"k")[:9] == b"old"
+
+
+async def test_a_damaged_copy_is_not_up_before_it_holds_the_history_again(tmp_path):
+    async with Rig(tmp_path, "ring", "abc", "crash:1") as rig:
+        for payload in (sent := [*numbered(3, "before", 30_000), b"x" * 30_000, *numbered(3, size=30_000)]):
+            await rig.send("b", [payload])
+        await rig.settle()
+        await rig.stop("a")
+        Disk(tmp_path / "a").close()
+        shutil.copytree((tmp_path / "a").rename(tmp_path / "original"), tmp_path / "a")
+        database = tmp_path / "a" / DATABASE
+        database.write_bytes(database.read_bytes().replace(b"x" * 999, b"y" * 999))
+        await rig.start("a", read=False)
+        assert list(tmp_path.glob(f"a/damaged-*/{DATABASE}"))
+        await rig.settle()
+        assert [event.payload for event in rig.log("a")] == sent

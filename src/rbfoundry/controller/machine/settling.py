@@ -18,6 +18,7 @@ from rbfoundry.controller.machine.context import LATEST, Context
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
+from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.wire import (
     MAX_COUNT,
     MAX_SOUND,
@@ -52,6 +53,10 @@ class _Answer:
     started: int = 0  # when this run did, by the peer's clock
     went_back: bool = False  # this member's clock has, by the peer's reckoning
     heads: list[tuple[Lane, Ref]] = field(default_factory=list)  # that it has, and this member lacks
+
+
+def has_run_on(store: Store, fingerprint: str) -> bool:
+    return rows.read_note(store, "run", _Note, _Note()).fingerprint == fingerprint
 
 
 class Settling:
