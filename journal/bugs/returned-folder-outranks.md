@@ -1,6 +1,6 @@
 # In a pair, an earlier setting outranks a later, confirmed one when a folder comes back
 
-Status: fixed if the partner's clock is right; open if both clocks went back, or the first was ahead
+Status: fixed if the partner's clock is right; open if both clocks went back, nothing shows that one did, or the first was ahead
 
 Rank 1. Found in the testing of controllers' starts, by reading the code, and shown on real processes. Release 0.6.0 has it too.
 
@@ -9,7 +9,7 @@ At its next start the disk is back. Both members end with `limit=old`. The rules
 
 **Cause.** One member is a quorum of a pair, so a run signs under a number that no peer has saved. The next run takes a lower one. The returned folder then sends its early batch unchanged.
 
-**Fix.** Where a quorum may all fail, a run takes its partner's time if that is later than its own.
+**Fix.** Where a quorum may all fail, a run takes its partner's time if its own clock is [known to have gone back](fast-clock-lets-old-setting-win.md).
 
 **What is left.** The two runs exchange no message, so nobody can tell this story from one in which the lone run came second. A version is fixed when it is signed, so one of the two stories must go wrong.
 Ranking a lone run below every later confirmed one would end this bug. But a replaced device's alarm, sent while its partner is away, would then rank below all its old ones with every clock right. That takes fewer faults, so it was not built.

@@ -67,3 +67,23 @@ def test_a_lost_folders_claim_that_came_late_does_not_silence_a_sound_folder():
     restart(world, "a")
     lines += world.send("a", gap=10)
     assert world.got("b") == lines
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fast-clock-lets-old-setting-win.md"
+)
+@pytest.mark.parametrize(("before", "after"), [(300, 0), (0, -300)])
+def test_a_members_own_wrong_clock_lets_no_earlier_setting_win(before, after):
+    world = World.running("crash-3")
+    world.run(600)
+    world.stop("ca")
+    world["a"].clock_error = before
+    world.start("a")
+    lines = world.send("a", urgent=True, gap=5)
+    world.lose_folder("a")
+    world["a"].clock_error = after
+    world.cut("b")
+    world.start("ca")
+    lines += world.send("a", urgent=True, gap=5)
+    world.rest()
+    assert by_version(world, "b") == lines
