@@ -255,7 +255,7 @@ def test_files_that_cannot_be_read_are_not_set_aside(tmp_path, monkeypatch):
     write(tmp_path)
     (tmp_path / "damaged").mkdir()
     with monkeypatch.context() as patch:
-        patch.setattr(Disk, "_check_all", lambda disk: disk._checked(None, None, None))
+        patch.setattr(Disk, "check", lambda disk: disk._checked(None, None, None))
         patch.setattr("rbfoundry.controller.disk.file_digest", fail)
         with pytest.raises(InputError, match="Input/output error"):
             Disk(tmp_path)
