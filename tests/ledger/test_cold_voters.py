@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import DiskUnusable, Position
+from rbfoundry.ledger.disk import DiskDiffers, Position
 from rbfoundry.ledger.election import may_vote
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from testbed.ledger.cold_starts import simulate_cold_starts, simulate_cold_twins
@@ -105,5 +105,5 @@ def test_an_early_vote_of_a_later_incarnation_is_caught(monkeypatch):
     plants.any_incarnation_is_an_elector(monkeypatch)
     with pytest.raises(Violation):
         for seed in range(500):
-            with contextlib.suppress(DiskUnusable):  # In some seeds, a replica sees it before the judge.
+            with contextlib.suppress(DiskDiffers):  # In some seeds, a replica sees it before the judge.
                 simulate_cold_starts(seed)
