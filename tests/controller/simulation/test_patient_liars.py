@@ -189,13 +189,9 @@ def test_junk_in_a_correct_origins_lane_raises_no_alarm_about_a_member_that_pass
     assert blamed == {True}
 
 
-FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer hands its votes back")
-
-
-@pytest.mark.parametrize(
-    "folder", ["its own", *(pytest.param(each, marks=FORGETS) for each in ("an old copy", "empty"))]
-)
-def test_a_restarted_member_never_contradicts_its_lock(folder):
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("folder", ["its own", "an old copy", "empty"])
+def test_a_restarted_member_never_contradicts_its_lock(folder, restarts):
     world = World.running("liar-4")
     world.restores_copies = True
     liar, copy = liar_in(world, "a", quiet=False), world["b"].backup()
@@ -206,9 +202,27 @@ def test_a_restarted_member_never_contradicts_its_lock(folder):
         world.lose_folder("b", copy if folder == "an old copy" else None)
     world.start("b")
     world.run_until(world.all_are_up)
+    for _ in range(restarts):
+        world.crash("b")
+        world.start("b")
+        world.run_until(world.all_are_up)
     liar.broadcast("b", liar.sign(None, (1, 0)), types=[INIT])
     world.run(4)
     assert {vote.batch for vote in world.record.votes if vote.sender == "b"} == {first.ref.hash}
+
+
+def test_a_vote_that_a_liar_hands_back_is_not_cast():
+    world = World.running("liar-4")
+    liar = liar_in(world, "a", quiet=False)
+    world.lose_folder("b")
+    world.hold("c", "b")
+    world.start("b")
+    world.run(1)
+    liar.say("b", wire.Voted(liar.sign().header, 0b111))
+    world.rest()
+    world.crash("b")
+    world.rest()
+    assert not [vote for vote in world.record.votes if vote.sender == "b"]
 
 
 @pytest.mark.parametrize("helped", ["", "b", "c", "d", "bc", "bd", "cd"])

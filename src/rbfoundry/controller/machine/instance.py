@@ -1,6 +1,7 @@
 """The state of rule 2: a lane's open slots, the instance in each, and the batches that have votes in it."""
 
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,7 +18,17 @@ from rbfoundry.core.step import Node, Program
 
 _Tests = list[list[list[tuple[int, int]]]]
 _Sets = list[tuple[tuple[int, bytes], int]]
-_saved = msgspec.msgpack.Decoder(tuple[bytes | None, bytes | None, _Sets, _Sets])
+
+
+class _Saved(NamedTuple):
+    broadcast: bytes | None
+    delivered: bytes | None
+    received: _Sets
+    sent: _Sets
+    locks: tuple[tuple[int, bytes], ...] = ()  # that peers have handed back
+
+
+_saved = msgspec.msgpack.Decoder(_Saved)
 
 
 @lru_cache(maxsize=256)
@@ -68,6 +79,7 @@ class Slots:
         self.stored: dict[Peer, int] = {}  # their bytes
         self.waiting: dict[Peer, dict[Candidate, None]] = {}  # those that it has voted for, and are not held
         self.look_at: dict[Peer, float] = {}  # when one of those is next due
+        self.recalled: dict[Peer, set[int]] = {}  # the slots in which it has handed a lock back
         self.paced: set[int] = set()  # the slots that wait for their turn
         self._receivers: dict[int, list[Peer]] = {}
 
@@ -127,12 +139,13 @@ class Instance:
 
     def saved(self) -> bytes:
         node = self.node
-        return pack((node.broadcast, node.delivered, list(node.received.items()), list(node.sent.items())))
+        locks = [lock for lock in node.locks.items() if lock not in node.sent]
+        return pack((node.broadcast, node.delivered, [*node.received.items()], [*node.sent.items()], locks))
 
     def restore(self, data: bytes, epoch: EpochId) -> None:
         node = self.node
-        node.broadcast, node.delivered, received, sent = _saved.decode(data)
-        node.received = dict(received)
+        node.broadcast, node.delivered, received, sent, locks = _saved.decode(data)
+        node.received, node.locks = dict(received), dict(locks)
         for (kind, hash), ranks in sent:
             node.send(kind, hash, ranks)
             self.cast.append((hash, kind, ranks))

@@ -2,7 +2,8 @@
 
 It keeps true what the proof assumes of a correct node.
 
-- *It never forgets.* An instance is saved whenever it acts, before its votes leave.
+- *It never forgets.* An instance is saved whenever it acts, before its votes leave. After a lost folder, the
+  peers hand its locks back.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
   had no room for them. The lowest undecided slot always has room, so each slot gets its turn.
 - *A message holds its value.* A vote counts only once the batch is held, so every correct voter can serve it.
@@ -19,11 +20,11 @@ from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching, Want
 from rbfoundry.controller.machine.instance import Candidate, Instance, Slots
 from rbfoundry.controller.machine.lane import Lane
-from rbfoundry.controller.machine.outbox import Frame, Link, Peer
+from rbfoundry.controller.machine.outbox import MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.machine.pacing import Pacing
 from rbfoundry.controller.machine.serving import Serving
 from rbfoundry.controller.machine.vouching import Vouching
-from rbfoundry.controller.machine.wire import Again, Batch, Fetch, Inline, Malformed, Ref, Vote, pack
+from rbfoundry.controller.machine.wire import Again, Batch, Fetch, Inline, Malformed, Ref, Vote, Voted, pack
 from rbfoundry.core.step import LocalRule
 
 _CANDIDATE_BYTES = 16 << 10  # the share of `vote_bytes` that one takes
@@ -423,6 +424,36 @@ class Voting:
         for lane, slots in self.lanes.items():
             slots.look_at.clear()
             self._repeat(link, lane, slots, 0, math.inf)
+            for instance in slots.instances.values() if lane.key != link.peer.key else ():
+                self._hand_back(link, instance)
+
+    def _hand_back(self, link: Link, instance: Instance) -> None:
+        rank, types = instance.slots.rank_of[link.peer.index], dict[bytes, int]()
+        for (kind, hash), senders in instance.node.received.items():
+            if senders >> rank & 1:
+                types[hash] = types.get(hash, 0) | 1 << kind
+        for hash, kinds in types.items():
+            record = self.chains.record(instance.lane, instance.candidates[hash].ref)
+            if record and link.queued_bytes < MOST_QUEUED_BYTES // 8:
+                link.say(Voted(record.header, kinds))
+
+    def on_voted(self, peer: Peer, voted: Voted) -> None:
+        """It takes the lock, but casts no vote. So a lie matters only where the origin has signed a rival."""
+        context, header = self.context, voted.header
+        lane, ref = context.lane(header.lane), ref_of(context.group, header)
+        if not context.suspect or lane.own or ref.epoch != context.running.id:
+            return
+        slots = self.slots(lane)
+        recalled = slots.recalled.setdefault(peer, set())
+        if ref.slot < slots.base or len(recalled - {ref.slot}) >= 2 * context.limits.slots:
+            return
+        self.chains.check_header(lane, ref, header)
+        recalled.add(ref.slot)
+        instance = self.instance(lane, ref.slot)
+        self._unsaved[instance] = None
+        for kind in range(slots.program.types):
+            if voted.types >> kind & 1:
+                instance.node.locks.setdefault(kind, ref.hash)
 
     def on_disconnect(self, link: Link) -> None:
         self._owed.pop(link, None)

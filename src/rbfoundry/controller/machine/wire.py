@@ -175,6 +175,13 @@ class Again(_Message, frozen=True, tag=4):
     stop: Count
 
 
+class Voted(_Message, frozen=True, tag=45):
+    """The receiver has voted for this batch, in a slot that is still open. It may have lost that folder."""
+
+    header: Header
+    types: Count  # a mask
+
+
 class Handover(_Message, frozen=True, tag=5):
     """Batches of earlier epochs that the sender vouches for: its heads, and those that others have named.
 
@@ -423,6 +430,7 @@ Message = (
     | Probe
     | Covered
     | Again
+    | Voted
     | Handover
     | More
     | Fetch
