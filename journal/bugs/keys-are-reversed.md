@@ -16,4 +16,4 @@ lane's wait, so `_ends` finds it in neither place.
 
 **Fix.** A holder counts as absent only once a quorum has been in reach without it for four seconds. The wait covers the highest batch that the member vouches for, even if that is no head yet.
 
-**Test.** `test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys` in `tests/controller/simulation/test_starts.py`. Both scripts pass. The test of a closing beside it does not meet the second race.
+**Test.** `test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys` in `tests/controller/simulation/test_starts.py`. Both scripts pass. `test_an_empty_folder_gets_the_middle_keys_closed_lines_first_while_the_last_key_sends` shows the second race, which needs traffic in the last key's lane.

@@ -1,6 +1,6 @@
 # A member that has lost its folder can vote twice in one slot
 
-Status: open
+Status: fixed, unless too few peers in reach have counted the vote
 
 Rank 3. Found by [restoring a dropped test](../testing/review-of-loosened-tests.md), which 0.5.0 passed.
 
@@ -9,6 +9,12 @@ Seven ways of using both votes left all members with the same set.
 
 **Cause.** Catching up fetches what was decided. In 0.5.0 the peers also handed a member its own votes back.
 
-**Fix.** None has been tried. Such a member could abstain until the next round, and ask for one.
+**Fix.** On each connection, a peer hands back the member's votes in open slots, with the signed headers. The member takes and saves those locks, but casts nothing on that word.
+A false one can therefore only make it abstain where the origin has signed a rival, which a round cures.
 
-**Test.** Two cases of `test_a_restarted_member_never_contradicts_its_lock`, in `tests/controller/simulation/test_patient_liars.py`, are expected to fail.
+**What stays.** A vote that only absent peers have counted cannot be handed back, and they may be dead. A start that shows no sign of age believes only an honest set, or a liar could make any restarted member abstain.
+Abstaining until the next round would cover the first case, but each lost folder would then use up one of the few rounds that are granted among liars.
+
+**Cost.** One more kind of message, which carries a header for each open slot when a connection begins.
+
+**Test.** `test_a_restarted_member_never_contradicts_its_lock` in `tests/controller/simulation/test_patient_liars.py`. The test after it shows what stays, and is expected to fail.

@@ -135,6 +135,9 @@ UNDONE = {
     "claims-stay-home": [first("claims:Claims.pass_on", "return")],
     "up-with-a-gap": [first("health:Watch.is_filling_for", "return False")],
     "new-key-overtakes": [first("succession:await_earlier_keys", "return")],
+    "only-heads-are-awaited": [
+        first("handover:Handovers.highest", "return [lane.state.highest] if lane.state.highest else []")
+    ],
     "silence-is-evidence": [first("skipping:has_evidence", "return True")],
     "skip-alone": [first("skipping:concede", "return True")],
     "one-hole-ends-a-fill": [

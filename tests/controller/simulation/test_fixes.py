@@ -57,6 +57,9 @@ CAUGHT = {
     "claims-stay-home": (starts.test_a_start_learns_what_only_a_removed_member_knew, True, False),
     "up-with-a-gap": (starts.test_an_empty_folder_is_not_up_before_it_has_the_history, "pair", 3, "change"),
     "new-key-overtakes": (starts.test_a_new_keys_lines_come_after_the_old_keys, "crash-4"),
+    "only-heads-are-awaited": (
+        starts.test_an_empty_folder_gets_the_middle_keys_closed_lines_first_while_the_last_key_sends,
+    ),
     "silence-is-evidence": (
         skipping.test_a_member_that_has_lost_its_folder_is_no_evidence_against_an_absent_holder,
     ),

@@ -190,22 +190,42 @@ def test_junk_in_a_correct_origins_lane_raises_no_alarm_about_a_member_that_pass
 
 
 @pytest.mark.parametrize("restarts", [0, 1])
-@pytest.mark.parametrize("folder", ["its own", "an old copy", "empty"])
+@pytest.mark.parametrize("folder", ["its own", "an old copy", "an image", "empty"])
 def test_a_restarted_member_never_contradicts_its_lock(folder, restarts):
     world = World.running("liar-4")
-    world.restores_copies = True
+    world.restores_copies = folder != "an image"
     liar, copy = liar_in(world, "a", quiet=False), world["b"].backup()
     liar.broadcast("b", first := liar.sign(), types=[INIT])
     world.run(4)
     world.crash("b")
     if folder != "its own":
-        world.lose_folder("b", copy if folder == "an old copy" else None)
+        world.lose_folder("b", None if folder == "empty" else copy)
     world.start("b")
     world.run_until(world.all_are_up)
     for _ in range(restarts):
         world.crash("b")
         world.start("b")
         world.run_until(world.all_are_up)
+    liar.broadcast("b", liar.sign(None, (1, 0)), types=[INIT])
+    world.run(4)
+    assert {vote.batch for vote in world.record.votes if vote.sender == "b"} == {first.ref.hash}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-vote-after-a-lost-folder.md"
+)
+def test_a_member_keeps_a_lock_that_only_an_absent_peer_knows_of():
+    world = World.running("liar-4")
+    liar, image = liar_in(world, "a", quiet=False), world["b"].backup()
+    world.cut("b", "c")
+    world.hold("b", "a")
+    liar.broadcast("b", first := liar.sign(), types=[INIT])
+    world.run(1)
+    world.lose_folder("b", image)
+    world.mend()
+    world.cut("d")
+    world.start("b")
+    world.run(5)
     liar.broadcast("b", liar.sign(None, (1, 0)), types=[INIT])
     world.run(4)
     assert {vote.batch for vote in world.record.votes if vote.sender == "b"} == {first.ref.hash}
@@ -219,7 +239,10 @@ def test_a_vote_that_a_liar_hands_back_is_not_cast():
     world.start("b")
     world.run(1)
     liar.say("b", wire.Voted(liar.sign().header, 0b111))
-    world.rest()
+    world.run(0.5)
+    assert world["b"].machine.context.suspect
+    world.mend()
+    world.run_until(world.all_are_up)
     world.crash("b")
     world.rest()
     assert not [vote for vote in world.record.votes if vote.sender == "b"]

@@ -417,6 +417,25 @@ def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     assert world.got("b")[before:] == lines
 
 
+def test_an_empty_folder_gets_the_middle_keys_closed_lines_first_while_the_last_key_sends():
+    world = World.running("liar-4")
+    lines = world.send("a", 3)
+    for key in "a2", "a3":
+        world.change(roster=[key, *"bcd"])
+        world.rest()
+        lines += world.send(key, 3)
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    lines += world.send("a3")
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.start("b")
+    lines += world.send("a3", 100)
+    world.rest()
+    assert world.got("b")[before:] == lines
+
+
 def test_the_liar_of_a_pair_cannot_drive_the_other_past_the_last_round():
     world = World.running("lying-pair")
     liar, machine = liar_in(world, "b", quiet=False), world["a"].machine

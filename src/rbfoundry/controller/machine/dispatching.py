@@ -107,6 +107,8 @@ class Dispatching(Linking):
                 (part.on_covered if isinstance(message, wire.Covered) else part.on_probe)(link, lane, ref)
             case wire.Again():
                 self.voting.on_again(link, message)
+            case wire.Voted():
+                self.voting.on_voted(link.peer, message)
             case wire.Handover():
                 self.handovers.on_handover(link, message)
             case wire.More():

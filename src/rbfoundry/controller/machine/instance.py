@@ -79,7 +79,7 @@ class Slots:
         self.stored: dict[Peer, int] = {}  # their bytes
         self.waiting: dict[Peer, dict[Candidate, None]] = {}  # those that it has voted for, and are not held
         self.look_at: dict[Peer, float] = {}  # when one of those is next due
-        self.recalled: dict[Peer, set[int]] = {}  # the slots in which it has handed a lock back
+        self.recalled: dict[Peer, dict[Ref, int]] = {}  # the types of vote that it has handed back
         self.paced: set[int] = set()  # the slots that wait for their turn
         self._receivers: dict[int, list[Peer]] = {}
 

@@ -441,19 +441,22 @@ class Voting:
         """It takes the lock, but casts no vote. So a lie matters only where the origin has signed a rival."""
         context, header = self.context, voted.header
         lane, ref = context.lane(header.lane), ref_of(context.group, header)
-        if not context.suspect or lane.own or ref.epoch != context.running.id:
+        if lane.own or ref.epoch != context.running.id:
             return
         slots = self.slots(lane)
-        recalled = slots.recalled.setdefault(peer, set())
-        if ref.slot < slots.base or len(recalled - {ref.slot}) >= 2 * context.limits.slots:
+        its = slots.recalled.setdefault(peer, {})
+        if ref.slot < slots.base or (ref not in its and len(its) >= 2 * context.limits.slots):
             return
-        self.chains.check_header(lane, ref, header)
-        recalled.add(ref.slot)
-        instance = self.instance(lane, ref.slot)
-        self._unsaved[instance] = None
+        its[ref] = voted.types
         for kind in range(slots.program.types):
-            if voted.types >> kind & 1:
-                instance.node.locks.setdefault(kind, ref.hash)
+            sayers = sum(each.bit for each, refs in slots.recalled.items() if refs.get(ref, 0) >> kind & 1)
+            is_believed = context.suspect or slots.epoch.quorums.is_honest(sayers)
+            instance = slots.instances.get(ref.slot)
+            if sayers and is_believed and not (instance and kind in instance.node.locks):
+                self.chains.check_header(lane, ref, header)
+                instance = self.instance(lane, ref.slot)
+                instance.node.locks[kind] = ref.hash
+                self._unsaved[instance] = None
 
     def on_disconnect(self, link: Link) -> None:
         self._owed.pop(link, None)
