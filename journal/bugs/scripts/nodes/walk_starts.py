@@ -1,6 +1,6 @@
 """Loses or restores one folder at a time, disturbs the start, and checks `up`, order, versions and verdicts.
 
-Arguments: MEMBERS FAULT SEED SECONDS [OPTION OF `keys`]...
+Arguments: MEMBERS FAULT SEED SECONDS [--new-keys] [OPTION OF `keys`]...
 """
 
 import asyncio
@@ -13,7 +13,8 @@ from collections import Counter
 
 import nodes_rig as rig
 
-NAMES, FAULT, SEED, SECONDS, *MORE = sys.argv[1:]
+NAMES, FAULT, SEED, SECONDS, *MORE = (word for word in sys.argv[1:] if word != "--new-keys")
+QUIET = ["rekey", "rekey", "nothing"] if "--new-keys" in sys.argv else ["nothing", "nothing", "restart"]
 rng = random.Random(SEED)
 
 
@@ -53,6 +54,11 @@ class Walk:
         self.done[what] += 1
         if what == "restart":
             await self.restart(name)
+        elif what == "rekey":
+            await g.stop(name, signal.SIGTERM)
+            await g.certify(None, None, "--new-key", name)
+            await g.give_files()
+            await g.start(name)
         elif what == "peer":
             await self.restart(rng.choice(peers))
         elif what in ("epoch", "close"):
@@ -78,7 +84,7 @@ class Walk:
         for _ in range(2):
             for _ in range(rng.randrange(6)):
                 await self.send(rng.choice(NAMES + name), rng.choice([0, 900_000]), "confirmed")
-            await self.act(rng.choice(["nothing", "nothing", "restart", "epoch", "close"]), name)
+            await self.act(rng.choice([*QUIET, "epoch", "close"]), name)
             await rig.require("all being up", g.all_up)
         if rng.random() < 0.6:
             g.cut(name, rng.sample(peers, max(1, len(peers) - 1)))
