@@ -396,6 +396,23 @@ def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(aw
     assert world.got("c") == lines
 
 
+@pytest.mark.parametrize("via", ["a", "b2"])
+def test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair(via):
+    world = World.running("pair")
+    lines = world.send("b", 20, 50_000, confirm=True)
+    world.change(roster=["a", "b2"])
+    world.rest()
+    lines += world.send("b2", gap=5)
+    world.lose_folder("a")
+    before = len(world.got("a"))
+    world.throttle(["b2"], "a", Throttle(100_000))
+    world.start("a")
+    world.run(3)
+    world.change(via=[via])
+    world.rest()
+    assert world.got("a")[before:] == lines
+
+
 @pytest.mark.parametrize("delay", [0.3, 0.34, 0.38, 0.42])
 def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     world = World.running("liar-4")
