@@ -407,7 +407,8 @@ def test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair(via):
     before = len(world.got("a"))
     world.throttle(["b2"], "a", Throttle(100_000))
     world.start("a")
-    world.run(3)
+    lanes = world["a"].machine.context.lanes
+    world.run_until(lambda: 4 in lanes and lanes[4].state.highest)  # it holds the new key's line
     world.change(via=[via])
     world.rest()
     assert world.got("a")[before:] == lines
