@@ -19,12 +19,22 @@ def await_earlier_keys(context: Context, chains: Chains, handovers: Handovers, l
     """A step of a delivery."""
     if lane.state.delivered != NOWHERE:
         return
+    since = context.now
     for id in _earlier_lanes(context, lane):
-        while not context.is_handed_over():
+        while not context.is_handed_over() or _expects_handover(context, since):
             yield _wait(context, lane)
         if earlier := context.lanes.get(id):
             for ref in _ends(context, handovers, earlier):
                 yield from _await(context, chains, handovers, lane, earlier, ref)
+
+
+def _expects_handover(context: Context, since: float) -> bool:
+    """A quorum need not include a holder. Other peers get as long as a holder would to dial again."""
+    epoch, patience = context.running, context.timing.stall + context.timing.redial
+    silent = [peer for peer in epoch.peers if not (peer.link and peer.link.handed_over)]
+    return not epoch.quorums.is_enough(epoch.quorums.everyone - sum(peer.bit for peer in silent)) and any(
+        context.now < (since if peer.link else min(since, peer.away_since)) + patience for peer in silent
+    )
 
 
 class Legacy:
