@@ -13,6 +13,6 @@ If b keeps its folder, a waits, and the later setting wins. For an empty folder,
 **Fix.** It cannot wait, because a new group sees the same messages, and [must send](new-group-never-delivers.md). A run that signs early takes the time that most of its peers have reached, so its versions are right.
 Its word on where its lane ends now covers only its own run, or b got `limit=old` as a second `delivery`.
 
-**Cost.** If most peers in reach are ahead of time at such a start, its versions are too, as if its own clock had been.
+**Cost.** If most peers in reach, and [more than one](fast-clock-lets-old-setting-win.md), are ahead of time at such a start, its versions are too, as if its own clock had been.
 
 **Test.** `test_a_lost_folder_that_passes_for_new_outranks_its_past_though_its_clock_went_back` in `tests/controller/simulation/test_looks_new.py`.

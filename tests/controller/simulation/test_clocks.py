@@ -5,6 +5,10 @@ import pytest
 from testbed.controller.world import World
 from tests.controller.simulation.test_starts import by_version, fate, restart
 
+UNKNOWABLE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fast-clock-lets-old-setting-win.md"
+)
+
 
 @pytest.mark.parametrize("folder", ["sound", "empty"])
 def test_a_peers_fast_clock_lets_no_earlier_setting_win(folder):
@@ -23,7 +27,8 @@ def test_a_peers_fast_clock_lets_no_earlier_setting_win(folder):
     assert by_version(world, "b") == lines
 
 
-def test_a_peer_that_kept_running_notices_a_clock_that_went_back_by_less_than_the_last_run():
+def set_back_a_little(restarted):
+    """By less than the length of the last run that b knows of."""
     world = World.running("pair")
     world.run(600)
     world.cut("a")
@@ -32,12 +37,22 @@ def test_a_peer_that_kept_running_notices_a_clock_that_went_back_by_less_than_th
     disk = world["a"].backup()
     world.lose_folder("a")
     world["a"].clock_error = -300
+    restart(world, restarted)
     world.rest()
     lines += world.send("a", confirm=True)
     world.lose_folder("a", disk)
     world.rest()
     world.run(30)
     assert by_version(world, "b") == lines
+
+
+def test_a_partner_that_kept_running_notices_a_clock_that_went_back_a_little():
+    set_back_a_little(restarted="")
+
+
+@UNKNOWABLE
+def test_a_pair_that_has_restarted_notices_a_clock_that_went_back_a_little():
+    set_back_a_little(restarted="b")
 
 
 def test_a_clock_that_was_always_slow_costs_half_a_pair_no_line():
@@ -69,9 +84,7 @@ def test_a_lost_folders_claim_that_came_late_does_not_silence_a_sound_folder():
     assert world.got("b") == lines
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fast-clock-lets-old-setting-win.md"
-)
+@UNKNOWABLE
 @pytest.mark.parametrize(("before", "after"), [(300, 0), (0, -300)])
 def test_a_members_own_wrong_clock_lets_no_earlier_setting_win(before, after):
     world = World.running("crash-3")
