@@ -1,6 +1,6 @@
 # A check waits for ever for a drained worker that stops with the coordinator
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of [the removed time limit](shortage-of-hosts-is-the-verdict.md#no-time-limit), which caused it.
 
@@ -10,3 +10,9 @@ Rank 3. Found by the testing of [the removed time limit](shortage-of-hosts-is-th
 After twelve minutes a check that is too large still says that it needs four.
 
 **Cause.** `Headcount.to_save` (coordinator/headcount.py) includes drained workers that still run, since the next coordinator is to see them for itself.
+
+**Fix.** Their names are saved with the counts.
+
+**Cost.** While a sharded check is open, each report carries the names of the draining workers.
+
+**Test.** `test_nor_for_a_drained_worker_that_stops_with_the_coordinator` in `tests/coordinator/test_reservations.py`.

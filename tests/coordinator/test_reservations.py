@@ -231,6 +231,19 @@ def test_it_does_not_wait_for_ever_for_workers_that_were_drained():
         world.fail_over()
 
 
+def test_nor_for_a_drained_worker_that_stops_with_the_coordinator():
+    world = lending(4, "ada")
+    world.run(1), world.borrow("ada")
+    poll = world.poll
+    world.poll = lambda name, seconds=0: replace(poll(name, seconds), draining=name == "w3")
+    world.run(2 * timing.PULSE + 1)
+    world.silent = {"w3"}
+    for _ in range(2):
+        world.fail_over()
+        world.run(timing.AWAY + 2 * timing.LEASE)
+        assert world.scheduler.hosts_for("ada") == 3
+
+
 def test_a_cluster_does_not_shrink_while_it_has_no_worker():
     world = lending(4, "ada")
     world.silent = set(world.stamps)

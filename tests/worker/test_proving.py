@@ -176,6 +176,20 @@ def test_a_check_that_fills_its_shards_waits_for_absent_workers_until_the_cluste
     assert outcome(Short([4] * 20 + [2], [2]), shards=4) == "inconclusive"
 
 
+def test_a_check_that_has_twice_filled_its_shards_tries_more_hosts_though_some_never_return(monkeypatch):
+    class Returning(Short):
+        calls = 0
+
+        async def call(self, *arguments):
+            self.calls += 1
+            assert self.calls < 1000, "it waits for ever"
+            return await super().call(*arguments)
+
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    monkeypatch.setattr("rbfoundry.worker.borrowing.HOLD_OUT_SECONDS", 0, raising=False)
+    assert outcome(Returning([8], [1, 2, 3, 4]), shards=8) == "verified"
+
+
 def test_a_check_asks_for_its_own_count_of_workers_and_directs_under_its_appointment():
     class Counting(Shards):
         async def call(self, ask, *_):

@@ -31,21 +31,26 @@ class Peak:
 class Headcount:
     def __init__(self) -> None:
         self._drained: set[str] = set()
-        self._retired = 0
-        """How many of those have gone."""
+        self._draining: tuple[str, ...] = ()
+        """Those of them that have not gone."""
         self._seen = Peak()
         self._known: dict[str, int] = {}
         """By job. Both include the drained."""
 
-    def inherit(self, saved: dict[str, int]) -> None:
+    @property
+    def _retired(self) -> int:
+        return len(self._drained) - len(self._draining)
+
+    def inherit(self, saved: dict[str, int], draining: Collection[str]) -> None:
         self._known |= saved
+        self._drained.update(draining)
 
     def begin(self, job: str) -> None:
         self._known.setdefault(job, self._seen.most)
 
     def review(self, usable: Collection[str], draining: Collection[str], now: float) -> None:
         self._drained = {name for name in self._drained if name not in usable}.union(draining)
-        self._retired = len(self._drained) - len(draining)
+        self._draining = tuple(draining)
         self._seen.note(len(usable) + self._retired, now)
         self._known = {job: max(count, self._seen.most) for job, count in self._known.items()}
 
@@ -55,6 +60,7 @@ class Headcount:
     def awaited_by(self, job: str) -> int:
         return self._known.get(job, 0) - len(self._drained)
 
-    def to_save(self) -> dict[str, int]:
-        """The next coordinator sees for itself those that are still draining."""
-        return {job: count - self._retired for job, count in islice(self._known.items(), MOST_SAVED)}
+    def to_save(self) -> tuple[dict[str, int], tuple[str, ...]]:
+        """The counts, and the draining workers in them, which may never call the next coordinator."""
+        counts = {job: count - self._retired for job, count in islice(self._known.items(), MOST_SAVED)}
+        return counts, tuple(sorted(self._draining)) if counts else ()

@@ -108,7 +108,7 @@ class Scheduler:
         was_informed, self.informed = self.informed, False
         if self._ledger is None:
             self.reservations.review(False, changes.staff.hosts, now)
-            self._headcount.inherit(changes.staff.awaited)
+            self._headcount.inherit(changes.staff.awaited, changes.staff.draining)
         self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
@@ -340,7 +340,7 @@ class Scheduler:
         self._pulsed = self._unsaved_since = now
         records, decided = self.searches.news(now)
         awaited = self._headcount.to_save()
-        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit), awaited)
+        staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit), *awaited)
         return Report(
             self.epoch,
             tuple(self._expired),

@@ -18,6 +18,8 @@ from rbfoundry.worker import pace
 
 WORTH_A_TRY = 0.9
 """With this share of the cluster, a check that has twice filled fewer hosts does not wait for the rest."""
+HOLD_OUT_SECONDS = 60.0
+"""After this long it tries a smaller share. That doubles each time, so it cannot keep missing its turn."""
 CALL_SECONDS = 2.0
 
 
@@ -29,7 +31,7 @@ class Reservation:
         self.hosts: list[str] = []
         self.kept: list[str] = []
         """Those that have been lent to it all through the present try."""
-        self._is_resting = False
+        self._is_resting, self._hold_out = False, HOLD_OUT_SECONDS
 
     async def has_shards(self) -> bool:
         """Whether any worker holds one already. That borrows nothing."""
@@ -48,9 +50,14 @@ class Reservation:
         self._begin_with(hosts)
 
     async def borrow_more(self, hopeful: bool) -> None:
-        """Waits for more hosts than it has kept, if there are more, and unless `hopeful` for nearly all."""
-        kept = len(self.kept)
+        """Waits for more hosts than it has kept, if there are more.
+
+        Unless `hopeful`, it first holds out for nearly all.
+        """
+        kept, since = len(self.kept), time.monotonic()
         while True:
+            if not hopeful and time.monotonic() - since >= self._hold_out:
+                hopeful, self._hold_out = True, 2 * self._hold_out
             most = await self.most()
             least = max(min(kept + 1, most), 0 if hopeful else math.ceil(WORTH_A_TRY * most))
             self.ask = replace(self.ask, least=least)
