@@ -1,6 +1,6 @@
 # At 512 clients, a node silently drops what closed connections have written
 
-Status: open
+Status: fixed
 
 Rank 1, though none of the lost payloads had been `accepted`. Found in the testing of the fixes to controllers' readers, by reading the code, and shown on real processes.
 
@@ -17,3 +17,7 @@ Without the fault, all are sent.
 Later connections now wait for a closed one to be read, so a short pause is enough to reach that number.
 
 **Script.** `scripts/nodes/closed_connections_are_dropped.py`, without and with `cut`.
+
+**Fix.** Such a client is read to its end before it gives up its place, and its broadcasts wait on. Past 32 MiB of those, the oldest are dropped with an alarm.
+
+**Test.** `test_what_closed_connections_have_left_outlasts_their_places_among_the_clients`.

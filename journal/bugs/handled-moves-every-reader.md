@@ -1,6 +1,6 @@
 # One reader's `handled` makes another skip commands
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' readers, by reading the code, and shown on real processes. Release 0.6.0 has it too.
 
@@ -12,3 +12,7 @@ It never gets any of the five. Nothing restarts. Without the historian it gets a
 **Cause.** `Bookmark.move` without a hold moves every hold that is `by_hand`, even if the calling task has its own, and even past events that a hold's loop was never given.
 
 **Script.** `scripts/nodes/two_readers.py by-hand`.
+
+**Fix.** It moves the calling task's loop, or else the only one that gave that position.
+
+**Test.** `test_what_one_reader_has_handled_another_has_not`.

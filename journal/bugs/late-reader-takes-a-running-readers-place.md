@@ -1,6 +1,6 @@
 # A reader that begins while another handles a command makes that one lose commands
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' readers, by reading the code, and shown on real processes. Release 0.6.0 has it too.
 
@@ -12,3 +12,7 @@ Meanwhile the program is stopped cleanly and started. The actuator never gets an
 **Cause.** If no hold has ended, `Bookmark.held` marks another task's running one as relieved. That hold is dropped when its loop ends before its next event.
 
 **Script.** `scripts/nodes/two_readers.py late`.
+
+**Fix.** A new task takes only the place of a loop that has ended.
+
+**Test.** `test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place`.

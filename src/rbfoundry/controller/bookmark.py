@@ -13,8 +13,9 @@ class Hold:
     position: int
     by_hand: bool  # its program calls `handled`
     is_in_use: Callable[[], bool]  # false as soon as the loop is left, though Python closes it later
+    given: int = 0  # the position of its last event
     is_open: bool = True
-    is_relieved: bool = False  # another loop has begun since its last event, and so gets that event too
+    is_relieved: bool = False  # another loop has taken its place since its last event, and gets that too
 
     @property
     def has_ended(self) -> bool:
@@ -45,7 +46,7 @@ class Bookmark:
             for holds in own, self._holds:
                 holds[:] = (each for each in holds if each is not hold)
 
-        if others := own or self._holds:
+        if others := own or [each for each in self._holds if each.has_ended]:
             # Nothing more shows whose place it takes, so it is that of the one with the least to lose.
             last = max(others, key=lambda other: (other.has_ended, self._number_of(other.position)))
             last.is_relieved = True
@@ -60,13 +61,19 @@ class Bookmark:
             hold.is_open = False
             if hold.is_relieved:
                 release(hold)
-                own[:] = own or [hold]  # It is still this reader's place, if another has relieved it.
+                own[:] = own or [hold]  # It is still this reader's place, if another has taken it.
 
-    def move(self, position: int, hold: Hold | None = None) -> None:
-        """For one loop, or else for all whose program moves it by hand."""
-        for each in self._holds:
-            if each is hold or (hold is None and each.by_hand):
-                each.position = position
+    def handled(self, reader: object, position: int) -> None:
+        """For the caller's loop. Of several, it is for the one that gave the position, if only one did."""
+        loops = [each for each in self._holds if each.by_hand]
+        loops = [each for each in loops if each in self._own.get(reader or self, ())] or loops
+        if loops[1:]:
+            loops = [each for each in loops if each.position <= position <= each.given]
+        self.move(position, loops[0] if len(loops) == 1 else None)
+
+    def move(self, position: int, hold: Hold | None) -> None:
+        if hold:
+            hold.position = position
         self._save(self._slowest(self._holds) if self._holds else position)
 
     def _slowest(self, holds: list[Hold]) -> int:

@@ -134,10 +134,10 @@ class Controller(Driver):
             with self._bookmark.held(task, hold):
                 async with aclosing(self._pages_of(reader, 1)) as pages:
                     async for [event] in pages:
-                        hold.is_relieved = False
+                        hold.is_relieved, hold.given = False, event.position
                         yield event
                         if confirm:
-                            self._move_bookmark(event.position, hold)
+                            self._move_bookmark(self._bookmark.move, event.position, hold)
 
         in_use = weakref.ref(events := read())
         return events
@@ -189,16 +189,16 @@ class Controller(Driver):
 
     def handled(self, position: int) -> None:
         """The program is done with every event up to `position`."""
-        self._move_bookmark(position, None)
+        self._move_bookmark(self._bookmark.handled, asyncio.current_task(), position)
 
     @cached_property
     def _bookmark(self) -> Bookmark:
         return Bookmark(lambda at: self.machine.readers.number_of(at), lambda at: self.machine.handled(at))
 
-    def _move_bookmark(self, position: int, hold: Hold | None) -> None:
+    def _move_bookmark(self, move: Callable[..., None], *arguments: object) -> None:
         if self._readable:
             with self._calling():
-                self._bookmark.move(position, hold)
+                move(*arguments)
             if self._running and self.machine.deadline < self._timer_at:
                 self.set_timer()
 

@@ -51,14 +51,14 @@ class Feed:
     ) -> None:
         self.lines = 0
         self._controller, self._marks, self._on_answer = controller, marks, on_answer
-        self._ahead_bytes, self._unanswered_bytes = ahead_bytes, 0
+        self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
         self._payload_room = payload_bytes
         self._room = asyncio.Event()
         self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
     @property
     def is_empty(self) -> bool:
-        return not self._unanswered_bytes
+        return not self.unanswered_bytes
 
     def add(
         self,
@@ -78,7 +78,7 @@ class Feed:
             self.refuse(str(error))
             return
         self.lines += 1
-        self._unanswered_bytes += len(payload) + _OVERHEAD_BYTES
+        self.unanswered_bytes += len(payload) + _OVERHEAD_BYTES
         self._payload_room -= len(payload)
         self._controller.offer(broadcast)
 
@@ -102,12 +102,12 @@ class Feed:
         await self._wait_for(lambda: 0)
 
     async def _wait_for(self, most_bytes: Callable[[], int]) -> None:
-        while self._unanswered_bytes > most_bytes() or self._payload_room < 0:
+        while self.unanswered_bytes > most_bytes() or self._payload_room < 0:
             self._room.clear()
             await self._room.wait()
 
     def _answer(self, broadcast: Broadcast, result: str | Exception) -> None:
-        self._unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES
+        self.unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES
         self._payload_room += len(broadcast.payload)
         self._room.set()
         if isinstance(result, str):

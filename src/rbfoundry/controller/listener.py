@@ -9,7 +9,8 @@ import os
 import select
 import socket
 import stat
-from collections.abc import AsyncIterator, Iterator
+from collections import deque
+from collections.abc import AsyncIterator, Collection, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
@@ -27,6 +28,7 @@ MAX_CLIENTS = 512
 
 _MODE = 0o660
 _AHEAD_BYTES = 4 << 20  # of one connection's broadcasts that wait for room
+_LEFT_BYTES = 32 << 20  # of the same, for all that have lost their places
 _REQUESTS_AT_ONCE, _ACCEPTED_AT_ONCE = 256, 128
 _MOST_HELD_REPLIES = 10_000  # behind an event that the client is slow to take
 _HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
@@ -85,7 +87,7 @@ class Listener:
     def __init__(self, controller: Controller, marks: Marks) -> None:
         self._controller, self._marks = controller, marks
         self._clients: dict[_Client, asyncio.Task[None]] = {}
-        self._spool = Spool(controller.folder)
+        self._spool, self._left = Spool(controller.folder), deque[Feed]()
 
     @asynccontextmanager
     async def serving(self, listening: socket.socket) -> AsyncIterator[None]:
@@ -112,6 +114,7 @@ class Listener:
             left = [client for client in self._clients if client.has_left_requests()]
             for streams in opened:
                 if not isinstance(streams, BaseException):
+                    await self._make_room()
                     self._admit(*streams, left)
             if not connections:
                 await asyncio.sleep(_HANG_UP_SECONDS)
@@ -128,15 +131,28 @@ class Listener:
             async with asyncio.timeout(_PARTING_SECONDS):
                 await asyncio.gather(*(client.close() for client in clients))
 
+    async def _make_room(self) -> None:
+        """Clients that have hung up give up their places. Their broadcasts wait on, within a bound."""
+        if len(self._clients) < MAX_CLIENTS:
+            return
+        gone = {client: task for client, task in self._clients.items() if client.has_hung_up()}
+        await _read_to_the_end(gone)
+        for client, task in gone.items():
+            self._clients.pop(client, None)
+            task.cancel()
+            client.abort()
+        self._left = deque(feed for feed in (*self._left, *(each.feed for each in gone)) if not feed.is_empty)
+        if (excess := sum(feed.unanswered_bytes for feed in self._left) - _LEFT_BYTES) > 0:
+            self._controller.alarm("broadcasts that waited for room are dropped, as their writers have left")
+        while excess > 0:
+            excess -= self._left[0].unanswered_bytes
+            self._left.popleft().withdraw()
+
     def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]
     ) -> None:
         """`left` has the earlier clients that have hung up with requests unread. This one may join them."""
         client = _Client(self._controller, self._marks, self._spool, reader, writer)
-        if len(self._clients) >= MAX_CLIENTS:
-            for gone in [other for other in self._clients if other.has_hung_up()]:
-                self._clients.pop(gone).cancel()
-                gone.abort()
         if len(self._clients) >= MAX_CLIENTS:
             client.reply(Error(f"the node has {MAX_CLIENTS} clients already", busy=True))
             client.flush()
@@ -147,15 +163,19 @@ class Listener:
 
     async def _serve(self, client: "_Client", earlier: list["_Client"]) -> None:
         try:
-            for each in earlier:  # Their program may have given up on them, and now sends something newer.
-                each.feed.lift_bound()
-            for each in earlier:
-                await each.is_read.wait()
+            await _read_to_the_end(earlier)  # Their program may now send something newer.
             await client.serve()
             await client.close()
         except Exception as error:
             self._controller.fail(error)
         self._clients.pop(client, None)  # `part` may have taken it
+
+
+async def _read_to_the_end(clients: Collection["_Client"]) -> None:
+    for each in clients:
+        each.feed.lift_bound()
+    for each in clients:
+        await each.is_read.wait()
 
 
 class _Client:
@@ -304,8 +324,6 @@ class _Client:
         return not self.is_read.is_set() and self.has_hung_up()
 
     def abort(self) -> None:
-        self.is_read.set()
-        self.feed.withdraw()
         self._writer.transport.abort()
 
     async def close(self) -> None:

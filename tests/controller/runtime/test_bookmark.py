@@ -69,3 +69,51 @@ async def test_tasks_that_read_one_after_another_go_on_from_each_other_and_after
         await rig.stop("a")
         await rig.start("a", read=False)
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands[4:]
+
+
+async def test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await anext(busy := rig.nodes["a"].deliveries())
+
+        async def keep_history():
+            async for event in rig.nodes["a"].deliveries():
+                await busy.aclose()
+                if event.payload == commands[5]:
+                    return
+
+        await asyncio.create_task(keep_history())
+        await rig.stop("a")
+        await rig.start("a", read=False)
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands
+
+
+@pytest.mark.parametrize("in_a_further_task", [False, True])
+async def test_what_one_reader_has_handled_another_has_not(tmp_path, in_a_further_task):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await anext(slow := rig.nodes["a"].deliveries(confirm=False))
+
+        async def finish(event):
+            rig.nodes["a"].handled(event.position)
+
+        async def keep_history():
+            async for event in rig.nodes["a"].deliveries(confirm=False):
+                await (asyncio.create_task(finish(event)) if in_a_further_task else finish(event))
+                if event.payload == commands[4]:
+                    return
+
+        await asyncio.create_task(keep_history())
+        await slow.aclose()
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new task may be either reader's successor")
+async def test_a_reader_that_is_a_new_task_each_time_gets_no_repeats_for_one_that_has_gone(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        node, commands = rig.nodes["a"], numbered(6)
+        await asyncio.gather(*(read_up_to(node, commands[at]) for at in (0, 3)), rig.send("b", commands))
+        assert await asyncio.create_task(read_up_to(node, commands[5])) == commands[3:]

@@ -338,3 +338,18 @@ async def test_what_a_closed_connection_has_left_unread_comes_before_a_later_con
             node.send_signal(signal.SIGCONT)
             await until(lambda: len(pair.got) == len(lines))
         assert pair.got == lines
+
+
+async def test_what_closed_connections_have_left_outlasts_their_places_among_the_clients(tmp_path):
+    async with Pair(tmp_path) as pair:
+        await pair.serve("--first-start")
+        await to_thread(pair.client.send, b"first", confirm=True)
+        heal, lines = pair.cut(), numbered(3000)
+        requests = [{"request": "send", "text": line.decode()} for line in lines]
+        for some in requests[:2100], *([each] for each in requests[2100:]):
+            (await to_thread(connect, pair, *some)).close()
+        await to_thread(pair.client.health)
+        heal()
+        await to_thread(pair.client.send, b"last")
+        await until(lambda: b"last" in pair.got)
+        assert pair.got[1:-1] == lines
