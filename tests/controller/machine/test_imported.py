@@ -145,3 +145,23 @@ def test_a_line_that_is_sent_again_is_no_delivery_where_it_may_have_been_pruned(
     rig.connect("ab")
     rig.run(5)
     assert [type(event) for event in rig.events["a"] if getattr(event, "payload", b"") == b"again"] == [kind]
+
+
+@pytest.mark.parametrize("trouble", ["cut", "restart"])
+def test_the_old_history_still_comes_first_if_fetching_it_is_interrupted(trouble):
+    whole = settings(8000)
+    rig = four(dict.fromkeys("abcd", whole))
+    rig["a"].broadcast(b"later")
+    rig.run(5)
+    rig.events["d"].clear()
+    rig.start("d")
+    rig.connect("abcd")
+    while not rig["d"].context.lane(0).tasks:
+        rig.now += 0.1
+        rig.step()
+    assert 0 < len(rig.got("d")) < len(whole)
+    getattr(rig, trouble)("d")
+    rig.run(30)
+    rig.connect("abcd")
+    rig.run(30)
+    assert rig.got("d").index(b"later") == len(whole)

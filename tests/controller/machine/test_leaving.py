@@ -1,6 +1,6 @@
 """What a removed member holds reaches those that follow it."""
 
-from rbfoundry.controller.machine import leaving, wire
+from rbfoundry.controller.machine import leaving, rows, wire
 from tests.controller.machine.rig import Rig
 from tests.controller.machine.test_imported import settings, upgraded
 
@@ -97,3 +97,42 @@ def test_a_stolen_key_is_not_asked_for_old_history_while_a_member_that_has_it_is
     rig.run(60)
     told = " ".join(line for line in rig.lines if line.startswith("c > b"))
     assert ("Taken" in told, "AskImported" in told) == (True, False)
+
+
+def test_nobody_waits_for_a_member_that_release_0_6_0_has_removed():
+    """That release stopped it without a handover, and its folders lack these two notes."""
+    rig = Rig("abc")
+    for name in "abc":
+        rig.start(name, first_start=True)
+    rig.connect("abc")
+    rig.run(5)
+    rig.cut("c")
+    rig.certify("abd")
+    rig.give("a")
+    rig.start("d", first_start=True)
+    rig.connect("abd")
+    rig.run(5)
+    for name in "abd":
+        for note in b"run", b"holding":
+            rig.stores[name].put(rows.NOTE + note, None)
+        rig.stores[name].commit()
+        rig.stores[name].sync()
+        rig.restart(name)
+    rig.connect("abd")
+    rig["a"].broadcast(b"x")
+    rig.run(5)
+    assert "a: confirmed" in rig.lines
+    assert [rig[name].health().warnings for name in "abd"] == [[]] * 3
+
+
+def test_a_removed_members_old_history_comes_before_its_later_broadcasts():
+    whole = settings(3)
+    rig = upgraded(whole)
+    rig["a"].broadcast(b"later")
+    rig.run(1)
+    rig.cut("a")
+    rig.certify("ac")
+    rig.start("c", first_start=True)
+    rig.connect("bc")
+    rig.run(30)
+    assert rig.got("c") == [*(payload for _, payload, _ in whole), b"later"]

@@ -75,7 +75,10 @@ CAUGHT = {
     ),
     "forgotten-is-new": ("once", DROPPED, "delivered"),
     "forgotten-is-silent": ("order", DROPPED, "a fork"),
-    "forget-open-epochs": ("needless miss", FORK, "a", 1, 2),
+    "forget-open-epochs": (
+        "missed count",
+        skipping.test_a_pruned_batch_that_a_liar_names_again_is_not_missed,
+    ),
     "closing-ignored": (
         "closing",
         removal.test_a_stolen_keys_lines_are_replayed_after_its_removal_and_end_at_closing,

@@ -466,3 +466,43 @@ def test_a_removed_member_that_waits_for_a_dead_peer_refuses_its_broadcasts_and_
     assert [each.refused for each in world.record.programs["c"].sent] == [False] + [True] * 101
     [warning] = world["c"].machine.health().warnings
     assert warning.startswith("this member has been removed")
+
+
+def test_a_new_member_hears_a_peer_whose_removal_has_yet_to_begin():
+    world = World.running("crash-3")
+    world.certify("crash-4", "abcd")
+    world.give_files("a")
+    world.run(1)
+    world.certify("liar-4", "bdef")
+    world["d"].files = world.files
+    world.start("d")
+    world.run(10)
+    assert world["d"].machine.epoch == (2, 0)
+    assert world.shows("d", "a") == "up"
+    assert world.send("a", gap=1) == world.got("d", kind="delivery")
+
+
+@pytest.mark.parametrize("design", ["pair", "crash-3"])
+def test_only_confirming_waits_for_a_removed_member_after_a_lost_folder(design):
+    world, lines = b_is_replaced_while_it_is_cut_off(design, loses=True)
+    later = world.send("a", confirm=True, gap=15)
+    assert world.got("d") == later
+    assert world.record.programs["a"].sent[-1].confirmed_at is None
+    assert not world.all_are_up()
+    world.rest()
+    assert set(world.got("d")) == {*lines, *later}
+
+
+@pytest.mark.parametrize("close", [False, True])
+def test_a_names_keys_stay_in_order_when_only_a_removed_member_serves_them(close):
+    world = World.running("pair")
+    lines = world.send("b", 20, 50_000, confirm=True)
+    world.change("pair", ["a", "b2"])
+    world.rest()
+    world.change(close=close)
+    world.rest()
+    lines += world.send("b2", confirm=True)
+    world.stop("a")
+    world.change("pair", "ac", via=["b2"])
+    world.run(30)
+    assert world.got("c") == lines

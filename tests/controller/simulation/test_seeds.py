@@ -41,9 +41,6 @@ AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.
 STILL_FAIL = {
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
-    (hardship.simulate, 331002559): "one member misses a liar's closed line that the others deliver",
-    (outages.simulate, 332001361): "a lane waits for the dead, though a correct member has the line",
-    (simulate, 350003986): "a member stays behind in a lane that its peers have given up",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
@@ -75,7 +72,8 @@ def test_a_seed_that_still_fails(run, seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042, 351000383]
+    "seed",
+    [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042, 331002559, 351000383],
 )
 def test_a_hard_seed_that_once_failed(seed):
     assert hardship.simulate(seed)["delivery"]
@@ -94,13 +92,16 @@ def test_every_promise_holds_through_the_worst_outages(first):
     assert {f"`{kind.__name__}` sent" for kind in AFTER_AN_UPGRADE} <= set(reached)
 
 
-@pytest.mark.parametrize("seed", [142, 349, 382, 445, 622, 332001028, 332001187, 332001276, 332001958])
+@pytest.mark.parametrize(
+    "seed", [142, 349, 382, 445, 622, 332001028, 332001187, 332001276, 332001361, 332001958]
+)
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)
 
 
 # A change of `fate.py` or of the machine may give these seeds other stories.
 ONCE_FAILED = {
+    "a member stayed behind in a lane that its peers had given up": 350003986,
     "a removed member left when only one neighbour knew of its handover": 340000147,
     "a short history gave up a line that all had": 300003632,
     "a member stayed behind for a batch that it held and never vouched for": 520087,

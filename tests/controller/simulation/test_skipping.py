@@ -184,3 +184,33 @@ def test_rounds_do_not_make_a_member_wait_for_the_same_silent_liars_for_ever():
     for _ in range(30):
         lines += world.send("a", gap=2)
     gets_the_last(world, lines, 1)
+
+
+def test_a_lane_that_waits_for_an_absent_holder_delivers_what_comes_before_the_hole():
+    world = World.running("two-crashes-3", share=SHARE)
+    world.stop("c")
+    early = world.send("b", 2)
+    world.stop("a")
+    late = world.send("b", 12)
+    world.hold("c", "b", trap=asks_for_headers)
+    world.start("c")
+    world.run(5)
+    world.crash("b")
+    assert not world.got("c")
+    world.start("a")
+    world.run(30)
+    assert (world.got("c"), lane_of(world, "c", "b").awaited) == (early, ("b",))
+    world.rest()
+    assert (world.got("c"), world.missed("c")) == (early + late, [])
+
+
+def test_a_pruned_batch_that_a_liar_names_again_is_not_missed():
+    world = short("liar-4")
+    liar = liar_in(world, "d", quiet=False)
+    lines = world.send("a", 20)
+    world.change()
+    world.rest()
+    liar.name("abc", liar.batch(world.record.lane(("a", False))[0].hash))
+    world.run(5)
+    world.rest()
+    assert (world.got("b"), world.missed("b")) == (lines, [])

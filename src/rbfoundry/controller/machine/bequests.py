@@ -88,6 +88,20 @@ class Bequests:
         offer.named_in, self._lacking[peer] = None, list(offer.headers)
         context.levels_changed = True
 
+    def offers_past(self) -> bool:
+        """Whether a removed member will be heard about it in a moment, unless its holders connect."""
+        context = self._context
+        return any(
+            not (offer.heeded or self._holdings.is_past_in_reach())
+            and self._has_past(offer)
+            and context.now < link.peer.bequeathed_at + context.timing.overdue
+            for link, offer in self._offers.items()
+            if link.peer in self._lacking
+        )
+
+    def _has_past(self, offer: _Offer) -> bool:
+        return bool(offer.imported) or any(self._is_closed(ref) for _, ref in offer.headers or ())
+
     def advance(self) -> None:
         for link, offer in self._offers.items():
             if link.peer in self._lacking:
@@ -159,8 +173,7 @@ class Bequests:
         """Returns whether members that cannot all fail have it all."""
         context, epoch = self._context, self._context.running
         heads = [head for head in offer.headers or () if not self._is_closed(head[1])]
-        has_past = bool(offer.imported) or len(heads) < len(offer.headers or ())
-        holders = self._holdings.holders_of_past() if has_past else epoch.quorums.everyone
+        holders = self._holdings.holders_of_past() if self._has_past(offer) else epoch.quorums.everyone
         if not epoch.quorums.has_liars:  # this member's word has then told them of the handover
             holders &= self._holdings.takers_of(leaver)
         for head in heads:

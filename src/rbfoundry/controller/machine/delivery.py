@@ -6,14 +6,15 @@ from the last batch that was delivered. This module also finds which places a st
 """
 
 from collections.abc import Callable, Generator, Iterable, Iterator
-from typing import NamedTuple
+from itertools import islice
+from typing import NamedTuple, TypeVar
 
 from rbfoundry.controller.machine.batches import era
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.fetching import Fetching
 from rbfoundry.controller.machine.imported import Imported
-from rbfoundry.controller.machine.lane import Lane, Record
+from rbfoundry.controller.machine.lane import Lane, Record, Task
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.losses import Losses
 from rbfoundry.controller.machine.pacing import SURE_RATE
@@ -22,9 +23,12 @@ from rbfoundry.controller.machine.wire import Header, Join, Ref
 _STRIDE = 256  # batches between the waypoints of a long chain
 _LINE_BYTES = 4096  # this many bytes count as one more broadcast
 _LONGEST_DEBT = 60  # seconds
+_MOST_OVERTAKEN = 4  # deliveries of one lane. Each is on the stack, and a liar can make any number of holes
 _DEEPEST_JOIN = (
     4  # side branches of side branches. Each may keep a share on disk, and a liar can nest any number
 )
+
+Result = TypeVar("Result")
 
 
 class _Path(NamedTuple):
@@ -65,7 +69,7 @@ class Deliveries:
         is not stable is left for later if delivering it would take a skip.
         """
         task = self._deliver(lane, ref, header, when_stable)
-        lane.tasks.append(self._pace(lane, task, is_paced) if is_paced else task)
+        lane.tasks.append(Task(ref, self._pace(lane, task, is_paced) if is_paced else task))
         if len(lane.tasks) == 1:
             self.advance(lane)
 
@@ -85,14 +89,15 @@ class Deliveries:
         """What is delivered must be in the handover, so no delivery outlives its epoch."""
         for lane in self._context.lanes.values():
             for task in lane.tasks:
-                task.close()
+                task.steps.close()
             lane.tasks_done += len(lane.tasks)
             lane.tasks.clear()
             lane.gap, lane.ancestor, lane.awaited, lane.walks = None, None, (), False
+            lane.unserved, lane.overtaken = None, 0
 
     def advance(self, lane: Lane) -> None:
         while lane.tasks:
-            for waits in lane.tasks[0]:
+            for waits in lane.tasks[0].steps:
                 lane.steps -= 1
                 if waits:
                     return
@@ -187,11 +192,11 @@ class Deliveries:
         if (outer := lane.gap) is None:
             lane.gap_since, lane.piled_bytes = self._context.now, 0
         lane.gap, lane.walks = outer or last, False
-        for ref, length in reversed((yield from self._fetching.trace(lane, last))):
+        for ref, length in reversed((yield from self._give_way(lane, self._fetching.trace(lane, last)))):
             if ref != head:  # as a head it could be named after the peers have dropped its hash
                 lane.ancestor = ref
                 self._chains.drop_head(lane, ref)
-            yield from self._fetching.stretch(lane, ref, length)
+            yield from self._give_way(lane, self._fetching.stretch(lane, ref, length))
             if self._chains.record(lane, ref):
                 lane.walks = True
                 yield from self._follow(lane, (yield from self._find(lane, ref)), depth)
@@ -199,6 +204,28 @@ class Deliveries:
                 lane.walks = False
         lane.gap, lane.ancestor, lane.awaited, lane.walks = outer, None, (), True
         self._context.levels_changed = True
+
+    def _give_way(self, lane: Lane, fetch: Generator[bool, None, Result]) -> Generator[bool, None, Result]:
+        """While nobody serves a batch, the deliveries at earlier places go ahead. They stay in the queue."""
+        seen, hole = 0, None
+        while True:
+            try:
+                waits = next(fetch)
+            except StopIteration as end:
+                result: Result = end.value
+                return result
+            unserved, lane.unserved = lane.unserved, None
+            if unserved and lane.overtaken < _MOST_OVERTAKEN:
+                seen, hole = seen if unserved == hole else 0, unserved
+                ancestor, awaited = lane.ancestor, lane.awaited
+                lane.overtaken += 1
+                for task in [*islice(reversed(lane.tasks), len(lane.tasks) - seen)][::-1]:
+                    seen += 1
+                    if task.ref.place < hole.place:
+                        yield from task.steps
+                lane.overtaken -= 1
+                lane.ancestor, lane.awaited = ancestor, awaited
+            yield waits
 
     def _skip(self, lane: Lane, ref: Ref, lines: int, run: int) -> None:
         state, count = lane.state, lane.lacks(ref, lines, run)

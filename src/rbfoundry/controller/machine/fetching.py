@@ -239,11 +239,12 @@ class Fetching:
                     filled = 0
                 stretches[-1], ref = (stretches[-1][0], stretches[-1][1] + 1), header.parent
             yield header is None
-        self.sources.leave(self._unfinished.pop((lane, False)))
+        self._unfinished.pop((lane, False), None)
+        self.sources.leave(search)
         return stretches
 
-    def stretch(self, lane: Lane, last: Ref, length: int) -> Iterator[bool]:
+    def stretch(self, lane: Lane, last: Ref, length: int) -> Generator[bool, None, None]:
         """Keep as much of it as can be had."""
         _, length = yield from self._walk(self._search(lane, bodies=True), last, length)
-        del self._unfinished[lane, True]
+        self._unfinished.pop((lane, True), None)
         yield from self._keep(lane, last, length)

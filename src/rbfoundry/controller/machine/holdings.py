@@ -52,6 +52,8 @@ class Holdings:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._own = rows.read_note(context.store, "holding", Holding, _NEW)
+        self._is_first_use = self._own is _NEW  # of the folder, by a release that keeps this note
+        rows.write_note(context.store, "holding", self._own)
         self._said: dict[Link, Holding] = {}
         self._heard: dict[Link, Holding] = {}
         self._quorums: dict[int, Quorums] = {}
@@ -144,6 +146,11 @@ class Holdings:
 
     def on_taken(self, leaver: Link) -> None:
         self._add_taken([leaver.peer.key])
+
+    def on_resume(self) -> None:
+        """Release 0.6.0 stopped a removed member without a handover, so none will come."""
+        if self._is_first_use:
+            self._add_taken(self._context.former())
 
     def on_succession(self, keys: list[bytes]) -> None:
         """These earlier keys ran on this very folder."""

@@ -7,7 +7,7 @@ further ones that an honest set has had. A removed member is read only when `beq
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 
 import msgspec
@@ -45,6 +45,7 @@ class _Saved(msgspec.Struct, array_like=True):
     sightings: dict[bytes, int] = {}  # by key: the broadcasts that it has listed and this member lacked
     reported: int = 0
     certificate: int = 0  # under whose model the lists were judged
+    began_empty: bool = False  # the folder had none of this history when it first asked for it
 
 
 class _Reading:
@@ -53,6 +54,7 @@ class _Reading:
         self.cursor = self.page_end = Cursor("", False, 0)
         self.wanted: set[bytes] = set()  # digests on the present page
         self.data = bytearray()
+        self.broken_at = -math.inf  # when its connection or its epoch last ended
 
 
 def _digest(event: Replayed, urgent: bool) -> bytes:
@@ -69,19 +71,26 @@ class Imported:
         self._leavers: set[Link] = set()
         self._pages: dict[Link, bytes] = {}  # the one that each is being sent
         self._announced = log.imported_total
-        self._is_new = not context.store.scan(rows.FORMER, limit=1)
+        self._is_resumed = self._saved.began_empty  # so its peers must first say again what they have
+        self._is_new = self._is_resumed or not context.store.scan(rows.FORMER, limit=1)
+        self.is_offered: Callable[[], bool] = bool  # whether a removed member's past is about to come
         self._progressed_at = math.inf  # when it first asked, or last got a broadcast
         self._report_at = context.now + context.timing.overdue if self._saved.read else math.inf
 
     def on_common(self, link: Link) -> None:
-        self._asking.discard(link)
+        self._break_off(link)
         if total := self._log.imported_total:
             link.say(HasImported(total))
 
     def on_disconnect(self, link: Link) -> None:
-        self._asking.discard(link)
+        self._break_off(link)
         self._leavers.discard(link)
         self._pages.pop(link, None)
+
+    def _break_off(self, link: Link) -> None:
+        if link in self._asking:
+            self._asking.remove(link)
+            self._readings[link.peer].broken_at = self._context.now
 
     def inherit(self, link: Link, total: int) -> None:
         self._asking.discard(link)
@@ -119,6 +128,9 @@ class Imported:
             is_heard = peer.link and (peer.link.common or peer.link in self._leavers)
             if is_unread and peer.link and is_heard and peer.link not in self._asking:
                 self._asking.add(peer.link)
+                if self._is_new and not self._saved.began_empty:
+                    self._saved.began_empty = True
+                    rows.write_note(self._context.store, "levelling", self._saved)
                 self._context.levels_changed = True
                 self._progressed_at = min(self._progressed_at, self._context.now)
                 peer.link.say(AskImported(reading.cursor))
@@ -135,22 +147,33 @@ class Imported:
                         self._readings[peer] = _Reading(reading.total)
 
     def await_turn(self, lane: Lane) -> Iterator[bool]:
-        """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts.
-
-        Sources that may all be liars are waited for only while they supply some.
-        """
-        context, name = self._context, (lane.name, lane.urgent)
-        while self._asking and self._is_new and lane.state.delivered == NOWHERE:
-            sources = sum(
-                link.peer.bit for link in self._asking if self._readings[link.peer].cursor[:2] <= name
-            )
-            is_moving = sources and context.now < self._progressed_at + context.timing.stall
-            if self._log.imported_total >= self._honest_total() or not (
-                is_moving or context.running.quorums.is_honest(sources)
-            ):
-                return
-            lane.wake(context.now + context.timing.retry)
+        """A step of a delivery: on a new folder, a lane's first comes after its origin's old broadcasts."""
+        while self._is_new and lane.state.delivered == NOWHERE and self._is_coming(lane):
+            lane.wake(self._context.now + self._context.timing.retry)
             yield True
+
+    def _is_coming(self, lane: Lane) -> bool:
+        """Sources that may all be liars are waited for only while they supply some.
+
+        One that has gone may be dead, so it gets only a while once a quorum is in reach.
+        """
+        context, timing = self._context, self._context.timing
+        if self.is_offered() or (self._is_resumed and not context.heard):
+            return True
+        if self._log.imported_total >= self._honest_total():
+            return False
+        sources = [
+            peer
+            for peer, reading in self._readings.items()
+            if reading.cursor[:2] <= (lane.name, lane.urgent)
+            and self._saved.read.get(peer.key) != reading.total
+            and (
+                peer.link in self._asking
+                or context.now < max(reading.broken_at, context.quorum_since) + timing.overdue
+            )
+        ]
+        is_moving = bool(sources) and context.now < self._progressed_at + timing.stall
+        return is_moving or context.running.quorums.is_honest(sum(peer.bit for peer in sources))
 
     def _honest_total(self, totals: dict[bytes, int] | None = None) -> int:
         """The most broadcasts that an honest set has had."""

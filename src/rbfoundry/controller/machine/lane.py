@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Generator
+from typing import NamedTuple
 
 import msgspec
 
@@ -64,6 +65,13 @@ class LaneState(msgspec.Struct, array_like=True, gc=False):
     )
 
 
+class Task(NamedTuple):
+    """The delivery of a batch. Each step yields whether it waits."""
+
+    ref: Ref
+    steps: Generator[bool, None, None]
+
+
 class Lane:
     def __init__(self, id: int, key: bytes, name: str, own: bool, state: LaneState, agenda: "Agenda") -> None:
         self.id, self.key, self.name, self.own, self.state = id, key, name, own, state
@@ -71,13 +79,15 @@ class Lane:
         self.caught_up = False  # rule 12: until then the member neither signs nor votes here
         self.records: dict[Ref, Record] = {}  # the latest of those on disk
         self.newly_held: list[Ref] = []
-        self.tasks: deque[Generator[bool, None, None]] = deque()  # deliveries; each yields whether it waits
+        self.tasks: deque[Task] = deque()
         self.tasks_done = 0
         self.gap: Ref | None = None  # the first of those is fetching up to this batch, before its window
         self.gap_since = 0.0
         self.ancestor: Ref | None = None  # the batch that it is fetching, if that leads to a head
         self.piled_bytes = 0  # of the later batches that have been kept since, and wait behind it
         self.awaited: tuple[str, ...] = ()  # the peers without whose answer it may not skip
+        self.unserved: Ref | None = None  # the batch of a gap that it has just asked for in vain
+        self.overtaken = 0  # how many deliveries have stepped aside for earlier batches
         self.walks = False  # it is in the middle of batches that must not be pruned
         self.progressed_at = -math.inf  # when fetching last made progress
         self._fetched = 0  # bytes since then

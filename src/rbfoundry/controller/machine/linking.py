@@ -17,6 +17,7 @@ class Linking(Parts):
         """Go on in the epoch that the disk was in."""
         if epoch := self.epochs.open(self.epochs.proof):
             self._set_epoch(epoch)
+            self.holdings.on_resume()
             self.vouching.load()
             self.voting.load()
             self.handovers.load()
@@ -79,13 +80,17 @@ class Linking(Parts):
             self._admit(link)
 
     def _admit(self, link: Link) -> None:
-        context, link.is_former = self.context, link.peer.key not in self.roster
+        """A member in no epoch may enter one that still has the peer, which must then say it all again."""
+        context, was_unheard = self.context, link.is_former
+        link.is_former = link.peer.key not in self.roster
         closed_before = (context.epoch.certificate if context.epoch else context.chain.latest).closed_before
-        if link.is_former and (
-            link.peer.key not in self.leaving.untold()
-            if self.leaving
-            else context.chain.last_with(link.peer.key).number < closed_before
-        ):
+        if not link.is_former:
+            closes = was_unheard
+        elif self.leaving:
+            closes = link.peer.key not in self.leaving.untold()
+        else:
+            closes = context.chain.last_with(link.peer.key).number < closed_before
+        if closes:
             link.closing = True
             link.wake()
 

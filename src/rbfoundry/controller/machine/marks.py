@@ -49,7 +49,8 @@ class Marks:
         return run[at : at + MARK_BYTES] not in (b"", _NONE)
 
     def may_have_forgotten(self, lane: Lane, ref: Ref) -> bool:
-        if ref.certificate >= lane.state.forgot_before:
+        """Until a place is old, each batch that was delivered there is still on disk."""
+        if ref.certificate >= lane.state.forgot_before or not lane.is_old(ref):
             return False
         slots = self._store.get(rows.place_key(rows.FORGOTTEN, lane.id, (*ref.epoch, 0)))
         return slots is not None and ref.slot < int.from_bytes(slots)

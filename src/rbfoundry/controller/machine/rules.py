@@ -192,5 +192,6 @@ class Rules(Dispatching):
             return Status([], self.watch.started, False, 0)
         link.told_level = self._is_level(link)
         down = sum(peer.bit for peer in self.context.running.peers if peer.link is None)
-        filling = [lane.id for lane in self.watch.gaps()][:256]
+        given_up = [lane for lane in self.context.lanes.values() if lane.given_up]  # their gaps stay for good
+        filling = [lane.id for lane in self.watch.gaps() + given_up][:256]
         return Status(self.vouching.news_for(link), self.watch.started, link.told_level, down, filling)

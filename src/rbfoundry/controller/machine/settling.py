@@ -234,6 +234,10 @@ class Settling:
         return self._note.new and bool(self._answers)
 
     @property
+    def awaits_only_earlier_groups(self) -> bool:
+        return all(each.number < self._context.running.id[0] for each, _ in self._uninformed())
+
+    @property
     def may_sign(self) -> bool:
         context = self._context
         return self._is_usable and context.running.id[0] >= context.chain.latest.closed_before

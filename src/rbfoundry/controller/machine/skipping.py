@@ -8,6 +8,7 @@ cannot let one member go on and leave another waiting.
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
+from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
 from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.quorums import Quorums
@@ -41,6 +42,9 @@ def has_evidence(context: Context, lane: Lane, ref: Ref, denials: dict[Peer, Ans
         or ref.place == lane.state.conceded
         or running.quorums.is_honest(sum(peer.bit for peer in past))
     ):
+        return True
+    gone = [peer for peer, answer in denials.items() if answer is Answer.GONE]  # with the removed members
+    if is_believed(context, gone) and denials.keys() >= {*may_bequeath(context, lane, ref, denials)}:
         return True
     first = max(ref.certificate, running.certificate.closed_before)
     passed = (each for each in context.chain.after(first - 1) if each.number <= running.id[0])

@@ -265,6 +265,7 @@ class Sources:
 
     def _await(self, lane: Lane, ref: Ref, denials: dict[Peer, Answer]) -> None:
         removed = skipping.may_bequeath(self._context, lane, ref, denials)
+        lane.unserved = ref
         lane.awaited = (
             *(peer.name for peer in self._context.running.peers if peer not in denials),
             *(f"{peer.name} (removed, until closing)" for peer in removed if peer not in denials),

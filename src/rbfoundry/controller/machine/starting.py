@@ -211,7 +211,7 @@ class Starting:
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
         insists = context.suspect and not (lane.own and lane.urgent)
-        if not context.heard or (insists and not (self._settling.informed or self._settling.looks_new)):
+        if not context.heard or (insists and not self._has_heard_enough(lane)):
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
@@ -253,6 +253,15 @@ class Starting:
         self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True
+
+    def _has_heard_enough(self, lane: Lane) -> bool:
+        """Removed members may have stopped for good, so after a while only confirming waits for them."""
+        settling = self._settling
+        if settling.informed or settling.looks_new:
+            return True
+        due = self._heard_at + self._context.timing.overdue
+        lane.wake(max(due, self._context.now + self._context.timing.stall))
+        return self._context.now >= due and settling.awaits_only_earlier_groups and not settling.is_arriving()
 
     def _is_on_offer(self, lane: Lane) -> bool:
         """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""

@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from rbfoundry.controller.machine.chains import Chains
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.handover import Handovers
+from rbfoundry.controller.machine.holdings import is_believed
 from rbfoundry.controller.machine.lane import Lane
+from rbfoundry.controller.machine.outbox import Peer
 from rbfoundry.controller.machine.wire import NOWHERE, Ref
 
 _LOOKS = 8  # in the time of one retry
@@ -48,10 +50,10 @@ def _wait(context: Context, lane: Lane) -> bool:
 
 def _ends(context: Context, handovers: Handovers, lane: Lane) -> list[Ref]:
     """The highest batch that this member vouches for, and the highest that an honest set has reached."""
-    ends, vouchers = handovers.highest(lane), 0
+    ends, sources = handovers.highest(lane), set[Peer]()
     named = handovers.named.get(lane, {})
     for ref in sorted(named, reverse=True):
-        vouchers |= named[ref].vouchers
-        if context.running.quorums.is_honest(vouchers):
+        sources.update(named[ref].want.sources)
+        if is_believed(context, sources):
             return [*ends, ref]
     return ends
