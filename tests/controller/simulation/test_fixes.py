@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from testbed.controller import fate, outages
+from testbed.controller import outages
 from testbed.controller.judge.record import Violation
 from testbed.controller.mutants import UNDONE, planted
 from tests.controller.simulation import test_exact_outcomes as exact
@@ -68,7 +68,7 @@ CAUGHT = {
         "crash-3",
     ),
     "leave-with-the-past": (removal.test_a_removed_member_hands_over_closed_epochs, "pair", "ae"),
-    "wait-for-those-that-left": (fate.simulate, 849),
+    "wait-for-those-that-left": (removal.test_no_lane_waits_for_a_removed_origin_that_has_handed_over,),
     "runs-are-counted-as-one": (exact.test_a_later_runs_line_is_not_taken_for_one_of_those_that_are_skipped,),
     "old-history-stays-home": (seeds, 50),
     "totals-are-trusted": (skipping.test_totals_that_start_again_with_each_share_fill_no_disk,),

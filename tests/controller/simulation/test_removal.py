@@ -506,3 +506,28 @@ def test_a_names_keys_stay_in_order_when_only_a_removed_member_serves_them(close
     world.change("pair", "ac", via=["b2"])
     world.run(30)
     assert world.got("c") == lines
+
+
+def test_no_lane_waits_for_a_removed_origin_that_has_handed_over():
+    world = short("liar-4")
+    world.change("liar-4", "abce")
+    world.rest()
+    world.cut("d")
+    thief, accomplice = liar_in(world, "d"), liar_in(world, "c", quiet=False)
+    accomplice.manners.refuses = ()
+    hidden, *chain = thief.chain(6, None, (1, 0))
+    del world.tap.bodies[hidden.ref.hash]
+    accomplice.name("abe", chain[-1])
+    world.run(60)
+    assert (world.got("e"), world.missed("e")) == (payloads(world, *chain), [("d", 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")
+def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_restarted():
+    world = World.running("two-crashes-5")
+    world.cut("e", "abc")
+    world.stop("e")
+    world.change("crash-3", "abc")
+    world.start("e")
+    world.run(60)
+    assert not world["e"].is_running

@@ -40,7 +40,7 @@ USEFUL = {
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
-    (hardship.simulate, 331001922): "a lane waits for the dead, though removed holders run",
+    (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
@@ -76,6 +76,11 @@ def test_a_seed_that_still_fails(run, seed):
     [3828, 3912, 4345, 10149, 10357, 14362, 22507, 31513, 40203, 40218, 40445, 42042, 331002559, 351000383],
 )
 def test_a_hard_seed_that_once_failed(seed):
+    assert hardship.simulate(seed)["delivery"]
+
+
+@pytest.mark.parametrize("seed", [331001922, 361001288])
+def test_no_lane_waits_for_the_dead_once_removed_members_have_pruned_the_batch(seed):
     assert hardship.simulate(seed)["delivery"]
 
 
