@@ -274,6 +274,7 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
+                began, events = time.thread_time(), self.machine.log.last
                 if not self.machine.tick():
                     self._perform()
                 elif self._saver is None:
@@ -284,6 +285,7 @@ class Driver:
                     self._saver.start()
                     if self._syncing:
                         self._perform()
+                self.links.end_turn(time.thread_time() - began, has_delivered=self.machine.log.last > events)
             except BaseException as error:
                 self._fail_in_a_step(error)
 

@@ -2,13 +2,10 @@
 
 import time
 
-import pytest
-
 from rbfoundry.controller.machine import wire
 from tests.controller.runtime.rig import Rig, until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the reading of a frame is timed")
 async def test_a_peer_is_charged_for_the_turn_that_its_frame_causes(tmp_path, monkeypatch):
     async with Rig(tmp_path) as rig:
         node, again = rig.nodes["b"], wire.encode([wire.Again(0, 0, 64)])
