@@ -1,0 +1,14 @@
+# A broken link puts the history from before an upgrade after later broadcasts
+
+Status: open
+
+Rank 1. Found in the testing of the fixes to removals, by reading the code, and shown on real processes.
+
+**How it showed.** Member a broadcasts `breaker7=closed` on 0.5.0, and `breaker7=open` after the upgrade. Member c starts on an empty folder, and loses its links for 3 s while it fetches the old history.
+It gets `open` and then `closed`. Without the break the order is right.
+
+**Promise.** docs/controller-changes.md: "On an empty folder they come before their origin's later broadcasts."
+
+**Cause.** `Imported.await_turn` waits only `while self._asking`, and `on_disconnect` empties that set. So silence ends the wait, though `imported_total` is below `_honest_total()`.
+
+**Script.** `scripts/removals/blip_puts_old_history_last.py`.
