@@ -18,6 +18,7 @@ from removals_rig import rig, upgraded
 N, FAULT, SEED, STEPS = int(sys.argv[1]), sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 GENTLE = ["replace", "replace dead", "key"]
 KINDS = [*GENTLE, "replace killed", "replace cut", "key dead", "key at once", "close", "lose", "restart all"]
+KINDS += ["power cut", "power cut and key", "away", "away", "unsignalled", "empty key", "close and lose"]
 dice, numbers, names = random.Random(SEED), itertools.count(), (f"m{at}" for at in itertools.count())
 confirmed = []
 
@@ -73,6 +74,36 @@ async def step(g, kind, name):
         await g.give_files()
     elif kind == "lose":
         await g.start(name)
+    elif kind == "close and lose":
+        await step(g, "close", name)
+        await step(g, "lose", name)
+    elif kind.startswith("power cut"):
+        await asyncio.gather(*map(g.stop, g.members))
+        shutil.rmtree(g.data(name))
+        if kind.endswith("key"):
+            await g.certify(None, None, "--new-key", name)
+            await g.give_files()
+        await asyncio.gather(*map(g.start, g.members))
+        if kind.endswith("key"):
+            await rig.require("all being up", g.all_up, 40)
+            await step(g, "close", name)
+    elif kind in ("away", "unsignalled"):
+        others = [each for each in g.members if each != name]
+        others = [dice.choice(others)] if kind == "away" else others
+        await asyncio.gather(*(g.stop(each, signal.SIGTERM) for each in others))
+        new = next(names)
+        await g.certify([new if each == name else each for each in g.members])
+        await g.give_files()
+        await g.start(new)
+        await asyncio.sleep(2)
+        await asyncio.gather(*map(g.start, others))
+        await rig.require("the removed member's stop", lambda: not g.runs(name), 40)
+    elif kind == "empty key":
+        await g.certify(None, None, "--new-key", name)
+        await g.give_files([each for each in g.members if each != name])
+        await rig.require("the old key's stop", lambda: not g.runs(name), 40)
+        await g.give_files([name])
+        await step(g, "lose", name)
     else:
         await asyncio.gather(*(g.stop(each, signal.SIGTERM) for each in g.members))
         g.program = rig.RBF

@@ -1,0 +1,14 @@
+# A removed member's hand-over puts a new key's settings before the old key's
+
+Status: open
+
+Rank 1. Found in the testing of the fixes to removals, by `scripts/removals/changes_walk.py`. Release 0.6.0 has it too.
+
+**How it showed.** In a pair, b has `breaker7=closed` confirmed, gets a new key, and has `breaker7=open` confirmed. Then c replaces b while a is down for 5 s.
+Member c fetches both from b, and delivers `open` and then `closed`. If a runs, the order is right. The walk shows it for three under `crash:2` as well.
+
+**Promise.** docs/limits.md excepts only the case in which "only absent members hold an old key's broadcasts". Here the holder is connected, and serves them.
+
+**Cause.** `succession._ends` counts only `Named.vouchers`, and a removed member has no bit there. So the old key's inherited head is not waited for.
+
+**Script.** `scripts/removals/bequest_reverses_keys.py`.
