@@ -12,3 +12,6 @@ It gets `open` and then `closed`. Without the break the order is right.
 **Cause.** `Imported.await_turn` waits only `while self._asking`, and `on_disconnect` empties that set. So silence ends the wait, though `imported_total` is below `_honest_total()`.
 
 **Script.** `scripts/removals/blip_puts_old_history_last.py`.
+
+**Also without a break.** In a pair, c replaces b while a is down. It takes b's open lanes at once, but reads b's old history only after `heed_at`, so `_asking` is empty and the later setting comes first.
+`scripts/removals/bequest_puts_old_history_last.py` shows that.
