@@ -482,15 +482,30 @@ def test_a_new_member_hears_a_peer_whose_removal_has_yet_to_begin():
     assert world.send("a", gap=1) == world.got("d", kind="delivery")
 
 
-@pytest.mark.parametrize("design", ["pair", "crash-3"])
-def test_only_confirming_waits_for_a_removed_member_after_a_lost_folder(design):
-    world, lines = b_is_replaced_while_it_is_cut_off(design, loses=True)
-    later = world.send("a", confirm=True, gap=15)
-    assert world.got("d") == later
+def test_only_confirming_waits_for_a_handover_that_too_few_attest():
+    world = World.running("crash-3")
+    world.lose_folder("a")
+    world.change("crash-3", "ade", via="b")
+    world.run_until(lambda: not (world["b"].is_running or world["c"].is_running))
+    world.lose_folder("e")
+    world.certify("liar-4", "adef")
+    world.give_files("ade")
+    world.start("aef")
+    lines = world.send("a", confirm=True, gap=30)
+    assert [world.got(label) for label in "adef"] == [lines] * 4
     assert world.record.programs["a"].sent[-1].confirmed_at is None
-    assert not world.all_are_up()
-    world.rest()
-    assert set(world.got("d")) == {*lines, *later}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the holder of a lost past")
+def test_a_new_group_without_first_start_is_up_once_a_member_that_never_ran_is_replaced():
+    world = World()
+    world.certify("crash-3", "abc")
+    for label in "ab":
+        world[label].start(gives_position=False)
+    world.run(10)
+    world.change("crash-3", "abd")
+    world.run(60)
+    assert world.all_are_up()
 
 
 @pytest.mark.parametrize("close", [False, True])

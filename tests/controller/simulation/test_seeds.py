@@ -98,7 +98,7 @@ def test_every_promise_holds_through_the_worst_outages(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [142, 349, 382, 445, 622, 332001028, 332001187, 332001276, 332001361, 332001958]
+    "seed", [142, 349, 382, 445, 622, 7100465, 332001028, 332001187, 332001276, 332001361, 332001958]
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)

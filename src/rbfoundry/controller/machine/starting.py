@@ -6,6 +6,7 @@ timer. It waits only for its own key's batches and for what an honest set has, s
 """
 
 import math
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -84,6 +85,7 @@ class Starting:
         self._settling = settling
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
+        self.takers_of: Callable[[Peer], int] = lambda _: 0  # the peers that say it has handed over
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
         self._ends: dict[Lane, Place] = {}  # the highest place of any goal
@@ -255,13 +257,16 @@ class Starting:
         return True
 
     def _has_heard_enough(self, lane: Lane) -> bool:
-        """Removed members may have stopped for good, so after a while only confirming waits for them."""
-        settling = self._settling
+        """Too few may be left to attest a handover. On one peer's word, only confirming waits for it."""
+        context, settling = self._context, self._settling
         if settling.informed or settling.looks_new:
             return True
-        due = self._heard_at + self._context.timing.overdue
-        lane.wake(max(due, self._context.now + self._context.timing.stall))
-        return self._context.now >= due and settling.awaits_only_earlier_groups and not settling.is_arriving()
+        if not (removed := settling.awaited() & context.former().keys()):
+            return False
+        due = self._heard_at + context.timing.overdue
+        lane.wake(max(due, context.now + context.timing.stall))
+        is_ready = context.now >= due and settling.awaits_only_earlier_groups and not settling.is_arriving()
+        return is_ready and all(self.takers_of(context.peers[key]) for key in removed)
 
     def _is_on_offer(self, lane: Lane) -> bool:
         """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""
