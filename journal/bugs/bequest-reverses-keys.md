@@ -1,6 +1,6 @@
 # A removed member's hand-over puts a new key's settings before the old key's
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to removals, by `scripts/removals/changes_walk.py`. Release 0.6.0 has it too.
 
@@ -12,3 +12,7 @@ Member c fetches both from b, and delivers `open` and then `closed`. If a runs, 
 **Cause.** `succession._ends` counts only `Named.vouchers`, and a removed member has no bit there. So the old key's inherited head is not waited for.
 
 **Script.** `scripts/removals/bequest_reverses_keys.py`.
+
+**Fix.** A removed member's word counts there as far as it did before its removal. If the old key's epoch is closed, the first delivery waits until the removed member has been heard about the past.
+
+**Test.** `test_a_names_keys_stay_in_order_when_only_a_removed_member_serves_them`.

@@ -1,6 +1,6 @@
 # A broken link puts the history from before an upgrade after later broadcasts
 
-Status: open
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to removals, by reading the code, and shown on real processes.
 
@@ -15,3 +15,11 @@ It gets `open` and then `closed`. Without the break the order is right.
 
 **Also without a break.** In a pair, c replaces b while a is down. It takes b's open lanes at once, but reads b's old history only after `heed_at`, so `_asking` is empty and the later setting comes first.
 `scripts/removals/bequest_puts_old_history_last.py` shows that.
+
+**A second path.** A new member took a removed one's open lanes at once, but its old history only two seconds later (`scripts/removals/bequest_puts_old_history_last.py`).
+
+**Fix.** A source whose link has ended is awaited until a quorum has been in reach for ten seconds. The folder remembers that it began empty, so the wait outlasts a restart. A first delivery also waits until a removed member has been heard about the past.
+
+**What stays.** A holder that stays away may be dead, so the later broadcasts then go first. One member of a pair is a quorum, so there a break of over ten seconds still changes the order. Versions are right.
+
+**Tests.** `test_the_old_history_still_comes_first_if_fetching_it_is_interrupted` and `test_a_removed_members_old_history_comes_before_its_later_broadcasts`.

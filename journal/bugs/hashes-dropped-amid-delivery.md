@@ -12,4 +12,4 @@ Rank 1. Found by the simulator, in outage seed 332001028.
 
 **Test.** That seed, in `tests/controller/simulation/test_seeds.py`.
 
-**Still open.** Members drop their hashes at different moments. A liar's closed fork that comes in between is delivered by some and reported as `missed` by the rest (hard seed 331002559, expected to fail).
+**A second case.** Members drop their hashes at different moments. A liar's closed fork that came in between was delivered by some and reported as `missed` by the rest (hard seed 331002559). A place now counts as forgotten only if it is old, since until then every batch that was delivered there is on disk.

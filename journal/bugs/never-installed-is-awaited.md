@@ -10,6 +10,10 @@ and warn that the group is outside its proof, and that confirmed broadcasts may 
 **Promise.** docs/controller-changes.md has that wait only "if another member has lost its folder". None has.
 
 **Cause.** `Holdings.advance` sets `forgot` for every suspect folder, even one that looks new, and clears it only once all peers are level.
-The two cannot tell this from both having lost their folders, but that is more than `crash:1` allows.
+
+**Why it stays.** One lost folder gives the same view. Let a and c run and confirm before b is installed. Then a loses its folder, c is cut off, and b starts. Only c has the confirmed broadcasts, so `up` would invite a closing that loses them.
+Only the operator can tell the two apart, with `--first-start` or `rbfoundry attest`. Broadcasts are delivered meanwhile.
+
+**Test.** `test_a_new_group_without_first_start_is_up_once_a_member_that_never_ran_is_replaced` is expected to fail.
 
 **Script.** `scripts/removals/never_installed_is_awaited.py`.

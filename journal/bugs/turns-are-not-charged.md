@@ -1,6 +1,6 @@
 # A peer can take twice its share of a member's processor
 
-Status: open
+Status: fixed
 
 Rank 3. Found by [comparing old reports with their ports](../testing/review-of-loosened-tests.md).
 
@@ -8,6 +8,8 @@ Rank 3. Found by [comparing old reports with their ports](../testing/review-of-l
 
 **Cause.** `Links.on_frame` charges the time of `receive`. The turn that the frame causes, with its tick and the filling of frames, is charged to nobody.
 
-**Fix.** None has been tried. A turn's time could be divided among the peers whose frames caused it.
+**Fix.** A turn's time is divided among the peers whose frames came since the last one. The same flood then took 16% of a core, against 35% just before. A turn that delivers is not charged, or a ring's two neighbours would pay for all of the group's broadcasts.
 
-**Test.** `tests/controller/runtime/test_turns.py` is expected to fail.
+**Cost.** A source also pays for the turns that store what it serves, so catching up may be slower in a large group. That has not been measured.
+
+**Test.** `tests/controller/runtime/test_turns.py`.

@@ -1,6 +1,6 @@
 # After an upgrade from 0.6.0, members wait for keys that left before it
 
-Status: open
+Status: fixed
 
 Rank 2. Found in the testing of the fixes to removals, by `scripts/removals/changes_walk.py`.
 
@@ -13,3 +13,7 @@ If all keys were renewed, every member also shows the others as `behind`, and wa
 Likewise `whole` is 0, and `Holdings.awaited` takes them for the last holders.
 
 **Script.** `scripts/removals/upgrade_awaits_the_long_gone.py`, also with `ab a`, `abc a` and `abcd abcd --rolling`.
+
+**Fix.** When a folder of 0.6.0 is first opened, the keys that its epoch had already removed count as having handed over. One that still runs can hand over all the same.
+
+**Test.** `test_nobody_waits_for_a_member_that_release_0_6_0_has_removed`.

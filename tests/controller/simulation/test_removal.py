@@ -482,15 +482,20 @@ def test_a_new_member_hears_a_peer_whose_removal_has_yet_to_begin():
     assert world.send("a", gap=1) == world.got("d", kind="delivery")
 
 
-def test_only_confirming_waits_for_a_handover_that_too_few_attest():
+NOBODY_IS_LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may only be cut off")
+
+
+@pytest.mark.parametrize("forgetful", ["e", pytest.param("de", marks=NOBODY_IS_LEFT)])
+def test_only_confirming_waits_for_a_handover_that_too_few_attest(forgetful):
     world = World.running("crash-3")
     world.lose_folder("a")
     world.change("crash-3", "ade", via="b")
     world.run_until(lambda: not (world["b"].is_running or world["c"].is_running))
-    world.lose_folder("e")
+    for label in forgetful:
+        world.lose_folder(label)
     world.certify("liar-4", "adef")
     world.give_files("ade")
-    world.start("aef")
+    world.start("af" + forgetful)
     lines = world.send("a", confirm=True, gap=30)
     assert [world.got(label) for label in "adef"] == [lines] * 4
     assert world.record.programs["a"].sent[-1].confirmed_at is None
