@@ -396,6 +396,24 @@ def test_a_break_in_its_links_does_not_let_a_new_keys_lines_pass_the_old_keys(aw
     assert world.got("c") == lines
 
 
+@pytest.mark.parametrize("via", ["a", "b2"])
+def test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair(via):
+    world = World.running("pair")
+    lines = world.send("b", 20, 50_000, confirm=True)
+    world.change(roster=["a", "b2"])
+    world.rest()
+    lines += world.send("b2", gap=5)
+    world.lose_folder("a")
+    before = len(world.got("a"))
+    world.throttle(["b2"], "a", Throttle(100_000))
+    world.start("a")
+    lanes = world["a"].machine.context.lanes
+    world.run_until(lambda: 4 in lanes and lanes[4].state.highest)  # it holds the new key's line
+    world.change(via=[via])
+    world.rest()
+    assert world.got("a")[before:] == lines
+
+
 @pytest.mark.parametrize("delay", [0.3, 0.34, 0.38, 0.42])
 def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     world = World.running("liar-4")
@@ -413,6 +431,25 @@ def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     world.throttle(["a3", *"cd"], "b", Throttle(round(1e6 / delay)))
     world.start("b")
     world.run(10)
+    world.rest()
+    assert world.got("b")[before:] == lines
+
+
+def test_an_empty_folder_gets_the_middle_keys_closed_lines_first_while_the_last_key_sends():
+    world = World.running("liar-4")
+    lines = world.send("a", 3)
+    for key in "a2", "a3":
+        world.change(roster=[key, *"bcd"])
+        world.rest()
+        lines += world.send(key, 3)
+    world.rest()
+    world.change(close=True)
+    world.rest()
+    lines += world.send("a3")
+    world.lose_folder("b")
+    before = len(world.got("b"))
+    world.start("b")
+    lines += world.send("a3", 100)
     world.rest()
     assert world.got("b")[before:] == lines
 
