@@ -496,6 +496,9 @@ def test_only_confirming_waits_for_a_handover_that_too_few_attest(forgetful):
     world.certify("liar-4", "adef")
     world.give_files("ade")
     world.start("af" + forgetful)
+    world.run(1)
+    world.lose_folder("a")  # so that its peers know it is not new
+    world.start("a")
     lines = world.send("a", confirm=True, gap=30)
     assert [world.got(label) for label in "adef"] == [lines] * 4
     assert world.record.programs["a"].sent[-1].confirmed_at is None
