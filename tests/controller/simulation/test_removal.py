@@ -466,3 +466,91 @@ def test_a_removed_member_that_waits_for_a_dead_peer_refuses_its_broadcasts_and_
     assert [each.refused for each in world.record.programs["c"].sent] == [False] + [True] * 101
     [warning] = world["c"].machine.health().warnings
     assert warning.startswith("this member has been removed")
+
+
+def test_a_new_member_hears_a_peer_whose_removal_has_yet_to_begin():
+    world = World.running("crash-3")
+    world.certify("crash-4", "abcd")
+    world.give_files("a")
+    world.run(1)
+    world.certify("liar-4", "bdef")
+    world["d"].files = world.files
+    world.start("d")
+    world.run(10)
+    assert world["d"].machine.epoch == (2, 0)
+    assert world.shows("d", "a") == "up"
+    assert world.send("a", gap=1) == world.got("d", kind="delivery")
+
+
+NOBODY_IS_LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may only be cut off")
+
+
+@pytest.mark.parametrize("forgetful", ["e", pytest.param("de", marks=NOBODY_IS_LEFT)])
+def test_only_confirming_waits_for_a_handover_that_too_few_attest(forgetful):
+    world = World.running("crash-3")
+    world.lose_folder("a")
+    world.change("crash-3", "ade", via="b")
+    world.run_until(lambda: not (world["b"].is_running or world["c"].is_running))
+    for label in forgetful:
+        world.lose_folder(label)
+    world.certify("liar-4", "adef")
+    world.give_files("ade")
+    world.start("af" + forgetful)
+    world.run(1)
+    world.lose_folder("a")  # so that its peers know it is not new
+    world.start("a")
+    lines = world.send("a", confirm=True, gap=30)
+    assert [world.got(label) for label in "adef"] == [lines] * 4
+    assert world.record.programs["a"].sent[-1].confirmed_at is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the holder of a lost past")
+def test_a_new_group_without_first_start_is_up_once_a_member_that_never_ran_is_replaced():
+    world = World()
+    world.certify("crash-3", "abc")
+    for label in "ab":
+        world[label].start(gives_position=False)
+    world.run(10)
+    world.change("crash-3", "abd")
+    world.run(60)
+    assert world.all_are_up()
+
+
+@pytest.mark.parametrize("close", [False, True])
+def test_a_names_keys_stay_in_order_when_only_a_removed_member_serves_them(close):
+    world = World.running("pair")
+    lines = world.send("b", 20, 50_000, confirm=True)
+    world.change("pair", ["a", "b2"])
+    world.rest()
+    world.change(close=close)
+    world.rest()
+    lines += world.send("b2", confirm=True)
+    world.stop("a")
+    world.change("pair", "ac", via=["b2"])
+    world.run(30)
+    assert world.got("c") == lines
+
+
+def test_no_lane_waits_for_a_removed_origin_that_has_handed_over():
+    world = short("liar-4")
+    world.change("liar-4", "abce")
+    world.rest()
+    world.cut("d")
+    thief, accomplice = liar_in(world, "d"), liar_in(world, "c", quiet=False)
+    accomplice.manners.refuses = ()
+    hidden, *chain = thief.chain(6, None, (1, 0))
+    del world.tap.bodies[hidden.ref.hash]
+    accomplice.name("abe", chain[-1])
+    world.run(60)
+    assert (world.got("e"), world.missed("e")) == (payloads(world, *chain), [("d", 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left to tell it")
+def test_a_removed_member_stops_though_its_only_neighbour_was_removed_while_it_restarted():
+    world = World.running("two-crashes-5")
+    world.cut("e", "abc")
+    world.stop("e")
+    world.change("crash-3", "abc")
+    world.start("e")
+    world.run(60)
+    assert not world["e"].is_running
