@@ -20,4 +20,4 @@ Rank 1. Found by the testing of the fixes for inventories.
 
 **Fix.** Rows are counted by their room, wherever they stand, and a blank is the room above. Any repeated header with four rows on each side raises a question. A row is trusted only if it has both the header's width and the usual one.
 
-**Test.** The last two in `tests/fleet/test_layouts.py`.
+**Test.** `test_two_groups_of_one_name_are_seen_through_a_further_twist` and the next, in `tests/fleet/test_layouts.py`.

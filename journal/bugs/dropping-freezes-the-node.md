@@ -6,3 +6,7 @@
 - **Cause.** `Sending.withdraw` goes through all waiting broadcasts, twice for each dropped connection, and all in one turn.
 
 Open.
+
+**Fix.** All are withdrawn in one pass.
+
+**Test.** Only the script, since the difference is one of time.

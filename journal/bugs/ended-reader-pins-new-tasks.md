@@ -15,4 +15,4 @@ The reader gets each of five commands 9 times in 4 s. Without the second reader 
 
 **What was considered.** Releasing the slowest hold ends the repeats, but makes a reader skip commands if it too comes back as a new task. The repeats are marked as `Replayed`, so they are the lesser harm.
 
-**Test.** The last in `tests/controller/runtime/test_bookmark.py`, expected to fail.
+**Test.** `test_a_reader_that_is_a_new_task_each_time_gets_no_repeats_for_one_that_has_gone` in `tests/controller/runtime/test_bookmark.py`, expected to fail.

@@ -1,6 +1,6 @@
 # Two groups of one name are merged if each lists its controllers in one cell
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for inventories.
 
@@ -12,3 +12,7 @@ With a row for each controller, both files raise a question.
 **Cause.** `groups._lesser_block` and `_in_whole_blocks` count rows, and not controllers.
 
 **Script.** `scripts/fleet2/listed_groups_are_merged.py`.
+
+**Fix.** Blocks are measured in controllers.
+
+**Test.** `test_two_groups_of_one_name_that_each_list_their_controllers_in_a_cell`.

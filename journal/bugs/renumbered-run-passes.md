@@ -1,6 +1,6 @@
 # An edited run of the log passes if the next is renumbered
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fix for [unsigned runs](unsigned-run-passes.md).
 
@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the fix for [unsigned runs](unsigned-run-passes.
 **Cause.** `records.edited_runs` compares `follows` only between consecutive numbers, and accepts a run that follows one which is not there.
 
 **Script.** `scripts/fleet2/renumbered_run_passes.py`.
+
+**Fix.** Each run is held against the next that is present.
+
+**Test.** `test_a_later_run_shows_that_the_first_was_edited_and_lost_its_signature`.

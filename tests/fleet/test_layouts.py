@@ -239,3 +239,12 @@ def test_two_groups_of_one_name_are_seen_through_a_further_twist(tmp_path, twist
 def test_a_row_of_the_headers_width_is_not_trusted_among_rows_of_another(tmp_path, ends):
     rows = (f"{name},5,1 crash,{end}" for name, end in zip(("Ashby", "Moor", "Weir"), ends, strict=True))
     assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps", *rows)).groups[1].problem
+
+
+@pytest.mark.parametrize("by_room", [False, True])
+def test_two_groups_of_one_name_that_each_list_their_controllers_in_a_cell(tmp_path, by_room):
+    header, names = f"{LISTED},Room", [";".join(f"RTU-{ten}{k}" for k in range(5)) for ten in (1, 2)]
+    first, second = (f"Moor,{its},1 crash,300,R{1 + k * by_room}" for k, its in enumerate(names))
+    assert keys(read(tmp_path, lines(header, first, *[header] * (not by_room), second))) == [
+        ("group", "Moor")
+    ]

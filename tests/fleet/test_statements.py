@@ -146,6 +146,8 @@ def test_a_later_run_shows_that_the_first_was_edited_and_lost_its_signature(desk
     for change in ("order 1", "order 9"), ('"signature"', '"other"'):
         edit("out/applied.log/000001.json", *change)
     assert desk.run("fleet", "log", "out", "--json")["edited"] == [1]
+    Path("out/applied.log/000002.json").rename("out/applied.log/000003.json")
+    assert desk.run("fleet", "log", "out", "--json")["edited"] == [1]
 
 
 def test_a_group_that_has_moved_guards_the_key_of_its_new_rollout(desk):

@@ -44,7 +44,8 @@ def command(folder: Path, group: str | None, as_json: bool) -> None:
     heading(f"The log has {counted(len(log), 'run')}.{latest}")
     for number in edited:
         paragraph(
-            f"run {number} is not as the rollout's key signed it, so it was edited or damaged", "warning: "
+            f"run {number} is not as it was signed, so it was edited or damaged, or the next is missing",
+            "warning: ",
         )
     if log and not any(one.signature for one in log.values()):
         paragraph("none of these runs is signed, so an edit would not show", "note: ")

@@ -6,6 +6,7 @@ import weakref
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from functools import cached_property
+from typing import cast
 
 from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.bundle import Bundle
@@ -22,6 +23,11 @@ from rbfoundry.core.errors import InputError
 __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
 
 _EVENTS_AT_ONCE = 256
+
+
+def _is_failing(task: asyncio.Task[object] | None) -> bool:
+    """One that has returned may have passed its loop on. Only one that has raised keeps a stack."""
+    return task is not None and bool(task.cancelling() or (task.done() and task.get_stack(limit=1)))
 
 
 class Controller(Driver):
@@ -128,9 +134,12 @@ class Controller(Driver):
                     async for [event] in pages:
                         yield event
                 return
-            task = asyncio.current_task()
+            task = cast("asyncio.Task[object]", asyncio.current_task())
             reader = self._open_reader(None, True, self._bookmark.place_of(task))
-            hold = Hold(reader.position, not confirm, lambda: in_use() is not None)
+            owner = weakref.ref(task)
+            hold = Hold(
+                reader.position, not confirm, lambda: in_use() is not None and not _is_failing(owner())
+            )
             with self._bookmark.held(task, hold):
                 async with aclosing(self._pages_of(reader, 1)) as pages:
                     async for [event] in pages:

@@ -54,7 +54,7 @@ class Feed:
         self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
         self._payload_room = payload_bytes
         self._room = asyncio.Event()
-        self._writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
+        self.writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
 
     @property
     def is_empty(self) -> bool:
@@ -72,7 +72,7 @@ class Feed:
         urgent = urgent or (prefix is not None and payload.startswith(prefix))
         try:
             broadcast = self._controller.prepare(
-                payload, urgent, expires_in, confirm, self._writers[urgent], self.lines + 1, made_ns
+                payload, urgent, expires_in, confirm, self.writers[urgent], self.lines + 1, made_ns
             )
         except InputError as error:
             self.refuse(str(error))
@@ -81,10 +81,6 @@ class Feed:
         self.unanswered_bytes += len(payload) + _OVERHEAD_BYTES
         self._payload_room -= len(payload)
         self._controller.offer(broadcast)
-
-    def withdraw(self) -> None:
-        for writer in self._writers:
-            self._controller.sending.withdraw(writer)
 
     def refuse(self, error: str) -> None:
         self.lines += 1

@@ -144,9 +144,12 @@ class Listener:
         self._left = deque(feed for feed in (*self._left, *(each.feed for each in gone)) if not feed.is_empty)
         if (excess := sum(feed.unanswered_bytes for feed in self._left) - _LEFT_BYTES) > 0:
             self._controller.alarm("broadcasts that waited for room are dropped, as their writers have left")
+        dropped: set[object] = set()
         while excess > 0:
             excess -= self._left[0].unanswered_bytes
-            self._left.popleft().withdraw()
+            dropped.update(self._left.popleft().writers)
+        if dropped:
+            self._controller.sending.withdraw(dropped)
 
     def _admit(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, left: list["_Client"]

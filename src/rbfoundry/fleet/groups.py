@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 from itertools import accumulate, combinations, groupby, pairwise
 from statistics import median
 
+from rbfoundry.core.model import MAX_NODES
 from rbfoundry.fleet.grid import MAX_ROWS, fold, quoted, word_set
 from rbfoundry.fleet.questions import Key
 from rbfoundry.fleet.reading import Doubt, Entry, Reading, Table
@@ -73,7 +74,7 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
         *(one for one, sort in table.sorts.items() if sort == "describing" and one not in table.locations),
     ):
         lesser = {group: _lesser_block(entries, column) for group, entries in listed.items()}
-        whole = min((len(listed[group]) for group, size in lesser.items() if size < _SMALLEST), default=0)
+        whole = min((_count(listed[group]) for group, size in lesser.items() if size < _SMALLEST), default=0)
         for group, (first, *_) in listed.items():
             if group not in sized and lesser[group] >= max(whole * (column is not None), _SMALLEST):
                 what = "a repeated header" if column is None else quoted(table.title(column))
@@ -81,13 +82,17 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
                 yield Doubt(("group", first.name), first.place(), text, _ONE_GROUP, [group])
 
 
+def _count(entries: list[Entry]) -> int:
+    return sum(min(max(entry.controllers, 1), MAX_NODES) for entry in entries)
+
+
 def _lesser_block(entries: list[Entry], column: int | None) -> int:
-    """The most rows that a second group could have, if a column's values or a repeated header part them."""
+    """The most controllers that a second group could have, if a column or a repeated header parts them."""
     if column is None:
         numbers = [entry.row.number for entry in entries]
         cuts = (bisect(numbers, row) for row in entries[0].table.repeats)
-        return max((min(cut, len(entries) - cut) for cut in cuts), default=0)
-    written = [fold(entry.row.cell(column)) for entry in entries]
+        return max((min(_count(entries[:cut]), _count(entries[cut:])) for cut in cuts), default=0)
+    written = [fold(entry.row.cell(column)) for entry in entries for _ in range(_count([entry]))]
     cells: Iterator[str] = accumulate(written, lambda above, cell: cell or above)
     return [*sorted(Counter(cells).values(), reverse=True), 0][1]
 

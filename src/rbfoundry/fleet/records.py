@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from hashlib import sha256
-from itertools import dropwhile
+from itertools import dropwhile, pairwise
 from pathlib import Path
 from typing import Literal
 
@@ -176,10 +176,8 @@ def edited_runs(log: dict[int, Applied], trusted: Collection[bytes]) -> list[int
     """Those without a trusted signature, from the first that has any, or that the next does not follow."""
     runs, keys = dropwhile(lambda number: not log[number].signature, log), {key.hex() for key in trusted}
     edited = {number for number in runs if not (log[number].key in keys and log[number].is_signed)}
-    followed = (number for number in log if number + 1 in log and number + 1 not in edited)
-    return sorted(
-        edited | {one for one in followed if log[one + 1].follows not in ("", _digest(one, log[one]))}
-    )
+    pairs = ((one, log[later].follows) for one, later in pairwise(log) if later not in edited)
+    return sorted(edited | {one for one, digest in pairs if digest not in ("", _digest(one, log[one]))})
 
 
 def is_logged_in(log: dict[int, Applied]) -> Callable[[Certificate], bool]:

@@ -117,3 +117,27 @@ async def test_a_reader_that_is_a_new_task_each_time_gets_no_repeats_for_one_tha
         node, commands = rig.nodes["a"], numbered(6)
         await asyncio.gather(*(read_up_to(node, commands[at]) for at in (0, 3)), rig.send("b", commands))
         assert await asyncio.create_task(read_up_to(node, commands[5])) == commands[3:]
+
+
+@pytest.mark.parametrize("fails", [False, True])
+async def test_a_task_takes_the_place_of_one_that_has_failed_or_is_being_cancelled(tmp_path, fails):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        has_read = asyncio.Event()
+
+        async def act():
+            events = rig.nodes["a"].deliveries()
+            async for _ in events:
+                has_read.set()
+                assert not fails
+                await asyncio.Event().wait()
+
+        old = asyncio.create_task(act())
+        await has_read.wait()
+        old.cancel()
+        await read_up_to(rig.nodes["a"], commands[5])
+        await asyncio.gather(old, return_exceptions=True)
+        await rig.stop("a")
+        await rig.start("a", read=False)
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[5:]
