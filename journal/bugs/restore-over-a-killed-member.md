@@ -17,6 +17,6 @@ When b's disk is then replaced, a finds damage as it serves the history, stops, 
 
 **What stays.** A backup without that log, mixed with a later one, would pass if the result were a well-formed database. No run has shown such a mix.
 
-**Test.** The last two in `tests/controller/runtime/test_restore_in_place.py`.
+**Test.** `test_a_backup_that_is_copied_over_a_killed_runs_files_opens_as_it_was` and the one after it, in `tests/controller/runtime/test_restore_in_place.py`.
 
 **Script.** `journal/bugs/scripts/nodes/restore_over_a_killed_member.py`.

@@ -382,7 +382,9 @@ class Disk:
 def _leave_log(path: Path) -> None:
     """A backup with an empty log overwrites a killed run's, which SQLite would apply to the older file."""
     with suppress(OSError):
-        Path(f"{path}-wal").touch(0o600, exist_ok=False)
+        log, owner = Path(f"{path}-wal"), path.stat()
+        log.touch(0o600, exist_ok=False)
+        os.chown(log, owner.st_uid, owner.st_gid, follow_symlinks=False)  # root may run a service's member
 
 
 def _create(path: Path) -> None:

@@ -89,3 +89,12 @@ async def test_a_damaged_copy_is_not_up_before_it_holds_the_history_again(tmp_pa
         assert list(tmp_path.glob(f"a/damaged-*/{DATABASE}"))
         await rig.settle()
         assert [event.payload for event in rig.log("a")] == sent
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_a_run_as_root_leaves_a_services_files_its_own(tmp_path):
+    Disk(tmp_path).close()
+    for path in tmp_path.iterdir():
+        os.chown(path, 65534, 65534)
+    Disk(tmp_path).close()
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in tmp_path.iterdir()} == {(65534, 65534)}
