@@ -6,6 +6,7 @@ timer. It waits only for its own key's batches and for what an honest set has, s
 """
 
 import math
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -84,6 +85,7 @@ class Starting:
         self._settling = settling
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
+        self.takers_of: Callable[[Peer], int] = lambda _: 0  # the peers that say it has handed over
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
         self._ends: dict[Lane, Place] = {}  # the highest place of any goal
@@ -211,7 +213,7 @@ class Starting:
     def has_caught_up(self, lane: Lane) -> bool:
         context = self._context
         insists = context.suspect and not (lane.own and lane.urgent)
-        if not context.heard or (insists and not (self._settling.informed or self._settling.looks_new)):
+        if not context.heard or (insists and not self._has_heard_enough(lane)):
             return False
         epoch, tally, named = context.running, self._vouching.tally(lane), self._handovers.named.get(lane, {})
         if lane not in self._goals or self._goals[lane][0] is not epoch:
@@ -253,6 +255,18 @@ class Starting:
         self._deliveries[lane] = lane.tasks_done + len(lane.tasks)
         self._wants.pop(lane, None)
         return True
+
+    def _has_heard_enough(self, lane: Lane) -> bool:
+        """Too few may be left to attest a handover. On one peer's word, only confirming waits for it."""
+        context, settling = self._context, self._settling
+        if settling.informed or settling.looks_new:
+            return True
+        if not (removed := settling.awaited() & context.former().keys()):
+            return False
+        due = self._heard_at + context.timing.overdue
+        lane.wake(max(due, context.now + context.timing.stall))
+        is_ready = context.now >= due and settling.awaits_only_earlier_groups and not settling.is_arriving()
+        return is_ready and all(self.takers_of(context.peers[key]) for key in removed)
 
     def _is_on_offer(self, lane: Lane) -> bool:
         """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""
