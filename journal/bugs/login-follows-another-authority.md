@@ -1,6 +1,6 @@
 # A second cluster's authority breaks the login to the first
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of the fix for [renewed authorities](login-keeps-old-authority.md).
 
@@ -11,3 +11,7 @@ Rank 3. Found by the testing of the fix for [renewed authorities](login-keeps-ol
 **Cause.** `recall` in `access.py` uses the copy only if the path cannot be read.
 
 **Script.** `scripts/operator7/login_follows_another_authority.py`.
+
+**Fix.** The saved token goes with the saved copy. Only another token makes a client read the original file again, since a renewal brings new tokens.
+
+**Test.** `test_a_login_follows_an_authority_that_is_renewed_in_place` in `tests/net/test_tokens.py`.

@@ -11,6 +11,6 @@ The error advises `RBFOUNDRY_CA`, and names neither `--ca` nor the copy.
 
 **Cause.** `remember` (access.py) saves a copy of the file, and forgets where that came from.
 
-**Fix.** A login keeps the path too, and uses the copy only if that file cannot be read.
+**Fix.** A login keeps the path too, and reads that file again for a new token.
 
 **Test.** `test_a_login_follows_an_authority_that_is_renewed_in_place` in `tests/net/test_tokens.py`.

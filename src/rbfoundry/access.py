@@ -51,8 +51,13 @@ class Login(msgspec.Struct, frozen=True):
     token: str
     ca_file: str | None = None
     version: int = 1
-    ca_copy: str | None = None
-    """It stands in for `ca_file` once that is gone."""
+    ca_source: str | None = None
+    """The file of which `ca_file` is a copy."""
+
+    def authority_for(self, token: str) -> str | None:
+        """A new token may come with renewed credentials, whose authority has taken the old one's place."""
+        is_new = token.strip() != self.token
+        return self.ca_source if is_new and os.access(self.ca_source or "", os.R_OK) else self.ca_file
 
 
 def is_loopback(host: str) -> bool:
@@ -98,9 +103,11 @@ def remember(addresses: str | Sequence[str], token: str, ca_file: Path | str | N
     login = Login(tuple(map(str, places)), token)
     if ca_file:
         authority = Path(ca_file).resolve()
-        login = replace(login, ca_file=str(authority), ca_copy=_keep_copy(authority, folder))
+        login = replace(login, ca_file=_keep_copy(authority, folder), ca_source=str(authority))
     with contextlib.suppress(InputError):
         if replaced := recall(places):  # Its other addresses must not go on as the earlier engineer.
+            if login.ca_source == replaced.ca_file:
+                login = replace(login, ca_source=replaced.ca_source or login.ca_source)
             kept = set(map(_login_file, places))
             for place in endpoints(replaced.addresses):
                 if _login_file(place) not in kept and recall([place]) == replaced:
@@ -127,12 +134,9 @@ def recall(places: Sequence[Endpoint]) -> Login | None:
         path = _login_file(endpoint)
         with contextlib.suppress(OSError):
             try:
-                login = msgspec.json.decode(path.read_bytes(), type=Login)
+                return msgspec.json.decode(path.read_bytes(), type=Login)
             except msgspec.DecodeError as error:
                 raise InputError(f"{path} is damaged ({error}): run `rbfoundry login` again") from error
-            if login.ca_file and login.ca_copy and not os.access(login.ca_file, os.R_OK):
-                return replace(login, ca_file=login.ca_copy)
-            return login
     return None
 
 

@@ -10,6 +10,7 @@ import pytest
 from rbfoundry.access import endpoints, recall, remember
 from rbfoundry.api import Engineer, Unauthorized
 from rbfoundry.cli.commands.token import command
+from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import new_origin
 from rbfoundry.net.credentials import ensure_credentials
@@ -101,4 +102,7 @@ def test_a_login_follows_an_authority_that_is_renewed_in_place(tmp_path, monkeyp
     (authority := tmp_path / "authority.pem").write_text("certificate")
     remember("127.0.0.1:1", "token", authority)
     authority.write_text("renewed")
-    assert Path(recall(endpoints("127.0.0.1:1")).ca_file).read_text() == "renewed"
+    for token, expected in ("token", "certificate"), ("new token", "renewed"):
+        with Client("http://127.0.0.1:1", token) as client:
+            remember("127.0.0.1:1", token, client.ca_file)
+        assert Path(recall(endpoints("127.0.0.1:1")).ca_file).read_text() == expected

@@ -59,7 +59,8 @@ class Session:
                 raise
             login = None  # `login` mends a damaged one.
         if login:
-            token, ca_file = token or login.token, ca_file or login.ca_file
+            token = token or login.token
+            ca_file = ca_file or login.authority_for(token)
             known = {(place.host, place.port): place for place in endpoints(login.addresses)}
             saved = [known.pop((place.host, place.port), place) for place in places]
             places = [place if place.scheme else same for place, same in zip(places, saved, strict=True)]
