@@ -12,4 +12,4 @@ Rank 2. Found by the simulator.
 
 **What failed.** Sending with no such word at all. The removed member may then only be cut off, and alone know the key's last run, so an older setting could win after the clocks went back. `test_a_start_learns_what_only_a_removed_member_knew` forbids that. So the wait stays if all that heard the handover have lost their folders.
 
-**Tests.** `test_only_confirming_waits_for_a_handover_that_too_few_attest`. Its case in which nobody is left is expected to fail, and so is hard seed 351000122.
+**Tests.** `test_only_confirming_waits_for_a_handover_that_too_few_attest`. Its case in which nobody is left is expected to fail, and so is hard seed 351000122. In hard seed 371001482, which has not been traced, confirming also waits for removed members.

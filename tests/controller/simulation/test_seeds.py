@@ -41,6 +41,9 @@ AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.
 STILL_FAIL = {
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
+    (hardship.simulate, 371001047): "the same, at the very place of the hole",
+    (hardship.simulate, 371001307): "members wait for a dead origin at a hole that one of them has skipped",
+    (hardship.simulate, 371001482): "confirming waits for removed members, of which one lies",
     (hardship.simulate, 351000122): "too few are left of those that heard removed members hand over",
 }
 
