@@ -12,7 +12,7 @@ Rank 1. Found in the testing of the changes to controllers' starts, by a random 
 
 **Fix.** Unless enough members have handed over, the first delivery also waits for the others, for the four seconds after which any holder counts as absent.
 
-**Cost.** A new key's first delivery in a lane can be that much later beside a peer that has just failed.
+**Cost.** A new key's first delivery in a lane can be that much later beside a peer that fails during a change or a start.
 
 **Test.** `test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair` in `tests/controller/simulation/test_starts.py`.
 

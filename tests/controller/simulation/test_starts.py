@@ -414,6 +414,15 @@ def test_a_change_of_epoch_does_not_reverse_the_keys_of_a_pair(via):
     assert world.got("a")[before:] == lines
 
 
+def test_a_new_keys_first_alarm_does_not_wait_for_a_peer_that_handed_over_before_it_died():
+    world = World.running("crash-3")
+    world.change(roster=["a", "b2", "c"])
+    world.rest()
+    world.stop("c")
+    world.run(0.1)
+    assert world.send("b2", urgent=True, gap=1) == world.got("a")
+
+
 @pytest.mark.parametrize("delay", [0.3, 0.34, 0.38, 0.42])
 def test_an_empty_folder_gets_three_keys_lines_in_order_after_a_closing(delay):
     world = World.running("liar-4")

@@ -62,6 +62,8 @@ class Listing:
     def on_disconnect(self, link: Link) -> None:
         self._writing.pop(link, None)
         self._first.pop(link, None)
+        if link.handed_over and (epoch := self._context.epoch):
+            link.peer.handed_over_in = epoch.id
 
     def _highest(self, lane: Lane) -> list[tuple[Ref, _Vouch]]:
         return self._list(lane, limit=_NEAR)

@@ -44,6 +44,7 @@ class Peer:
         self.shunned_until = -math.inf  # it has twice failed to serve history, and is not asked for more
         self.bequest: list[tuple[int, Ref]] = []  # the lanes and heads that it named after its removal
         self.is_taken = False  # it has been removed, and some member has got all that it held
+        self.handed_over_in = 0, 0  # the last epoch in which it did so on a link that has ended
         self.bequeathed_at = self.away_since = now
         self.traffic = Traffic()
 

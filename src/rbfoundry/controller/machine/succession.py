@@ -35,7 +35,9 @@ def _expects_handover(context: Context, since: float) -> bool:
     epoch, patience = context.running, context.timing.stall + context.timing.redial
     silent = [peer for peer in epoch.peers if not (peer.link and peer.link.handed_over)]
     return not epoch.quorums.is_enough(epoch.quorums.everyone - sum(peer.bit for peer in silent)) and any(
-        context.now < (since if peer.link else min(since, peer.away_since)) + patience for peer in silent
+        context.now < (since if peer.link else min(since, peer.away_since)) + patience
+        for peer in silent
+        if peer.link or peer.handed_over_in != epoch.id  # what it named is kept until it returns
     )
 
 
