@@ -1,0 +1,37 @@
+# Leads and loose judges that are still open
+
+The testing of the fixes for 0.7.0 left these. None has been followed to its end.
+
+## Allowances in the controllers' simulator that excuse too much
+
+- `_could_not_wait` lets the mutant `own-clock-only` pass (hard seed 7100161).
+- `has_lost_time`: under crash models, one peer that was ever fast excuses every member for the whole run.
+- `is_lost`: a key stays lost even after it has handed over. `_absent` inherits that.
+- `_awaits_a_removed_member` asks less than the product's own condition.
+
+## Controllers
+
+- `Output._note` may stop a node whose disk is quite full, at its first long line.
+- A restart clears the hour's warning of `missed`. Health says "has not been able to fetch" during a slow but sound catch-up.
+- Two members' memory still rose by 3 MiB in the last ten of 25 minutes.
+- Not tried: real packet loss, removals on networks with relays, removed members that lie, and folders of 0.4.0 on real processes.
+
+## Ledger and checks
+
+- A request's sharded proof keeps no count of workers, so it may still give up after ten minutes. Only 16 checks' counts outlast a takeover.
+- `restore` may accept a set-aside folder that was emptied for room.
+- A ledger that was formatted with a fast clock may outrank a later one.
+
+## Requests
+
+- After an upgrade from 0.3.0, `atlas` calls `byzantine:1,uniform` optimal, while the request says that it is not proved to be uniform.
+- An engineer's open audit keeps the ranges of a re-checker that has since been withdrawn.
+- An operator with an ended task cannot cancel another engineer's open task of that id.
+- No switch of the learner's guard has met a fault. The cluster's recorder cancels no tasks.
+
+## Fleet
+
+- Two groups of one name are still read as one if only an empty row parts them, or if one is smaller than every other group and only a room tells them apart.
+- An unquoted `1,200` is misread if it fills an empty last column and the header ends with a separator too.
+- `check-dossier` accepts a dossier of 0.6.0 whose live run had too few drills.
+- The report and the rollout give one set of plans two ids.
