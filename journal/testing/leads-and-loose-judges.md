@@ -5,7 +5,6 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 ## Allowances in the controllers' simulator that excuse too much
 
 - `_could_not_wait` lets the mutant `own-clock-only` pass (hard seed 7100161).
-- `has_lost_time`: under crash models, one peer that was ever fast excuses every member for the whole run.
 - `is_lost`: a key stays lost even after it has handed over. `_absent` inherits that.
 - `_awaits_a_removed_member` asks less than the product's own condition.
 
@@ -31,7 +30,6 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 
 ## Fleet
 
-- Two groups of one name are still read as one if only an empty row parts them, or if one is smaller than every other group and only a room tells them apart.
 - An unquoted `1,200` is misread if it fills an empty last column and the header ends with a separator too.
 - `check-dossier` accepts a dossier of 0.6.0 whose live run had too few drills.
 - The report and the rollout give one set of plans two ids.

@@ -248,3 +248,12 @@ def test_two_groups_of_one_name_that_each_list_their_controllers_in_a_cell(tmp_p
     assert keys(read(tmp_path, lines(header, first, *[header] * (not by_room), second))) == [
         ("group", "Moor")
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one group may well look like this")
+@pytest.mark.parametrize("by_room", [False, True])
+def test_two_groups_of_one_name_that_little_tells_apart(tmp_path, by_room):
+    rows = in_room("Ashby", range(10, 17), "R1") + in_room("Moor", range(20, 27), "R1") + [""] * (not by_room)
+    assert keys(
+        read(tmp_path, lines(f"{LISTED},Room", *rows, *in_room("Moor", range(30, 35), f"R{1 + by_room}")))
+    )
