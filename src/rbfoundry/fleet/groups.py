@@ -90,7 +90,9 @@ def _lesser_block(entries: list[Entry], column: int | None) -> int:
     """The most controllers that a second group could have, if a column or a repeated header parts them."""
     if column is None:
         numbers = [entry.row.number for entry in entries]
-        cuts = (bisect(numbers, row) for row in entries[0].table.repeats)
+        repeats = entries[0].table.repeats
+        within = repeats[bisect(repeats, numbers[0]) : bisect(repeats, numbers[-1])]
+        cuts = (bisect(numbers, row) for row in within)
         return max((min(_count(entries[:cut]), _count(entries[cut:])) for cut in cuts), default=0)
     written = [fold(entry.row.cell(column)) for entry in entries for _ in range(_count([entry]))]
     cells: Iterator[str] = accumulate(written, lambda above, cell: cell or above)
