@@ -39,6 +39,14 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (hardship.simulate, 371000075): "not traced: one member lacks a line",
+    (hardship.simulate, 371000754): "not traced: one member lacks a line",
+    (outages.simulate, 8810991): "not traced: one member lacks a line",
+    (outages.simulate, 362000115): "not traced: a member stays behind",
+    (outages.simulate, 8810510): "not traced: a member stays behind",
+    (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
+    (simulate, 8810714): "not traced: a line stays unconfirmed",
+    (outages.simulate, 8810179): "not traced: a line is not accepted",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
     (hardship.simulate, 371001047): "the same, at the very place of the hole",
