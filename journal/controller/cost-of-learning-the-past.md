@@ -15,3 +15,15 @@ python benchmarks/controller/targets.py loopback rate idle --seconds 6 --alarms 
 
 The median rate is 12% lower, and the median p99 2.4 ms higher. The ranges overlap, so three runs do not settle either. Each run drew its own seed.
 The scenarios with sites and liars, and the time until `confirmed`, were not measured.
+
+## After the later fixes
+
+The same command, on a noisier machine, whose processors waited up to 10 s in a run:
+
+| Figure | 0.6.0 | 8991c7e7 |
+|---|---|---|
+| p99 at 500 alarms a second, in ms | 37.0, 54.8, 32.3 | 123.4, 66.2, 35.4 |
+| Median there, in ms | 15.5, 19.1, 15.0 | 21.2, 16.4, 16.2 |
+| Alarms a second | 13,614; 14,029; 18,556 | 15,865; 16,055; 16,222 |
+
+Only the last pair ran undisturbed. There the rate is 13% lower, and the p99 3 ms higher.
