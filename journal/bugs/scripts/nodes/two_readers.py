@@ -1,6 +1,7 @@
 """An embedded actuator must get each of five commands. Control: the program has no second reader.
 
 late      A historian begins while the actuator tries a command, which fails. The program is restarted.
+group     The same, but the actuator stays in its loop. A `TaskGroup` of its task has failed before.
 by-hand   Both read with `confirm=False` and call `handled`. The actuator fails once, and reads again.
 wait-for  The actuator reads under `asyncio.wait_for`. Another reader has looked at one event, and gone.
 """
@@ -35,7 +36,7 @@ async def scenario(group):
         await group.send("b", commands[1:])
         await asyncio.sleep(0.5)
         (group.folder / "jammed").unlink()
-    if CASE == "late":
+    if CASE in ("late", "group"):
         group.say("a stops with", await group.stop("a", signal.SIGTERM))
         await group.start("a", wait=False)
     await asyncio.sleep(4)

@@ -33,6 +33,21 @@ async def actuator(node, by_hand=False):
             node.handled(event.position)
 
 
+async def seasoned_actuator(node):
+    async def probe():
+        raise TimeoutError
+
+    with contextlib.suppress(ExceptionGroup):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(probe())
+    async for event in node.deliveries():
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await act(event)
+                break
+            await asyncio.sleep(3)
+
+
 async def historian(node, by_hand=False):
     async for event in node.deliveries(confirm=not by_hand):
         if by_hand:
@@ -64,6 +79,7 @@ async def main():
     async with Controller(*files, first_start=options.first_start, listening=options.listen) as node:
         first, second = {
             "late": (lambda: retrying(lambda: actuator(node)), lambda: on_demand(lambda: historian(node))),
+            "group": (lambda: seasoned_actuator(node), lambda: on_demand(lambda: historian(node))),
             "by-hand": (lambda: retrying(lambda: actuator(node, True)), lambda: historian(node, True)),
             "wait-for": (
                 lambda: retrying(lambda: asyncio.wait_for(actuator(node), 0.5), 0),
