@@ -5,7 +5,7 @@
 - **Promise.** An urgent broadcast does not wait behind ordinary ones, and health is answered.
 - **Cause.** `Sending.withdraw` goes through all waiting broadcasts, twice for each dropped connection, and all in one turn.
 
-Open.
+Status: fixed
 
 **Fix.** All are withdrawn in one pass.
 

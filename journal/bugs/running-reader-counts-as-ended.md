@@ -5,4 +5,8 @@
 - **Promise.** The bookmark follows the slowest reader.
 - **Cause.** `_is_failing` trusts `task.cancelling()`. That stays above 0 in a task that has caught a cancellation, and in Python 3.11 also after a failed `TaskGroup`.
 
-Open.
+Status: fixed
+
+**Fix.** Only a task that has ended with an error counts.
+
+**Test.** `test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place`.

@@ -1,6 +1,6 @@
 # The live run disputes every plan where a site's neighbours are no quorum
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for fleets.
 
@@ -11,3 +11,7 @@ Rank 1. Found by the testing of the fixes for fleets.
 **Cause.** By reading: since 1643d8c3, `Starting.has_caught_up` waits until a quorum has spoken. A live node dials only its neighbours, and `DisturbedMachine.start_alone` waives only the older wait.
 
 **Script.** `scripts/fleet2/spurs_dispute_sound_plans.py`.
+
+**Fix.** A sound start does not wait for its peers a second time. An alarm that never left its origin makes a run `unfinished`, and disputes nothing.
+
+**Test.** The runs of plans in `tests/live`.

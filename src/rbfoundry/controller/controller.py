@@ -25,9 +25,9 @@ __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
 _EVENTS_AT_ONCE = 256
 
 
-def _is_failing(task: asyncio.Task[object] | None) -> bool:
+def _has_failed(task: asyncio.Task[object] | None) -> bool:
     """One that has returned may have passed its loop on. Only one that has raised keeps a stack."""
-    return task is not None and bool(task.cancelling() or (task.done() and task.get_stack(limit=1)))
+    return task is not None and task.done() and bool(task.get_stack(limit=1))
 
 
 class Controller(Driver):
@@ -138,7 +138,7 @@ class Controller(Driver):
             reader = self._open_reader(None, True, self._bookmark.place_of(task))
             owner = weakref.ref(task)
             hold = Hold(
-                reader.position, not confirm, lambda: in_use() is not None and not _is_failing(owner())
+                reader.position, not confirm, lambda: in_use() is not None and not _has_failed(owner())
             )
             with self._bookmark.held(task, hold):
                 async with aclosing(self._pages_of(reader, 1)) as pages:

@@ -1,6 +1,7 @@
 """Several tasks of one program read without a position, and leave and reopen their loops."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
@@ -76,6 +77,9 @@ async def test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place(tm
         rig.stop_reading("a")
         await rig.send("b", commands := numbered(6))
         await anext(busy := rig.nodes["a"].deliveries())
+        asyncio.current_task().cancel()  # A task that has caught this still counts as being cancelled.
+        with suppress(asyncio.CancelledError):
+            await asyncio.sleep(0)
 
         async def keep_history():
             async for event in rig.nodes["a"].deliveries():
@@ -84,6 +88,7 @@ async def test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place(tm
                     return
 
         await asyncio.create_task(keep_history())
+        asyncio.current_task().uncancel()
         await rig.stop("a")
         await rig.start("a", read=False)
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands
@@ -119,7 +124,10 @@ async def test_a_reader_that_is_a_new_task_each_time_gets_no_repeats_for_one_tha
         assert await asyncio.create_task(read_up_to(node, commands[5])) == commands[3:]
 
 
-@pytest.mark.parametrize("fails", [False, True])
+MAY_GO_ON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancelled task may go on")
+
+
+@pytest.mark.parametrize("fails", [pytest.param(False, marks=MAY_GO_ON), True])
 async def test_a_task_takes_the_place_of_one_that_has_failed_or_is_being_cancelled(tmp_path, fails):
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
         rig.stop_reading("a")
