@@ -149,3 +149,15 @@ async def test_a_task_takes_the_place_of_one_that_has_failed_or_is_being_cancell
         await rig.stop("a")
         await rig.start("a", read=False)
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands[5:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the first reader's successor")
+async def test_a_reader_that_comes_in_a_pause_makes_no_other_skip_after_a_restart(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands := numbered(6))
+        await read_up_to(rig.nodes["a"], commands[1])
+        await asyncio.create_task(read_up_to(rig.nodes["a"], commands[5]))
+        await rig.stop("a")
+        await rig.start("a", read=False)
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[1:]

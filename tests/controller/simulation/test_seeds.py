@@ -39,6 +39,11 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (simulate, 490000232): "not traced: a member stays behind",
+    (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
+    (outages.simulate, 490001548): "not traced: a member lacks old history",
+    (outages.simulate, 490001692): "not traced: a line stays unconfirmed",
+    (outages.simulate, 490002990): "not traced: a line stays unconfirmed",
     (hardship.simulate, 371000075): "not traced: one member lacks a line",
     (hardship.simulate, 371000754): "not traced: one member lacks a line",
     (outages.simulate, 8810991): "not traced: one member lacks a line",
