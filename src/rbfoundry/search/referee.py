@@ -27,7 +27,7 @@ HOLD_SECONDS = 0.15
 FAILURE_SECONDS = 60.0
 """One failure is saved in this long, and one for each note. With its trace it takes about 3.5 KB."""
 _UNPOLISHED_SECONDS, _POLISH_SHARE, _MOST_POLISH_SECONDS = 0.4, 0.05, 0.3
-_FAILURE_SHARE = 0.03  # the most of a search's time that goes to checking failures
+_FAILURE_SHARE = 0.03  # of a search's time, for checking failures; one check counts as at most the next line
 _CHECK_SECONDS = 0.25
 _SLOW_SECONDS, _REST = 0.05, 4  # after a check that slow, the search has so many times as long to itself
 _CHECK_STATES = 1_000_000
@@ -104,7 +104,7 @@ class Referee:
             return
         with suppress(InputError):  # It is past a limit of the language.
             self._verdicts(canonical(protocol), _SHORT_CHECK_STATES)
-        self._examined = self.clock + (time.thread_time() - began) / _FAILURE_SHARE
+        self._examined = self.clock + min(time.thread_time() - began, _CHECK_SECONDS) / _FAILURE_SHARE
         self._postpone_failures()
 
     def _judge(self, candidate: Candidate) -> bool:
