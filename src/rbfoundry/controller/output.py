@@ -56,6 +56,7 @@ class Output:
         self._lines: list[bytes] = []
         self._handed = 0  # bytes
         self._mark: Path | None = None
+        self._pipe = b""
         self._batches: SimpleQueue[tuple[int, bytes]] = SimpleQueue()  # each with where it ends
         self._loop, self._progress = asyncio.get_running_loop(), asyncio.Event()
         threading.Thread(target=self._write_batches, daemon=True).start()
@@ -127,7 +128,7 @@ class Output:
         """A pipe may outlive a killed writer. The file `mark` names it while a line may be half written."""
         if pipe := name_of_pipe(self._descriptor):
             mark.touch(0o600)
-            self._mark = mark
+            self._mark, self._pipe = mark, pipe
             if mark.read_bytes().rstrip(b" ") == pipe:
                 self._is_marked = True
                 self.write(b"\n")
@@ -171,7 +172,7 @@ class Output:
         if self._mark and may_be_torn != self._is_marked:
             self._is_marked = may_be_torn
             with self._mark.open("r+b") as file:
-                file.write((name_of_pipe(self._descriptor) * may_be_torn).ljust(MARK_BYTES))
+                file.write((self._pipe * may_be_torn).ljust(MARK_BYTES))
 
     def _write_some(self, data: memoryview) -> int:
         try:

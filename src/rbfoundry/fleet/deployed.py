@@ -38,8 +38,9 @@ def as_plans(
 
 def latest_run(report: api.KeyReport | None, source: str, under: Model | Problem) -> api.LiveRun | None:
     runs = [run for run in (report.live if report else ()) if not run.is_outdated]
-    if isinstance(under, Problem):
-        runs = [run for run in runs if run.plan_name(under, source) in run.report.get("plans", ())]
+    if runs and isinstance(under, Problem):
+        name = api.LiveRun.plan_name(under, source)
+        runs = [run for run in runs if name in run.report.get("plans", ())]
     return next(reversed(runs), None)
 
 

@@ -132,20 +132,14 @@ def _check_widths(table: Table, reading: Reading) -> None:
     may_trail = width < len(header) or any(
         len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries
     )
-    doubts = [
-        Doubt(
-            ("fields", entry.row.text),
-            entry.place(),
-            f"The row {quoted(entry.row.text)} has {count} fields, "
-            + (f"where the table has {min(others)}." if others else "but ends with a separator."),
-            {"read": "each of its values stands in the right column"},
-            [entry.group],
-        )
-        for entry in table.entries
-        for count in [len(entry.row.cells)]
-        for others in [{width, usual} - {count}]
-        if (others and count > 1) or (may_trail and not entry.row.cells[-1])
-    ]
+    doubts, choices = [], {"read": "each of its values stands in the right column"}
+    for entry in table.entries:
+        count = len(entry.row.cells)
+        others = {width, usual} - {count}
+        if (others and count > 1) or (may_trail and not entry.row.cells[-1]):
+            why = f"where the table has {min(others)}" if others else "but ends with a separator"
+            text = f"The row {quoted(entry.row.text)} has {count} fields, {why}."
+            doubts.append(Doubt(("fields", entry.row.text), entry.place(), text, choices, [entry.group]))
     summary = f"Some rows do not have the table's {width} fields"
     reading.confirm(("rows", "fields"), summary, "rows differ only in empty fields at their ends", doubts)
 
