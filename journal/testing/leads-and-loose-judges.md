@@ -30,6 +30,5 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 
 ## Fleet
 
-- An unquoted `1,200` is misread if it fills an empty last column and the header ends with a separator too.
 - `check-dossier` accepts a dossier of 0.6.0 whose live run had too few drills.
 - The report and the rollout give one set of plans two ids.

@@ -257,3 +257,9 @@ def test_two_groups_of_one_name_that_little_tells_apart(tmp_path, by_room):
     assert keys(
         read(tmp_path, lines(f"{LISTED},Room", *rows, *in_room("Moor", range(30, 35), f"R{1 + by_room}")))
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row has the width of all the others")
+def test_a_split_number_that_fills_an_empty_column(tmp_path):
+    rows = "Ashby,5,1 crash,90,,", "Moor,5,1 crash,1,200,", "Weir,5,1 crash,90,,"
+    assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps,", *rows)).groups[1].problem

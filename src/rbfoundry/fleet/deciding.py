@@ -397,7 +397,8 @@ def _hints(
     elif winner and winner.messages < proofs[0].messages:
         yield f"--renew-protocol would move it to {winner.messages} messages"
     elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
-        yield f"it keeps its earlier protocol, with the key {proofs[0].key[:12]}, as none is cheaper"
+        key = proofs[0].key[:12]
+        yield f"it keeps its earlier protocol, with the key {key}, as the winner is no cheaper"
     if not isinstance(before, Certified):
         yield "its files are for rbfoundry 0.5.0 or earlier, until you pass --upgrade"
 
