@@ -59,6 +59,7 @@ def busy_group():
         wire.Passed(6, ref, True),
         wire.Taken(True),
         wire.Holding(3, True, (1, 4)),
+        *(wire.Will(key, [], [wire.Kept(9, [])], 1) for key in (0, 3, 9)),
         wire.HasImported(3),
         *(wire.AskImported(wire.Cursor("d", False, 1), offset) for offset in (None, 0)),
         wire.ImportedList(wire.Cursor("d", False, 1), [(bytes(24), bytes(32))]),

@@ -17,20 +17,28 @@ from rbfoundry.controller.machine.context import Context, Epoch
 from rbfoundry.controller.machine.handover import Handovers
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.imported import Imported
+from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link, Peer
-from rbfoundry.controller.machine.wire import Handover, HasImported, Header, Malformed, Passed, Ref, Taken
+from rbfoundry.controller.machine.wire import (
+    MOST_HEADS,
+    Handover,
+    HasImported,
+    Header,
+    Malformed,
+    Passed,
+    Ref,
+    Taken,
+)
 
-MOST_HEADS = 2048  # in one offer
-
-_Head = tuple[int, Ref]  # with its lane
+Head = tuple[int, Ref]  # with its lane
 
 
 class _Offer:
     """What a removed member has said on one connection, and what has been done about it."""
 
     def __init__(self, heed_at: float) -> None:
-        self.pages: dict[_Head, Header] = {}  # of a list that is not yet complete
-        self.headers: dict[_Head, Header] | None = None
+        self.pages: dict[Head, Header] = {}  # of a list that is not yet complete
+        self.headers: dict[Head, Header] | None = None
         self.imported = 0
         self.heed_at = heed_at  # until then, members that have the past may yet connect
         self.heeded = False  # about the past
@@ -41,16 +49,22 @@ class _Offer:
 
 class Bequests:
     def __init__(
-        self, context: Context, chains: Chains, handovers: Handovers, imported: Imported, holdings: Holdings
+        self,
+        context: Context,
+        chains: Chains,
+        handovers: Handovers,
+        imported: Imported,
+        holdings: Holdings,
+        log: Log,
     ) -> None:
         self._context, self._chains, self._handovers = context, chains, handovers
-        self._imported, self._holdings = imported, holdings
+        self._imported, self._holdings, self._log = imported, holdings, log
         self._offers: dict[Link, _Offer] = {}
-        self._lacking: dict[Peer, list[_Head]] = {}  # of each list that has yet to be taken whole
+        self._lacking: dict[Peer, list[Head]] = {}  # of each list that has yet to be taken whole
         self._met: set[Peer] = set()  # those that have made an offer since the start
-        self._holders: dict[_Head, set[Peer]] = {}  # of the heads that it has asked about
+        self._holders: dict[Head, set[Peer]] = {}  # of the heads that it has asked about
         for key, peer in context.peers.items():
-            peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[_Head], [])
+            peer.bequest = rows.read_note(context.store, f"bequest {key.hex()}", list[Head], [])
 
     def on_disconnect(self, link: Link) -> None:
         self._offers.pop(link, None)
@@ -126,12 +140,17 @@ class Bequests:
             lacking.pop()
         if not lacking and (not offer.imported or self._has_old_history(link, offer)):
             del self._lacking[link.peer]
-            self._holdings.on_taken(link)
+            self._holdings.on_taken(link.peer)
 
     def _has_old_history(self, leaver: Link, offer: _Offer) -> bool:
+        return not self._imported.is_reading(leaver) if offer.heeded else self._has_read_holders()
+
+    def has_imported(self, total: int) -> bool:
+        """Whether it has no need of a removed member with so many broadcasts from before release 0.6.0."""
+        return total <= self._log.imported_total or self._has_read_holders()
+
+    def _has_read_holders(self) -> bool:
         context, is_reading = self._context, self._imported.is_reading
-        if offer.heeded:
-            return not is_reading(leaver)
         read = sum(link.peer.bit for link in context.common_links() if not is_reading(link))
         holders = self._holdings.holders_of_past()
         return self._holdings.has_past or context.running.quorums.is_honest(holders & read)
@@ -144,6 +163,9 @@ class Bequests:
         if chains.has_passed(lane, ref) or chains.marks.may_have_forgotten(lane, ref):
             return True
         return self._is_closed(ref) and self._holdings.has_past
+
+    def is_done_with(self, id: int, ref: Ref) -> bool:
+        return self._has(id, ref) or self._is_reported(id, ref)
 
     def _is_reported(self, id: int, ref: Ref) -> bool:
         """Rule 10: too few vouch for it."""

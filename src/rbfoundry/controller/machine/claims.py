@@ -70,11 +70,16 @@ class Claims:
                     link.say(Saved(self._saved(link.peer), known))
 
     def pass_on(self, link: Link) -> None:
-        """A removed member may be the last to have a claim, and so may one that has taken over from it."""
-        context = self._context
-        for key in context.chain.latest.keys:
-            if (peer := context.peers.get(key)) and (saved := self._saved(peer)):
-                link.say(Kept(peer.number, saved))
+        """A member that has taken over from a removed one may be the last to have a claim."""
+        for kept in self.kept():
+            link.say(kept)
+
+    def kept(self) -> list[Kept]:
+        peers = filter(self._may_run, self._context.peers.values())
+        return [Kept(peer.number, saved) for peer in peers if (saved := self._saved(peer))]
+
+    def _may_run(self, peer: Peer) -> bool:
+        return bool(peer.bit) or peer.key in self._context.chain.latest.index
 
     def on_kept(self, link: Link, kept: Kept) -> list[Claim]:
         """Returns those of this member's own key."""
@@ -83,7 +88,7 @@ class Claims:
             return kept.claims
         peer = context.peers[lane.key]
         saved = before = self._saved(peer)
-        for claim in kept.claims if peer.key in context.chain.latest.index else ():
+        for claim in kept.claims if self._may_run(peer) else ():
             saved = self._save(peer, claim)
         for other in context.common_links() if saved != before else ():
             if other is not link:

@@ -88,11 +88,14 @@ class Context:
         """That time or the present one, in microseconds that a frame can hold."""
         return min(max((self.world.time_ns() if time_ns is None else time_ns) // 1000, 0), LATEST)
 
+    def key_of(self, number: int) -> bytes:
+        """A correct peer sends its certificates before it names a key or a lane of theirs."""
+        if number >= len(self.numbered):
+            raise Malformed("a lane of an unknown key")
+        return self.numbered[number]
+
     def lane(self, id: int) -> Lane:
-        """A correct peer sends its certificates before it names a lane of theirs."""
         if (lane := self.lanes.get(id)) is None:
-            if id >> 1 >= len(self.numbered):
-                raise Malformed("a lane of an unknown key")
             lane = self._open(id, LaneState())
         return lane
 
@@ -100,7 +103,7 @@ class Context:
         return self.lane(2 * self.number + urgent)
 
     def _open(self, id: int, state: LaneState) -> Lane:
-        key = self.numbered[id >> 1]
+        key = self.key_of(id >> 1)
         name = self.chain.name_of(key) or ""
         lane = self.lanes[id] = Lane(id, key, name, key == self.keys.public, state, self.agenda)
         lane.caught_up = self.heard and not self.suspect

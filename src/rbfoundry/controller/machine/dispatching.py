@@ -11,7 +11,7 @@ _FROM_THE_REMOVED = (
     wire.Batch,
     wire.Served,
     wire.Ping,
-    wire.Kept,
+    wire.Will,
     wire.Holding,
     wire.ImportedList,
     wire.ImportedPiece,
@@ -76,6 +76,8 @@ class Dispatching(Linking):
                 self.claims.on_claimed(link, message)
             case wire.Kept():
                 self.settling.learn(self.claims.on_kept(link, message))
+            case wire.Will():
+                self.wills.on_will(link, message)
             case wire.Saved():
                 self.settling.on_saved(link, message)
             case wire.CaughtUp():

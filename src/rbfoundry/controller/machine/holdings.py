@@ -144,8 +144,8 @@ class Holdings:
     def takers_of(self, leaver: Peer) -> int:
         return self._peers(lambda holding: leaver.number in holding.taken)
 
-    def on_taken(self, leaver: Link) -> None:
-        self._add_taken([leaver.peer.key])
+    def on_taken(self, leaver: Peer) -> None:
+        self._add_taken([leaver.key])
 
     def on_resume(self) -> None:
         """Release 0.6.0 stopped a removed member without a handover, so none will come."""

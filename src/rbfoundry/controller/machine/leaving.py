@@ -6,25 +6,21 @@ Each answers `Taken` once it lacks none of that. `bequests` is their side.
 
 from rbfoundry.controller.certificate import Certificate
 from rbfoundry.controller.machine import rows
-from rbfoundry.controller.machine.bequests import MOST_HEADS
 from rbfoundry.controller.machine.chains import Chains
-from rbfoundry.controller.machine.claims import Claims
 from rbfoundry.controller.machine.context import Context
 from rbfoundry.controller.machine.holdings import Holdings
 from rbfoundry.controller.machine.log import Log
 from rbfoundry.controller.machine.outbox import Link
 from rbfoundry.controller.machine.quorums import Quorums
-from rbfoundry.controller.machine.wire import MAX_HEADERS, Handover, HasImported, Taken
+from rbfoundry.controller.machine.wills import Wills
+from rbfoundry.controller.machine.wire import MAX_HEADERS, MOST_HEADS, Handover, HasImported, Taken
 from rbfoundry.core.protocol import mask, ranks
 
 _LINGERING = 12  # times `overdue`, for a removed neighbour that may be dead
 
 
 class Leaving:
-    def __init__(
-        self, context: Context, chains: Chains, log: Log, holdings: Holdings, claims: Claims
-    ) -> None:
-        self._claims = claims
+    def __init__(self, context: Context, chains: Chains, log: Log, holdings: Holdings, wills: Wills) -> None:
         self._context, self._log, self._holdings = context, log, holdings
         self._last = context.chain.last_with(context.keys.public)
         heads = [(lane, *head) for lane in context.lanes.values() for head in chains.heads(lane)]
@@ -36,6 +32,7 @@ class Leaving:
             )
         )
         self._headers = [header for _, _, header in heads[:MOST_HEADS]]
+        wills.make([(lane.id, ref) for lane, ref, _ in heads[:MOST_HEADS]], log.imported_total)
         self._told: set[Link] = set()
         self._takers: dict[bytes, Taken] = {}
         self._aware: set[bytes] = set()  # the keys that know of this member's removal
@@ -98,7 +95,6 @@ class Leaving:
     def _tell(self, link: Link) -> None:
         self._told.add(link)
         self._takers.pop(link.peer.key, None)  # it may have lost its folder
-        self._claims.pass_on(link)
         self._holdings.tell(link)
         if total := self._log.imported_total:
             link.say(HasImported(total))

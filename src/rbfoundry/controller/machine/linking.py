@@ -40,7 +40,7 @@ class Linking(Parts):
             return
         if epochs.removed:
             epochs.save_removal()
-            self.leaving = Leaving(context, self.chains, self.log, self.holdings, self.claims)
+            self.leaving = Leaving(context, self.chains, self.log, self.holdings, self.wills)
             for link in context.links:
                 link.begin_epoch(common=False)
                 self._greet(link)
@@ -101,6 +101,7 @@ class Linking(Parts):
         link = peer.link = Link(peer, known, context.busy_links)
         context.links[link], peer.refused = None, False
         self._admit(link)
+        self.wills.on_connect(link)
         self.settling.tell(link)
         self._greet(link)
         self.serving.on_connect(link)

@@ -66,6 +66,7 @@ class Link:
         self.bundle = b""
         self.claimed = 0  # the number that it has last claimed on this connection
         self.claims_due: set[int] = set()  # the keys whose claims it has yet to be passed
+        self.wills_due: list[bytes] = []  # the same for wills
         self.answered = False  # this member's claim
         self.receipts: list[Receipt | None] = [None, None]  # its last, for each of this member's lanes
         self.told_receipts: list[Receipt | None] = [None, None]  # and this member's, for its lanes

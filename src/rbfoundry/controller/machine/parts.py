@@ -9,7 +9,7 @@
 | 5, deliver | `delivery`, `chains`, `marks`, `succession`, `rivals` |
 | 5, fetch or skip | `fetching`, `sources`, `skipping`, `serving` |
 | 6 and 9, prune and give up | `pruning` |
-| 7 and 11, change and ask | `epochs`, `bundles`, `leaving`, `bequests`, `holdings` |
+| 7 and 11, change and ask | `epochs`, `bundles`, `leaving`, `bequests`, `wills`, `holdings` |
 | 8 and 10, hand over and close | `listing`, `handover`, `losses` |
 | 12, start | `starting`, `reader`, `positions` |
 | 13, settle | `settling`, `claims` |
@@ -55,6 +55,7 @@ from rbfoundry.controller.machine.store import Store
 from rbfoundry.controller.machine.succession import await_earlier_keys
 from rbfoundry.controller.machine.voting import Voting
 from rbfoundry.controller.machine.vouching import Vouching
+from rbfoundry.controller.machine.wills import Wills
 from rbfoundry.controller.machine.wire import Ref
 
 
@@ -121,9 +122,10 @@ class Parts:
             self.log,
             self.holdings,
         )
-        self.bequests = Bequests(context, chains, self.handovers, self.imported, self.holdings)
+        self.bequests = Bequests(context, chains, self.handovers, self.imported, self.holdings, self.log)
+        self.wills = Wills(context, self.bequests, self.holdings, self.claims, self.settling)
         self.leaving = (
-            Leaving(context, chains, self.log, self.holdings, self.claims) if self.epochs.removed else None
+            Leaving(context, chains, self.log, self.holdings, self.wills) if self.epochs.removed else None
         )
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}

@@ -116,6 +116,7 @@ class Rules(Dispatching):
         if context.suspect or self.watch.started:
             self.holdings.advance(self._has_all_of, self._lacks_nothing)
         self.bequests.advance()
+        self.wills.advance()
         if context.suspect and self.starting.is_over():
             self.settling.on_caught_up()
         if not self.watch.started and self.starting.is_over():
@@ -141,6 +142,7 @@ class Rules(Dispatching):
                 frame.add(pack(wire.Certified(certificate.to_bytes())))
                 link.known = certificate.number
         vouches = link.status_due or bool(link.queue)  # a receipt goes with whatever may be a vouch
+        self.wills.fill(link, frame)
         link.fill(frame)
         if link.pinged is not None:
             frame.add(pack(wire.Received(link.pinged)))

@@ -71,7 +71,9 @@ class Settling:
         self._since = max(last.settled, context.joined)  # no earlier certificate can hide anything
         self._first_start, self._attested = first_start, False
         self.is_arriving: Callable[[], bool] = bool  # whether a batch of this key is being handed over
-        self._spoken_for: list[bytes] = []  # the removed members that have passed on all that they knew
+        self._told: set[bytes] = set()  # the removed members that know of their removal
+        self._passed_on: set[bytes] = set()  # those that have passed on all that they knew of this key
+        self._spoken_for: set[bytes] = set()  # and of those, the ones from which nothing is still on its way
         self.is_attested = False  # at any time in this run
         self._judged: object = None
         self.informed = self._has_lost = False
@@ -146,6 +148,14 @@ class Settling:
             elif claim.number > self._note.number:  # it must not make the next start doubt this folder
                 check_claim(self._context, self._context.keys.public, claim)
                 self._save(number=claim.number)
+
+    def on_will(self, key: bytes, is_answer: bool) -> None:
+        """A removed member's will answers for it once this member has its heads in this key's lanes."""
+        if key not in (self._passed_on if is_answer else self._told):
+            self._told.add(key)
+            self._passed_on.update([key] * is_answer)
+            self._judged = None
+            self._context.wake(self._context.now)
 
     def lacking(self, key: bytes, lane: Lane) -> list[Ref]:
         """The heads that a peer has shown, highest first. Its answer counts once the member has them."""
@@ -259,10 +269,11 @@ class Settling:
 
     def advance(self) -> None:
         context = self._context
-        if context.heard and not self.informed:
-            taken = [key for key, peer in context.peers.items() if peer.is_taken]
-            if taken != self._spoken_for and not self.is_arriving():
-                self._spoken_for, self._judged = taken, None
+        if context.heard and not self.is_settled:
+            for key in (key for key, peer in context.peers.items() if peer.is_taken):
+                self.on_will(key, is_answer=True)
+            if self._passed_on != self._spoken_for and not self.is_arriving():
+                self._spoken_for, self._judged = set(self._passed_on), None
         for answer in () if self.informed else self._answers.values():
             if answer.heads != (heads := [head for head in answer.heads if self._lacks(*head)]):
                 answer.heads, self._judged = heads, None
@@ -276,7 +287,7 @@ class Settling:
         before, self.unsettled_since = (self.informed, self._is_usable, self.number), context.now
         quorums = context.running.quorums
         if not self.informed:
-            is_first = self._first_start and quorums.is_lasting(self._members(running, self._complete()))
+            is_first = self._first_start and quorums.is_lasting(self._with_me(running, self._complete()))
             showing = sum(link.peer.bit for link in context.links if self._is_ahead(link.peer.key))
             is_sure = not any(self._uninformed())
             self.informed = is_sure or is_first or (self._attested and not quorums.is_honest(showing))
@@ -336,7 +347,7 @@ class Settling:
         """The certificates under which too few have answered, each with those that have."""
         witnesses = {key for key in self._complete() if self._answers[key].witness}
         for certificate, quorums in self._open():
-            answered = _mask(certificate, {self._context.keys.public, *self._complete(), *self._spoken_for})
+            answered = self._with_me(certificate, [*self._complete(), *self._spoken_for])
             if not quorums.is_enough(answered, _mask(certificate, witnesses)):
                 yield certificate, answered
 
@@ -369,17 +380,13 @@ class Settling:
                 yield certificate, self._quorums[certificate.number]
 
     def _savers(self, certificate: Certificate) -> int:
-        running, answers = self._context.running.id[0], self._answers.items()
-        keys = [key for key, each in answers if each.number >= self.number and each.known >= running]
-        return self._members(certificate, keys)
+        """A removed member that has not been told would go on in its epoch, so it does not count."""
+        running, answers = self._context.running.certificate, self._answers.items()
+        keys = [key for key, each in answers if each.number >= self.number and each.known >= running.number]
+        return self._with_me(certificate, [*keys, *(self._told - running.index.keys())])
 
-    def _members(self, certificate: Certificate, keys: list[bytes]) -> int:
-        """With this member, and the removed ones, or replacing a dead member would hold up `confirmed`."""
-        context = self._context
-        absent = context.running.certificate.index.keys() - {context.keys.public, *keys}
-        if certificate.number > context.running.id[0]:
-            absent = certificate.index.keys() - {context.keys.public, *keys}
-        return sum(1 << at for key, at in certificate.index.items() if key not in absent)
+    def _with_me(self, certificate: Certificate, keys: list[bytes]) -> int:
+        return _mask(certificate, {self._context.keys.public, *keys})
 
 
 def _mask(certificate: Certificate, keys: set[bytes]) -> int:

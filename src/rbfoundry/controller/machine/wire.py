@@ -21,6 +21,7 @@ MAX_HEADERS = 256  # in one message
 ANSWER_BYTES, MAX_ANSWER_BYTES = 256 << 10, 2 << 20  # for one `Fetch`: at first, and at most
 MAX_TIPS = 8  # the branches of one lane that a status can list
 MAX_JOINS = 16
+MOST_HEADS = 2048  # that a removed member hands over
 MAX_SOUND = 128
 MAX_COUNT = (1 << 62) - 1
 LAST_ROUND = (1 << 32) - 1
@@ -404,6 +405,16 @@ class Kept(_Message, frozen=True, tag=25):
     claims: Annotated[list[Claim], Meta(max_length=3)]
 
 
+class Will(_Message, frozen=True, tag=26):
+    """All that a removed member holds, signed by it. Any member may pass it on."""
+
+    key: Small
+    heads: Annotated[list[tuple[Small, Ref]], Meta(max_length=MOST_HEADS)]  # each with its lane
+    claims: Annotated[list[Kept], Meta(max_length=64)]
+    imported: Count  # as in `HasImported`
+    signature: Signature = b""
+
+
 class Receipt(_Message, frozen=True, tag=23):
     """What the sender has of one of the receiver's lanes, at places after `skipped`."""
 
@@ -457,6 +468,7 @@ Message = (
     | Claimed
     | Saved
     | Kept
+    | Will
     | Receipt
     | ForkedReceipt
 )
