@@ -37,7 +37,7 @@ class Queue:
 
     def store(self, jobs=(), audits=()):
         self.backlog.update(
-            SimpleNamespace(fresh=False, jobs=dict(jobs), audits=dict(audits)), -timing.OVERDUE
+            SimpleNamespace(fresh=False, withdrawn=(), jobs=dict(jobs), audits=dict(audits)), -timing.OVERDUE
         )
 
     def add(self, kind, engineer):

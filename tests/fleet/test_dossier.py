@@ -151,7 +151,10 @@ def test_proving_again_catches_a_wrong_protocol_that_was_signed(desk, monkeypatc
     assert "violates totality" in check(desk, "--prove", code=10)
 
 
-def test_a_dossier_that_an_assessor_has_kept_is_still_checked(desk):
+def test_a_dossier_that_an_assessor_has_kept_is_still_checked(desk, monkeypatch):
     kept = Path(__file__).parents[1] / "data/dossiers"
     Path("dossier.html").write_bytes(lzma.decompress((kept / "0.6.0.html.xz").read_bytes()))
-    assert "2 of 2 groups" in check(desk, "--prove", key=str(kept / "0.6.0.pub"))
+    said = check(desk, key=(key := str(kept / "0.6.0.pub")), code=20)
+    assert said.count("its live run is from release 0.6.0 or earlier") == 2
+    monkeypatch.setattr("rbfoundry.api.LiveRun.is_outdated", False)  # It has no other gap.
+    assert "2 of 2 groups" in check(desk, "--prove", key=key)

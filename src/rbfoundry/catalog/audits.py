@@ -97,12 +97,13 @@ def _with_earlier_disputes(tables: Tables, audit: api.Audit) -> api.Audit:
 
 
 def begin_again(tables: Tables) -> None:
-    """What idle workers have audited with a build that is now withdrawn is not audited."""
-    for name, _ in list(tables.audited.items(f"{BACKGROUND_AUDIT}/")):
-        tables.audited.delete(name)
-    tables.audits.put(BACKGROUND_AUDIT, replace(load(tables, BACKGROUND_AUDIT), audited=0, undecided=0))
+    """Any range of an open audit may have been done with the build that is now withdrawn."""
+    for audit_id in BACKGROUND_AUDIT, *tables.meta.auditing:
+        for name, _ in list(tables.audited.items(f"{audit_id}/")):
+            tables.audited.delete(name)
+        tables.audits.put(audit_id, replace(load(tables, audit_id), audited=0, undecided=0))
+        tables.touch("audit", audit_id)
     tables.counts.audited = 0
-    tables.touch("audit", BACKGROUND_AUDIT)
 
 
 def _is_audited(tables: Tables, audit: api.Audit, position: int) -> bool:

@@ -6,6 +6,7 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.api.questions import uniform_refusal
 from rbfoundry.catalog.fronts import Fronts, problems_after
 from rbfoundry.catalog.records import Aim, Indexed, SearchRecord
 from rbfoundry.catalog.resizing import bounds
@@ -56,6 +57,8 @@ def atlas(tables: Tables, after: str | None) -> api.Atlas:
     page: list[api.Cell] = []
     last: Problem | None = None
     for problem in (Problem.named(name) for name, _ in groupby(heapq.merge(indexed, asked))):
+        if uniform_refusal(problem.faults):  # Its protocols would not be uniform, and answer no request.
+            continue
         if last and len(page) >= ATLAS_PAGE and problem.family != last.family:  # A page holds whole families.
             return api.Atlas(tuple(page), last.id)
         page.append(_in_atlas(tables, fronts, last := problem))

@@ -17,8 +17,10 @@ from rbfoundry.catalog.fronts import Fronts
 from rbfoundry.catalog.records import (
     BACKGROUND_AUDIT,
     AnyLiveJob,
+    CheckRecord,
     PlansLiveJob,
     ReproveJob,
+    RequestRecord,
     background_kind,
     other_sizes,
     task_id,
@@ -67,6 +69,12 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
     request, check = tables.requests.get(name), tables.checks.get(name)
     audit = None if name == BACKGROUND_AUDIT else tables.audits.get(name)
     subject = command.subject or tables.cancelled.get(name)
+    if command.only_audit:
+        if audit is None:
+            raise api.NotFound(f"no engineer has asked for an audit {name[:80]!r}")
+        request = check = subject = None
+    elif tables.format >= 7 and by.operator:
+        _require_one_meaning(name, by.name, request, check, audit)
     if tables.format >= 7 and any(
         one and one.engineer == by.name for one in (request, check and check.job, audit)
     ):
@@ -86,6 +94,24 @@ def cancel(tables: Tables, command: CancelTask) -> api.Cancellation:
     if not subject or name != task_id(subject):
         raise api.NotFound(f"there is no request, check, audit or running task {name[:80]!r}")
     return api.Cancellation(name, _cancel_background(tables, subject, by), True)
+
+
+def _require_one_meaning(
+    name: str,
+    operator: str,
+    request: RequestRecord | None,
+    check: CheckRecord | None,
+    audit: api.Audit | None,
+) -> None:
+    """A cancel of the operator's own task may come late or twice, and must then end nobody else's."""
+    named = [(request.engineer, "request", not request.closed)] if request else []
+    named += [(check.job.engineer, "check", check.state == "queued")] if check else []
+    named += [(audit.engineer or "an unknown engineer", "audit", not audit.done)] if audit else []
+    waiting = {engineer for engineer, _, is_open in named if is_open}
+    meant = [one for one in named if one[2] or one[0] == operator]
+    if operator not in waiting and len({engineer for engineer, _, _ in meant}) > 1:
+        tasks = " and ".join(f"{who}'s {'' if is_open else 'ended '}{kind}" for who, kind, is_open in meant)
+        raise api.Conflict(f"the id {name} names {tasks}: say which with `rbfoundry cancel --kind`")
 
 
 def _cancel_background(tables: Tables, subject: str, by: api.Engineer) -> api.TaskKind:

@@ -158,6 +158,9 @@ class Client(Session):
     def audit(self, audit_id: str, wait: float = 0) -> api.Audit:
         return self._waiting(f"audits/{_part(audit_id)}", api.Audit, wait)
 
+    def cancel_audit(self, audit_id: str) -> api.Cancellation:
+        return self._call("POST", f"audits/{_part(audit_id)}/cancel", api.Cancellation)
+
     def withdraw(self, build: str, dry_run: bool) -> api.Withdrawal:
         return self._call("GET" if dry_run else "PUT", f"withdrawals/{_part(build)}", api.Withdrawal)
 

@@ -84,15 +84,22 @@ class Backlog:
         self._lanes: dict[Kind, dict[str, Lane]] = {kind: {} for kind in Kind}
         self._resting = KeyedQueue[str]()
         self._audits: dict[str, _Cutter] = {}
+        self._withdrawals = 0
+        """Each begins the open audits again. Their ranges get new ids, so no worker goes on from midway."""
         self._served: dict[tuple[Kind, str], int] = {}
         self._numbers = count(1)
 
     # What goes in
 
     def update(self, changes: Changes, now: float) -> None:
-        if changes.fresh:
+        audits = changes.audits
+        if changes.fresh or self._withdrawals != len(changes.withdrawn):
+            audits = (
+                {} if changes.fresh else {name: one.audit for name, one in self._audits.items()}
+            ) | audits
+            self._withdrawals = len(changes.withdrawn)
             for name in list(self._audits):
-                self.end_audit(name)
+                self._end_audit(name)
         gone: dict[str, r.AnyJob | None] = dict.fromkeys(self.stored if changes.fresh else ())
         for job_id, job in (gone | changes.jobs).items():
             if job is None:
@@ -102,10 +109,11 @@ class Backlog:
                 self.stored[job_id] = job
                 self.stored_at.setdefault(job_id, now)
             self._file(job_id)
-        for audit in changes.audits.values():
-            if audit.done:
-                self.end_audit(audit.id)
-            elif audit.id not in self._audits or self._audits[audit.id].audit != audit:
+        for audit in audits.values():
+            known = self._audits[audit.id].audit if audit.id in self._audits else None
+            if audit.done or (known and audit.audited < known.audited):
+                self._end_audit(audit.id)
+            if not audit.done and known != audit:
                 self._audits.setdefault(audit.id, _Cutter(audit)).audit = audit
                 self._cut(audit.id)
 
@@ -241,10 +249,11 @@ class Backlog:
         start = max(cutter.next, audit.audited)
         if start < audit.total and all(self._entries[job.id].is_running for job in ranges):
             cutter.next = min(start + AUDIT_RANGE, audit.total)
-            ranges.append(r.AuditJob(f"{source}/{start}", name, start, cutter.next))
+            again = f"/{self._withdrawals}" if self._withdrawals else ""
+            ranges.append(r.AuditJob(f"{source}/{start}{again}", name, start, cutter.next))
         self.want(source, map(Want, ranges))
 
-    def end_audit(self, name: str) -> None:
+    def _end_audit(self, name: str) -> None:
         self._audits.pop(name, None)
         self._served.pop((Kind.AUDIT, name), None)
         self.want(f"audit/{name}", ())

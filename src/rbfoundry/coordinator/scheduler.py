@@ -30,7 +30,6 @@ from typing import TypeVar
 
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import (
-    BACKGROUND_AUDIT,
     AuditJob,
     CheckJob,
     ProblemJob,
@@ -112,7 +111,6 @@ class Scheduler:
         self._ledger, self._is_reading = changes.ledger, changes.cursor.listing is not None
         if self.workers.withdrawn != frozenset(changes.withdrawn):
             self.workers.withdrawn = frozenset(changes.withdrawn)
-            self.backlog.end_audit(BACKGROUND_AUDIT)  # The ledger has begun it again.
             for worker in self.workers.values():
                 self._note(worker)
         self.backlog.update(changes, now)

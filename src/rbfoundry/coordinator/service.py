@@ -249,6 +249,9 @@ class Service:
             self._require_usable_workers(f"audit {audit_id}")
         return audit
 
+    async def cancel_audit(self, engineer: api.Engineer, audit_id: str) -> api.Cancellation:
+        return await self._call(c.CancelTask(audit_id, engineer, only_audit=True))
+
     async def withdraw(self, engineer: api.Engineer, build: str, dry_run: bool) -> api.Withdrawal:
         if not (dry_run or engineer.operator):
             raise api.Forbidden("withdrawing a build takes an operator's token; anyone may ask for a dry run")

@@ -223,8 +223,13 @@ def _gaps_in_proofs(bundle: Bundle, proofs: tuple[api.Proof, ...]) -> Iterator[s
         own = [one for one in proofs if one.key == key == signed.key]
         if not any(one.checker_build and one.rechecker_build for one in own):
             yield f"the text with the key {key[:12]} has no record of both proofs"
-        elif not any(one.live and one.live.outcome == "confirmed" for one in own):
+        elif not (runs := [one.live for one in own if one.live and one.live.outcome == "confirmed"]):
             yield f"the text with the key {key[:12]} has no record of a confirmed live run"
+        elif all(run.is_outdated for run in runs):
+            yield (
+                "its live run is from release 0.6.0 or earlier, and may have lacked drills or faults: "
+                "ask for a new dossier"
+            )
 
 
 @cache

@@ -39,13 +39,22 @@ def as_members(bundle: Bundle) -> Bundle:
 def bundle_of(plans: Sequence[api.Plan], problem: Problem, prove: ProvePlans | None) -> Bundle:
     """Without `prove`, its proofs are the answer's, and it must not be signed."""
     plans = sorted(plans, key=lambda plan: plan.ranks)
-    origins = tuple(OriginPlan(plan.ranks, plan.source) for plan in plans)
+    origins = _origins(plans)
     proofs = (
         Proof(adversary.fault, plan.key, plan.messages, plan.steps, adversary)
         for plan in plans
         for adversary in [problem.ranked(plan.ranks).adversary]
     )
     return as_members(prove(origins, problem) if prove else Bundle("", problem.n, tuple(proofs), origins))
+
+
+def digest_of(plans: Sequence[api.Plan]) -> bytes:
+    """That of their bundle."""
+    return as_members(Bundle("", len(plans[0].ranks), (), _origins(plans))).digest
+
+
+def _origins(plans: Sequence[api.Plan]) -> tuple[OriginPlan, ...]:
+    return tuple(OriginPlan(plan.ranks, plan.source) for plan in sorted(plans, key=lambda plan: plan.ranks))
 
 
 def misfits(problem: Problem, signed: Certificate) -> Iterator[str]:

@@ -11,6 +11,7 @@ from rbfoundry import api
 from rbfoundry.controller.bundle import OriginPlan
 from rbfoundry.controller.traffic import LinkBytes, link_bytes
 from rbfoundry.explain.plans import mean_price, worst_delay
+from rbfoundry.fleet.installed import digest_of
 from rbfoundry.fleet.results import Result
 
 Cell = str | int | float | None
@@ -30,8 +31,11 @@ class PlanSet:
 
 
 def plans_id(result: Result) -> str:
-    plans = [(plan.ranks, plan.source) for plan in result.plans]
-    return sha256(msgspec.json.encode((result.group.network, plans))).hexdigest()[:12]
+    """The digest by which a rollout names these plans, and then that of the network that prices them."""
+    if not (result.plans and (network := result.group.network)):
+        return ""
+    digests = digest_of(result.plans), sha256(msgspec.json.encode(network)).digest()
+    return "-".join(digest.hex()[:12] for digest in digests)
 
 
 def answered(result: Result) -> api.Request | None:

@@ -58,6 +58,7 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("GET", "alarms/{name}"): lambda call: call.service.alarm(alarm_number(call.name), call.query.after),
     ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.engineer, call.name),
     ("GET", "audits/{name}"): lambda call: call.service.audit(call.name, call.query.wait),
+    ("POST", "audits/{name}/cancel"): lambda call: call.service.cancel_audit(call.engineer, call.name),
     ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
     ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
 }

@@ -90,6 +90,7 @@ class CancelTask(Command[api.Cancellation], frozen=True):
     id: str
     by: api.Engineer
     subject: str = ""
+    only_audit: bool = False
 
 
 class StartAudit(Command[api.Audit], frozen=True):

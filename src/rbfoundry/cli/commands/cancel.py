@@ -18,14 +18,17 @@ _CANCELLED: dict[api.TaskKind, str] = {
 
 @click.command()
 @click.argument("name", metavar="ID")
+@click.option(
+    "--kind", type=click.Choice(["request", "check", "audit"]), help="Which one, if several have this id."
+)
 @consulting(small=True)
 @json_option
-def command(client: Client, name: str, as_json: bool) -> None:
+def command(client: Client, name: str, kind: str | None, as_json: bool) -> None:
     """Cancel a request, a check, an audit or any other task that `status` lists.
 
     What has been proven stays saved.
     """
-    if (ended := client.cancel_task(name)).kind != "request":
+    if (ended := _cancel(client, name, kind)).kind != "request":
         _report(ended, as_json)
         return
     request = client.request(name)
@@ -35,6 +38,14 @@ def command(client: Client, name: str, as_json: bool) -> None:
     click.echo(f"{name} {'is cancelled' if request.state == 'cancelled' else 'was already answered'}")
     if unproven := unproven_in_words(request):
         paragraph(unproven)
+
+
+def _cancel(client: Client, name: str, kind: str | None) -> api.Cancellation:
+    if kind == "request":
+        return api.Cancellation(name, "request", client.cancel(name).state == "cancelled")
+    if kind == "check":
+        return api.Cancellation(name, "check", client.cancel_check(name).state == "cancelled")
+    return client.cancel_audit(name) if kind else client.cancel_task(name)
 
 
 def _report(result: api.Cancellation, as_json: bool) -> None:

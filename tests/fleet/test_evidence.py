@@ -1,0 +1,30 @@
+"""A dossier, a report and a rollout's log agree on what is evidence, and on what it is called."""
+# ruff: noqa: F811
+
+import re
+from pathlib import Path
+from unittest.mock import patch
+
+from rbfoundry import api
+from tests.fleet.desk import desk, edit  # noqa: F401
+from tests.fleet.test_dossier import check, write
+
+
+def test_a_dossier_whose_run_an_earlier_release_confirmed_has_a_gap(desk):
+    desk.roll()
+    edit("out/moor/record-1.json", "ledger_format", "drills")
+    with (
+        patch.object(api.LiveRun, "is_outdated", False),
+        patch("rbfoundry.fleet.dossier.version", return_value="0.6.0"),
+    ):
+        write(desk)
+    said = check(desk, code=20)
+    assert "1 of 2" in said and "may have lacked drills or faults" in said
+
+
+def test_the_report_and_the_rollout_call_a_set_of_plans_the_same(desk):
+    edit("net.toml", '"c"', '"C"')  # Its folder's name sorts elsewhere.
+    [logged] = re.findall(r"plans ([0-9a-f]{8})", desk.roll()["Moor"]["protocol"])
+    [file] = Path("fleet-report/plans").glob("*.json")
+    assert file.name.startswith(logged)
+    assert f"<code>{logged}" in Path("fleet-report/report.html").read_text()
