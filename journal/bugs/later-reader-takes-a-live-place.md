@@ -1,6 +1,6 @@
 # A second reader still makes a running one skip commands
 
-Status: open
+Status: fixed
 
 Rank 1. Found by the testing of the fixes for controllers' programs.
 
@@ -16,6 +16,9 @@ Rank 1. Found by the testing of the fixes for controllers' programs.
 **Cause.** `Bookmark.held` releases an ended loop's hold although its task still runs, and `_own` is not saved. If no loop has ended, it marks another task's open one as relieved, which drops that hold when it closes.
 `Bookmark.move` moves every hold that is moved by hand, whichever task called.
 
-The [second](late-reader-takes-a-running-readers-place.md) and [third](handled-moves-every-reader.md) ways are fixed. No fix has been tried for the first. Keeping the place of every task that still runs should cure it, at the price of a replay after a restart.
+**Fix.** Tasks that run at the same time are different readers. So a place is given up only to a task that begins reading after the place's own task has ended.
+The [second](late-reader-takes-a-running-readers-place.md) and [third](handled-moves-every-reader.md) ways have their own files.
 
-**Test.** `test_a_reader_that_comes_in_a_pause_makes_no_other_skip_after_a_restart`, expected to fail.
+**Cost.** A task that reads, hands the reading to another and runs on looks the same as the actuator. The next start replays from where it stopped. One test expected the opposite for that very run, and now has the first task end.
+
+**Test.** `test_a_reader_that_comes_in_a_pause_makes_no_other_skip_after_a_restart`, and the seeded `test_no_reader_skips_whatever_the_others_do`, which failed on 9 of its 12 seeds.

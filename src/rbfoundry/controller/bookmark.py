@@ -1,5 +1,6 @@
 """The one position that a member saves for its program, which all readers without their own share."""
 
+from asyncio import Task
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,20 +13,32 @@ class Hold:
 
     position: int
     by_hand: bool  # its program calls `handled`
-    is_in_use: Callable[[], bool]  # false as soon as the loop is left, though Python closes it later
+    task: Callable[[], Task[object] | None]  # the one that began it
+    loop: Callable[[], object | None]  # gone as soon as the loop is left, though Python closes it later
     given: int = 0  # the position of its last event
     is_open: bool = True
-    is_relieved: bool = False  # another loop has taken its place since its last event, and gets that too
+    is_relieved: bool = False  # its task has begun another loop since its last event, which gets that too
+    is_lent: bool = False  # another task has begun here, while its own was between two loops
 
     @property
     def has_ended(self) -> bool:
-        return not (self.is_open and self.is_in_use())
+        """A task that has returned may have passed its loop on. Only one that has raised keeps a stack."""
+        task = self.task()
+        return (
+            not self.is_open or self.loop() is None or bool(task and task.done() and task.get_stack(limit=1))
+        )
+
+    @property
+    def is_vacant(self) -> bool:
+        task = self.task()
+        return self.has_ended and (task is None or task.done())
 
 
 class Bookmark:
-    """It follows the slowest loop. One that has ended holds it until another has taken its place.
+    """It follows the slowest reader. A reader is a task, whose next loop goes on from its last.
 
-    A reader is a task. Its next loop goes on from its last, whatever the other readers have done meanwhile.
+    Tasks that run at the same time are different readers. So a reader holds the bookmark until its task has
+    ended, and another has then begun in its place.
     """
 
     def __init__(self, number_of: Callable[[int], int], save: Callable[[int], None]) -> None:
@@ -35,8 +48,11 @@ class Bookmark:
         self._own: WeakKeyDictionary[object, list[Hold]] = WeakKeyDictionary()  # by reader
 
     def place_of(self, reader: object) -> int | None:
-        """None for a new reader, which begins at the bookmark."""
-        return self._slowest(own) if (own := self._own.get(reader)) else None
+        """A new reader begins at the slowest that it may stand for. None is the saved position."""
+        holds = self._own.get(reader) or self._holds
+        if reader not in self._own and any(each.is_vacant for each in holds):
+            holds = [each for each in holds if each.is_vacant or not each.is_lent]
+        return self._slowest(holds) if holds else None
 
     @contextmanager
     def held(self, reader: object, hold: Hold) -> Iterator[None]:
@@ -46,12 +62,13 @@ class Bookmark:
             for holds in own, self._holds:
                 holds[:] = (each for each in holds if each is not hold)
 
-        if others := own or [each for each in self._holds if each.has_ended]:
-            # Nothing more shows whose place it takes, so it is that of the one with the least to lose.
-            last = max(others, key=lambda other: (other.has_ended, self._number_of(other.position)))
+        if others := own or [each for each in self._holds if each.is_vacant]:
+            last = self._furthest(others)
             last.is_relieved = True
             if last.has_ended:
                 release(last)
+        elif pausing := [each for each in self._holds if each.has_ended and not each.is_lent]:
+            self._furthest(pausing).is_lent = True
         own.append(hold)
         self._holds.append(hold)
         self.move(hold.position, hold)
@@ -75,6 +92,10 @@ class Bookmark:
         if hold:
             hold.position = position
         self._save(self._slowest(self._holds) if self._holds else position)
+
+    def _furthest(self, holds: list[Hold]) -> Hold:
+        """Nothing shows whose place a loop takes, so it is that of the one with the least to lose."""
+        return max(holds, key=lambda hold: (hold.has_ended, self._number_of(hold.position)))
 
     def _slowest(self, holds: list[Hold]) -> int:
         positions = {hold.position for hold in holds}

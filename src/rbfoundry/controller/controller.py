@@ -25,11 +25,6 @@ __all__ = ["Controller", "ControllerStopped", "Removed", "listen"]
 _EVENTS_AT_ONCE = 256
 
 
-def _has_failed(task: asyncio.Task[object] | None) -> bool:
-    """One that has returned may have passed its loop on. Only one that has raised keeps a stack."""
-    return task is not None and task.done() and bool(task.get_stack(limit=1))
-
-
 class Controller(Driver):
     """One member of a group. Use it as `async with Controller(bundle, group, keys, folder) as node:`.
 
@@ -136,10 +131,7 @@ class Controller(Driver):
                 return
             task = cast("asyncio.Task[object]", asyncio.current_task())
             reader = self._open_reader(None, True, self._bookmark.place_of(task))
-            owner = weakref.ref(task)
-            hold = Hold(
-                reader.position, not confirm, lambda: in_use() is not None and not _has_failed(owner())
-            )
+            hold = Hold(reader.position, not confirm, weakref.ref(task), in_use)
             with self._bookmark.held(task, hold):
                 async with aclosing(self._pages_of(reader, 1)) as pages:
                     async for [event] in pages:

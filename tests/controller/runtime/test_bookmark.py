@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
 
 import pytest
 
@@ -59,17 +60,19 @@ async def test_a_reader_that_comes_in_a_pause_makes_no_other_skip(tmp_path):
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands[1:]
 
 
-async def test_tasks_that_read_one_after_another_go_on_from_each_other_and_after_a_restart(tmp_path):
+@pytest.mark.parametrize("first_runs_on", [False, True])
+async def test_tasks_that_read_in_turn_go_on_from_each_other_and_after_a_restart(tmp_path, first_runs_on):
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
         rig.stop_reading("a")
         await rig.send("b", commands := numbered(6))
-        await read_up_to(rig.nodes["a"], commands[1])
+        first = read_up_to(rig.nodes["a"], commands[1])
+        await (first if first_runs_on else asyncio.create_task(first))
         for at in 1, 2, 3:
             got = await asyncio.create_task(read_up_to(rig.nodes["a"], commands[at + 1]))
             assert got == commands[at : at + 2]
         await rig.stop("a")
         await rig.start("a", read=False)
-        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[4:]
+        assert await read_up_to(rig.nodes["a"], commands[5]) == commands[1 if first_runs_on else 4 :]
 
 
 async def test_a_reader_that_begins_while_another_is_busy_leaves_it_its_place(tmp_path):
@@ -151,7 +154,6 @@ async def test_a_task_takes_the_place_of_one_that_has_failed_or_is_being_cancell
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands[5:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the first reader's successor")
 async def test_a_reader_that_comes_in_a_pause_makes_no_other_skip_after_a_restart(tmp_path):
     async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
         rig.stop_reading("a")
@@ -161,3 +163,46 @@ async def test_a_reader_that_comes_in_a_pause_makes_no_other_skip_after_a_restar
         await rig.stop("a")
         await rig.start("a", read=False)
         assert await read_up_to(rig.nodes["a"], commands[5]) == commands[1:]
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_no_reader_skips_whatever_the_others_do(tmp_path, seed):
+    """Three readers read, pause, end and come back as new tasks, and their program restarts."""
+    random, commands = Random(seed), numbered(60)
+    unfinished, tasks = {}, {}
+
+    async def read(name, orders):
+        while count := await orders.get():
+            async for event in rig.nodes["a"].deliveries():
+                at = commands.index(event.payload)
+                assert at <= unfinished.setdefault(name, at)
+                if at == unfinished[name]:
+                    if not (count := count - 1):
+                        break
+                    unfinished[name] += 1
+            done.set_result(None)
+
+    async def end(name):
+        task, orders = tasks.pop(name)
+        orders.put_nowait(0)
+        await task
+
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig:
+        rig.stop_reading("a")
+        await rig.send("b", commands)
+        for _ in range(20):
+            name = random.choice("xyz")
+            if random.random() < 0.1:
+                await asyncio.gather(*map(end, list(tasks)))
+                await rig.stop("a")
+                await rig.start("a", read=False)
+                unfinished = {name: unfinished[name]} if name in unfinished else {}  # The others come late.
+            elif name in tasks and random.random() < 0.4:
+                await end(name)
+            if name not in tasks:
+                tasks[name] = asyncio.create_task(read(name, orders := asyncio.Queue())), orders
+            done, (task, orders) = asyncio.Future(), tasks[name]
+            orders.put_nowait(random.randint(1, 3))
+            [ended], _ = await asyncio.wait([done, task], return_when=asyncio.FIRST_COMPLETED)
+            ended.result()
+        await asyncio.gather(*map(end, list(tasks)))
