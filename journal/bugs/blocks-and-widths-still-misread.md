@@ -21,7 +21,3 @@ Rank 1. Found by the testing of the fixes for inventories.
 **Fix.** Rows are counted by their room, wherever they stand, and a blank is the room above. Any repeated header with four rows on each side raises a question. A row is trusted only if it has both the header's width and the usual one.
 
 **Test.** `test_two_groups_of_one_name_are_seen_through_a_further_twist` and the next, in `tests/fleet/test_layouts.py`.
-
-**Still open.** An empty row alone parts no group, and nor does a room with fewer controllers than any whole group. Asking about every room of four raised needless questions about an ordinary export in the corpus. `test_two_groups_of_one_name_that_little_tells_apart` is expected to fail.
-
-An unquoted `1,200` that fills an empty last column is misread too. No fix has been tried. `test_a_split_number_that_fills_an_empty_column` is expected to fail.

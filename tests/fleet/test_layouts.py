@@ -250,7 +250,6 @@ def test_two_groups_of_one_name_that_each_list_their_controllers_in_a_cell(tmp_p
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one group may well look like this")
 @pytest.mark.parametrize("by_room", [False, True])
 def test_two_groups_of_one_name_that_little_tells_apart(tmp_path, by_room):
     rows = in_room("Ashby", range(10, 17), "R1") + in_room("Moor", range(20, 27), "R1") + [""] * (not by_room)
@@ -259,7 +258,13 @@ def test_two_groups_of_one_name_that_little_tells_apart(tmp_path, by_room):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row has the width of all the others")
+@pytest.mark.parametrize("gap_after", [range(16), [7], [1]])
+def test_empty_rows_that_could_part_no_group_are_no_question(tmp_path, gap_after):
+    rows = in_room("Ashby", range(10, 18), "R1") + in_room("Moor", range(20, 28), "R1")
+    spaced = [one for at, row in enumerate(rows) for one in (row, *[""] * (at in gap_after))]
+    assert not keys(read(tmp_path, lines(f"{LISTED},Room", *spaced)))
+
+
 def test_a_split_number_that_fills_an_empty_column(tmp_path):
     rows = "Ashby,5,1 crash,90,,", "Moor,5,1 crash,1,200,", "Weir,5,1 crash,90,,"
     assert read(tmp_path, lines("Group,Controllers,Failure kind,Budget,Max steps,", *rows)).groups[1].problem

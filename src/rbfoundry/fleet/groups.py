@@ -63,7 +63,10 @@ def _part(entry: Entry) -> tuple[Table, int]:
 
 
 def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
-    """A page break or another room may cut one group. It is two if each block could be a whole one."""
+    """A page break or another room may cut one group. It may be two if each block could be a whole one.
+
+    Where most groups are spread over rooms, a room could be one only if a whole group is as small.
+    """
     listed: dict[str, list[Entry]] = defaultdict(list)
     sized = {entry.group for entry in table.entries if entry["size"]}
     for entry in table.entries:
@@ -75,9 +78,10 @@ def _in_whole_blocks(table: Table) -> Iterator[Doubt]:
     ):
         lesser = {group: _lesser_block(entries, column) for group, entries in listed.items()}
         whole = min((_count(listed[group]) for group, size in lesser.items() if size < _SMALLEST), default=0)
+        are_spread = column is not None and 2 * sum(map(bool, lesser.values())) > len(lesser)
         for group, (first, *_) in listed.items():
-            if group not in sized and lesser[group] >= max(whole * (column is not None), _SMALLEST):
-                what = "a repeated header" if column is None else quoted(table.title(column))
+            if group not in sized and lesser[group] >= max(whole * are_spread, _SMALLEST):
+                what = "an empty row or a repeated header" if column is None else quoted(table.title(column))
                 text = f"The group {quoted(first.name)} is parted by {what}, so it may be two groups."
                 yield Doubt(("group", first.name), first.place(), text, _ONE_GROUP, [group])
 
@@ -87,13 +91,17 @@ def _count(entries: list[Entry]) -> int:
 
 
 def _lesser_block(entries: list[Entry], column: int | None) -> int:
-    """The most controllers that a second group could have, if a column or a repeated header parts them."""
+    """The most controllers that a second group could have, if a column or a gap in the rows parts them."""
     if column is None:
-        numbers = [entry.row.number for entry in entries]
-        repeats = entries[0].table.repeats
-        within = repeats[bisect(repeats, numbers[0]) : bisect(repeats, numbers[-1])]
-        cuts = (bisect(numbers, row) for row in within)
-        return max((min(_count(entries[:cut]), _count(entries[cut:])) for cut in cuts), default=0)
+        table, counts = entries[0].table, list(accumulate(_count([entry]) for entry in entries))
+        return max(
+            (
+                min(count, counts[-1] - count)
+                for count, (above, below) in zip(counts, pairwise(entries), strict=False)
+                if table.parts(above, below)
+            ),
+            default=0,
+        )
     written = [fold(entry.row.cell(column)) for entry in entries for _ in range(_count([entry]))]
     cells: Iterator[str] = accumulate(written, lambda above, cell: cell or above)
     return [*sorted(Counter(cells).values(), reverse=True), 0][1]
@@ -107,7 +115,7 @@ def _sized_twice(tables: list[Table]) -> Iterator[Doubt]:
             continue
         for other in latest[entry.group].values():
             mine, its = (one.table.roles.keys() & REQUIREMENTS for one in (entry, other))
-            is_restated = _lesser_block([other, entry], None) and entry.row.cells != other.row.cells
+            is_restated = other.table.has_header_between(other, entry) and entry.row.cells != other.row.cells
             if (is_restated or _part(entry) != _part(other)) and (mine == its or mine & its):
                 text = f"The group {quoted(entry.name)} has a size in {other.place()} too, so it may be two."
                 yield Doubt(("group", entry.name), entry.place(), text, _ONE_GROUP, [entry.group])

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import zip_longest
+from itertools import pairwise, zip_longest
+from statistics import median_low
 from typing import Literal, NamedTuple
 
 from rbfoundry.fleet.claims import Claims
@@ -66,6 +67,19 @@ class Table:
             self._filled[column] = [one for one in self.entries if one.row.cell(column)]
         index = bisect_left(self._filled[column], entry.row.number, key=lambda one: one.row.number)
         return self._filled[column][index - 1] if index else None
+
+    def has_header_between(self, above: "Entry", below: "Entry") -> bool:
+        return bisect_left(self.repeats, above.row.number) < bisect_left(self.repeats, below.row.number)
+
+    def parts(self, above: "Entry", below: "Entry") -> bool:
+        """Whether its header stands between two entries, or more empty rows than between most."""
+        return self.has_header_between(above, below) or above.row.number in self._rows_above_gaps
+
+    @cached_property
+    def _rows_above_gaps(self) -> set[int]:
+        gaps = {above.number: below.number - above.number for above, below in pairwise(self.sheet.rows)}
+        usual = median_low(gaps.values() or [1])
+        return {number for number, gap in gaps.items() if gap > usual}
 
     @cached_property
     def places(self) -> list[int]:

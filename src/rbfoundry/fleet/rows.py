@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from collections.abc import Iterator
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -133,15 +134,29 @@ def _check_widths(table: Table, reading: Reading) -> None:
         len(entry.row.cells) > width and not entry.row.cells[-1] for entry in table.entries
     )
     doubts, choices = [], {"read": "each of its values stands in the right column"}
+    split = dict(_split_numbers(table))
     for entry in table.entries:
         count = len(entry.row.cells)
         others = {width, usual} - {count}
-        if (others and count > 1) or (may_trail and not entry.row.cells[-1]):
+        if entry in split:
+            text = f"The row {quoted(entry.row.text)} may have the number {split[entry]} in two fields."
+            reading.ask(("fields", entry.row.text), entry.place(), text, choices, [entry.group])
+        elif (others and count > 1) or (may_trail and not entry.row.cells[-1]):
             why = f"where the table has {min(others)}" if others else "but ends with a separator"
             text = f"The row {quoted(entry.row.text)} has {count} fields, {why}."
             doubts.append(Doubt(("fields", entry.row.text), entry.place(), text, choices, [entry.group]))
     summary = f"Some rows do not have the table's {width} fields"
     reading.confirm(("rows", "fields"), summary, "rows differ only in empty fields at their ends", doubts)
+
+
+def _split_numbers(table: Table) -> Iterator[tuple[Entry, str]]:
+    """An unquoted `1,200` leaves a row its width if it runs into a column that is mostly empty."""
+    for column in table.roles.get("budget", ()) if table.sheet.separator == "," else ():
+        given = [entry for entry in table.entries if entry.row.cell(column)]
+        filled = [entry for entry in given if entry.row.cell(column + 1)]
+        for entry in filled if 2 * len(filled) <= len(given) else ():
+            if re.fullmatch(r"[1-9]\d{0,2},\d{3}", both := ",".join(entry.row.cells[column : column + 2])):
+                yield entry, both
 
 
 def _is_no_name(name: str) -> bool:
