@@ -310,7 +310,7 @@ async def test_a_stream_goes_on_while_its_confirmations_wait_and_yields_them_whi
 
 def test_a_reader_that_begins_again_takes_only_its_own_place():
     bookmark = Bookmark(int, (saved := []).append)
-    slow, quick, again = (Hold(0, False, lambda: True) for _ in range(3))
+    slow, quick, again = (Hold(0, False, lambda: None, object) for _ in range(3))
     with bookmark.held(Mock(), slow), bookmark.held(Mock(), quick):
         slow.is_relieved = False  # it has been given an event
         bookmark.move(1, slow)
