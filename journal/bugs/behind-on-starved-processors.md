@@ -1,6 +1,6 @@
 # On starved processors, liars that broadcast without pause keep every member behind
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 2. Found by the last check of the controllers, on fe615b1.
 

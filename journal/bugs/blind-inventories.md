@@ -1,6 +1,6 @@
 # Nine of thirty inventories that were written blind are misread, and eight ordinary ones refused
 
-Status: partly fixed
+Status: superseded. It was partly fixed in a reader that has since been replaced
 
 Rank 1. Found by the testing of the clients, with [thirty new files](../../tests/fleet/test_corpus.py).
 

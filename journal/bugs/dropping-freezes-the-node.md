@@ -9,4 +9,4 @@ Status: fixed
 
 **Fix.** All are withdrawn in one pass.
 
-**Test.** Only the script, since the difference is one of time.
+**Test.** `test_the_oldest_of_too_many_left_broadcasts_are_dropped_in_one_pass_with_an_alarm`.

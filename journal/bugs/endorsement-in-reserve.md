@@ -1,6 +1,6 @@
 # A liar that is shown as `up` can cause a `missed` in its own name or a removed member's
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 3. Found by the [simulator](../testing/controller-simulator.md), in scheming seed 7500178.
 

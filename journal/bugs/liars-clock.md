@@ -1,6 +1,6 @@
 # A liar's version outranks every later one
 
-Status: open
+Status: superseded. Versions of different origins cannot be compared any more
 
 Rank 2. Found by a reading of the manual's limits, on release 0.4.0.
 

@@ -1,6 +1,6 @@
 # After a skip, a new member can get an origin's older line after a newer one
 
-Status: partly fixed
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 3. Found by the [widened simulator](../testing/controller-simulator.md), in about one changing run in 1,500.
 

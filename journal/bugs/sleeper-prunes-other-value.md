@@ -1,6 +1,6 @@
 # A sleeper prunes the value that void keys have given it before it learns of the seal
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 1: a split, by one removed member. Found by the [simulator](../testing/controller-simulator.md), in scheming seed 10000521 on e2a830b.
 

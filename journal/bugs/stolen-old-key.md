@@ -1,6 +1,6 @@
 # A liar that has not handed over can use a stolen old key
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 2. Found by a reading of the new design.
 

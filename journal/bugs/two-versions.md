@@ -1,6 +1,6 @@
 # A liar's id comes twice, with two versions
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 2. Found by the testing of liars, on release 0.4.0.
 

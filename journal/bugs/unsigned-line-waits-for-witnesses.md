@@ -1,6 +1,6 @@
 # In an epoch without signers, a line can take more than the tenth of a second that the manual adds
 
-Status: open
+Status: superseded. It was open in the controller that 0.6.0 [replaced](../controller/hash-chains.md)
 
 Rank 4. Found by the [simulator](../testing/controller-simulator.md), in steady seed 4011172 on 36cc668.
 

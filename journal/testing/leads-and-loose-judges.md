@@ -10,7 +10,6 @@ The testing of the fixes for 0.7.0 left these. None has been followed to its end
 
 ## Controllers
 
-- `Output._note` may stop a node whose disk is quite full, at its first long line.
 - A restart clears the hour's warning of `missed`. Health says "has not been able to fetch" during a slow but sound catch-up.
 - Two members' memory still rose by 3 MiB in the last ten of 25 minutes.
 - Not tried: real packet loss, removals on networks with relays, removed members that lie, and folders of 0.4.0 on real processes.

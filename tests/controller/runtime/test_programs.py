@@ -21,8 +21,10 @@ from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
+from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
+from rbfoundry.controller.listener import Listener
 from rbfoundry.controller.machine.health import UNHELD
 from rbfoundry.controller.messages import Accepted, Confirmed, Refused
 from rbfoundry.controller.output import Output
@@ -353,3 +355,13 @@ async def test_what_closed_connections_have_left_outlasts_their_places_among_the
         await to_thread(pair.client.send, b"last")
         await until(lambda: b"last" in pair.got)
         assert pair.got[1:-1] == lines
+
+
+async def test_the_oldest_of_too_many_left_broadcasts_are_dropped_in_one_pass_with_an_alarm(tmp_path):
+    """A pass goes through all that wait, so one for each connection would freeze the node."""
+    listener = Listener(controller := Mock(folder=tmp_path), Marks())
+    listener._left += (Mock(is_empty=False, unanswered_bytes=1 << 20, writers=[age]) for age in range(100))
+    with patch("rbfoundry.controller.listener.MAX_CLIENTS", 0):
+        await listener._make_room()
+    controller.sending.withdraw.assert_called_once_with(set(range(100 - 32)))
+    controller.alarm.assert_called_once()
