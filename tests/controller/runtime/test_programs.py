@@ -21,8 +21,10 @@ from rbfoundry.controller.bookmark import Bookmark, Hold
 from rbfoundry.controller.client import NodeClient
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.events import Delivery, Expired
+from rbfoundry.controller.feed import Marks
 from rbfoundry.controller.input import Arrivals
 from rbfoundry.controller.intake import _Answers
+from rbfoundry.controller.listener import Listener
 from rbfoundry.controller.machine.health import UNHELD
 from rbfoundry.controller.messages import Accepted, Confirmed, Refused
 from rbfoundry.controller.output import Output
@@ -310,7 +312,7 @@ async def test_a_stream_goes_on_while_its_confirmations_wait_and_yields_them_whi
 
 def test_a_reader_that_begins_again_takes_only_its_own_place():
     bookmark = Bookmark(int, (saved := []).append)
-    slow, quick, again = (Hold(0, False, lambda: True) for _ in range(3))
+    slow, quick, again = (Hold(0, False, lambda: None, object) for _ in range(3))
     with bookmark.held(Mock(), slow), bookmark.held(Mock(), quick):
         slow.is_relieved = False  # it has been given an event
         bookmark.move(1, slow)
@@ -353,3 +355,13 @@ async def test_what_closed_connections_have_left_outlasts_their_places_among_the
         await to_thread(pair.client.send, b"last")
         await until(lambda: b"last" in pair.got)
         assert pair.got[1:-1] == lines
+
+
+async def test_the_oldest_of_too_many_left_broadcasts_are_dropped_in_one_pass_with_an_alarm(tmp_path):
+    """A pass goes through all that wait, so one for each connection would freeze the node."""
+    listener = Listener(controller := Mock(folder=tmp_path), Marks())
+    listener._left += (Mock(is_empty=False, unanswered_bytes=1 << 20, writers=[age]) for age in range(100))
+    with patch("rbfoundry.controller.listener.MAX_CLIENTS", 0):
+        await listener._make_room()
+    controller.sending.withdraw.assert_called_once_with(set(range(100 - 32)))
+    controller.alarm.assert_called_once()
