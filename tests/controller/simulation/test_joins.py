@@ -128,7 +128,6 @@ def test_an_attested_start_goes_on_without_a_past_that_it_cannot_fetch():
     assert fate(world, *world.send("a", confirm=True, gap=60)) == "confirmed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-group-goes-on.md")
 def test_an_old_image_confirms_nothing_with_a_removed_partner_that_was_never_told():
     world = World.running("pair")
     image, files = world["a"].backup(), world["a"].files

@@ -28,6 +28,10 @@ OVERDUE = "an accepted broadcast is overdue: a quorum has not confirmed it"
 SUSPECT = "this member's folder is empty or old, so it sends only urgent broadcasts until more peers answer: "
 CUT_SHORT = "this member's folder is empty or old, and it cannot catch up until more of these peers answer: "
 UNSETTLED = "this member confirms nothing until it is attested, or more of these peers answer: "
+UNTOLD = (
+    "this member confirms nothing until these removed members are told. "
+    "If they have stopped for good, use `--close` or `rbfoundry attest`: "
+)
 UNHELD = "the members that hold a broadcast could all fail, so its confirmation waits for: "
 UNSHARED = "this member has a broadcast that a quorum still lacks"
 STALLED = "this member lacks broadcasts that its peers have, and has not been able to fetch or skip them"
@@ -221,7 +225,8 @@ class Watch:
         context, settling, waits = self._context, self._settling, {}
         awaited = settling.awaited()
         if settling.unsettled_since <= due or not any(context.peers[key].link for key in awaited):
-            waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited
+            waits[UNTOLD] = untold = awaited & context.former().keys() if settling.informed else set()
+            waits[SUSPECT if context.suspect and not settling.informed else UNSETTLED] = awaited - untold
         if context.suspect and settling.informed and not context.running.quorums.is_lasting(context.spoken()):
             waits[CUT_SHORT] = {peer.key for peer in context.running.peers if peer.link is None}
         if self._confirming.waiting_since <= due:
@@ -271,7 +276,7 @@ class Watch:
             # A process that was paused has not yet had the time to finish its write.
             lasting = (
                 context.timing.overdue
-                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED, UNINHERITED))
+                if text.startswith((*OF_THE_MARGIN, SUSPECT, CUT_SHORT, UNSETTLED, UNTOLD, UNINHERITED))
                 else context.timing.retry * (text == HUNG)
             )
             if text not in self._raised | {CHANGING, FLOODED} and self._since[text] <= context.now - lasting:

@@ -144,6 +144,10 @@ class Holdings:
     def takers_of(self, leaver: Peer) -> int:
         return self._peers(lambda holding: leaver.number in holding.taken)
 
+    def is_said_to_be_spare(self, leaver: Peer) -> bool:
+        """Whether a peer says that it has handed over, or the group has been whole without it."""
+        return bool(self.takers_of(leaver)) or leaver.key not in self.outstanding()
+
     def on_taken(self, leaver: Peer) -> None:
         self._add_taken([leaver.key])
 

@@ -130,7 +130,7 @@ class Parts:
         self.removed = has_left(context)  # it has also handed over, so the runtime should stop
         self.roster: dict[bytes, Entry] = {}
         self.settling.is_arriving = self.origin.is_past_arriving
-        self.starting.takers_of = self.holdings.takers_of
+        self.starting.is_said_to_be_spare = self.holdings.is_said_to_be_spare
         self.imported.is_offered = self.bequests.offers_past
         self.watch.has_backlog = self.origin.has_backlog
 

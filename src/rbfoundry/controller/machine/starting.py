@@ -85,7 +85,7 @@ class Starting:
         self._settling = settling
         self._patient_until = context.now + context.timing.recovery
         self._heard_at = math.inf
-        self.takers_of: Callable[[Peer], int] = lambda _: 0  # the peers that say it has handed over
+        self.is_said_to_be_spare: Callable[[Peer], bool] = lambda _: False
         self._wants: dict[Lane, dict[Peer, Want]] = {}  # the highest header of each peer's that matters
         self._shown: dict[tuple[Lane, Peer], Ref] = {}  # the same, for good, so that each peer shows only one
         self._ends: dict[Lane, Place] = {}  # the highest place of any goal
@@ -266,7 +266,7 @@ class Starting:
         due = self._heard_at + context.timing.overdue
         lane.wake(max(due, context.now + context.timing.stall))
         is_ready = context.now >= due and settling.awaits_only_earlier_groups and not settling.is_arriving()
-        return is_ready and all(self.takers_of(context.peers[key]) for key in removed)
+        return is_ready and all(self.is_said_to_be_spare(context.peers[key]) for key in removed)
 
     def _is_on_offer(self, lane: Lane) -> bool:
         """Whether an honest set in reach still has what the member lacks, or too few are in reach to tell."""
