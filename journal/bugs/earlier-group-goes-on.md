@@ -1,6 +1,6 @@
 # A restored member confirms with a removed partner that was never told
 
-Status: open
+Status: fixed
 
 Rank 1. Found by reading the limits, and shown in simulation.
 
@@ -9,6 +9,9 @@ Nothing orders the two confirmed broadcasts but the clocks.
 
 **Cause.** A run settles under a new certificate without knowing that the removed members have heard of it.
 
-**Why it stays.** The two see just what they saw before the change. So the only cure is to confirm nothing after a removal until the removed member answers or its epoch is closed, which would hold up every replacement of a dead partner. That was not built.
+**Fix.** `Settling` counts a removed member toward the earlier group's quorum only once it has seen that member's [will](unattested-handover-holds-broadcasts.md), or the member has been taken. Enough answers under the old certificate then include one that knows of the change.
 
-**Test.** `test_an_old_image_confirms_nothing_with_a_removed_partner_that_was_never_told` in `tests/controller/simulation/test_joins.py`, expected to fail.
+**Cost.** When a pair replaces a dead member, the survivor's broadcasts are delivered, but confirmed only after `--close` or one `rbfoundry attest`. Health says so. The same holds in any group if too few of the earlier members are left to be told.
+Nothing cheaper exists, since the two see just what they saw before the change. Closing or attesting while the removed member still runs is a false word, and brings the fault back.
+
+**Tests.** `test_an_old_image_confirms_nothing_with_a_removed_partner_that_was_never_told` in `tests/controller/simulation/test_joins.py`. The first two in `test_wills.py` bound the cost.

@@ -1,6 +1,6 @@
 # A member sends nothing ordinary while it waits for removed members that have stopped
 
-Status: open
+Status: fixed, unless every folder that heard the handover is lost, where no fix is possible
 
 Rank 2. Found by the simulator.
 
@@ -8,8 +8,13 @@ Rank 2. Found by the simulator.
 
 **Cause.** Its start needs answers from the earlier group, and believes only an honest set that a removed member has handed over.
 
-**What was fixed.** After ten seconds, one peer's word lets it send early. Confirming and the advice to close still wait. A liar's word does too, so the limits of early broadcasts then apply.
+The same cause left members `behind` for good, or their broadcasts without a verdict, mostly where a group had changed to a model with liars.
 
-**What failed.** Sending with no such word at all. The removed member may then only be cut off, and alone know the key's last run, so an older setting could win after the clocks went back. `test_a_start_learns_what_only_a_removed_member_knew` forbids that. So the wait stays if all that heard the handover have lost their folders.
+**Fix.** A removed member signs a will, with its heads and the claims that it has saved (`machine/wills.py`). Whoever has all that it lists needs nobody's word, so one correct peer is enough. Removed members pass earlier wills on too.
 
-**Tests.** `test_only_confirming_waits_for_a_handover_that_too_few_attest`. Its case in which nobody is left is expected to fail, and so is hard seed 351000122. In hard seed 371001482, which has not been traced, confirming also waits for removed members.
+**Cost.** One new message, which is sent once on each connection for each removed member until the closing, and one row for each.
+
+**What is left.** A removed member stops only once members that cannot all fail have its will. If they all lose their folders, the rest see just what they would if it had only been cut off, and alone knew the last confirmed broadcast. They wait for `rbfoundry attest`.
+Sending all the same was tried, and `test_a_start_learns_what_only_a_removed_member_knew` then lets an older setting win.
+
+**Tests.** `tests/controller/simulation/test_wills.py`, and nine seeds in `test_seeds.py`. In `test_nothing_waits_for_a_handover_that_too_few_attest`, the case in which nobody is left is expected to fail.

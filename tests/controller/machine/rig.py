@@ -163,6 +163,8 @@ class Rig:
                 return f"{kind} {message.certificate}.{message.round}"
             case wire.Loss() | wire.Holding() | wire.Claimed() | wire.Kept() | wire.Saved() | wire.Receipt():
                 return None
-            case wire.Ping() | wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp() | wire.Will():
+            case (
+                wire.Ping() | wire.Received() | wire.Served() | wire.Cancel() | wire.CaughtUp() | wire.Will()
+            ):
                 return None
         return kind

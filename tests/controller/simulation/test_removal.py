@@ -486,7 +486,7 @@ NOBODY_IS_LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="t
 
 
 @pytest.mark.parametrize("forgetful", ["e", pytest.param("de", marks=NOBODY_IS_LEFT)])
-def test_only_confirming_waits_for_a_handover_that_too_few_attest(forgetful):
+def test_nothing_waits_for_a_handover_that_too_few_attest(forgetful):
     world = World.running("crash-3")
     world.lose_folder("a")
     world.change("crash-3", "ade", via="b")
@@ -501,7 +501,7 @@ def test_only_confirming_waits_for_a_handover_that_too_few_attest(forgetful):
     world.start("a")
     lines = world.send("a", confirm=True, gap=30)
     assert [world.got(label) for label in "adef"] == [lines] * 4
-    assert world.record.programs["a"].sent[-1].confirmed_at is None
+    assert world.record.programs["a"].sent[-1].confirmed_at
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the holder of a lost past")
