@@ -100,3 +100,34 @@ def test_a_members_own_wrong_clock_lets_no_earlier_setting_win(before, after):
     lines += world.send("a", urgent=True, gap=5)
     world.rest()
     assert by_version(world, "b") == lines
+
+
+# With right clocks, a pair's lone runs are in order. Each of these fails if one is ranked without the clock.
+
+
+@pytest.mark.parametrize("folder", ["image", "empty"])
+def test_what_half_a_pair_sends_alone_on_another_folder_outranks_its_confirmed_past(folder):
+    world = World.running("pair")
+    image = world["a"].backup()
+    restart(world, "a")
+    lines = world.send("a", urgent=True, confirm=True, gap=5)
+    world.lose_folder("a", image if folder == "image" else None)
+    world.cut("a")
+    world.start("a")
+    lines += world.send("a", urgent=True, gap=5)
+    world.rest()
+    assert by_version(world, "b") == lines
+
+
+def test_an_alarm_from_a_start_without_its_disk_outranks_nothing_that_the_disk_sends_later():
+    world = World.running("pair")
+    world.cut("a")
+    world.stop("a")
+    lines = []
+    for folder in None, world["a"].backup():
+        world.lose_folder("a", folder)
+        world.start("a")
+        lines += world.send("a", urgent=True, gap=5)
+    world.mend()
+    world.run(30)
+    assert (fate(world, lines[1]), by_version(world, "a")) == ("confirmed", lines)
