@@ -266,4 +266,5 @@ class Liar:
         certificate, bundle = self._world.operator.chain.get(epoch[0]), self._world.bundles[epoch[0]].digest
         if self.key.public in certificate.index:
             signature = self.key.sign(batches.READY, batches.ready_text(certificate, epoch[1], bundle))
+            self._tap.ready(self.label, epoch)
             self.say(peers, wire.Ready(*epoch, bundle, signature))

@@ -53,8 +53,7 @@ class Member:
 
     @clock_error.setter
     def clock_error(self, seconds):
-        self.program.facts.clock_went_back |= seconds < self._clock_error
-        self.program.facts.clock_ran_ahead |= seconds > 0
+        self.program.facts.clock_errors.append((self._timeline.now, seconds))
         self._clock_error = seconds
 
     @property
@@ -77,6 +76,9 @@ class Member:
         )
         incarnation = facts.Incarnation(timeline.now, first_start=first_start, kept_until=self._kept_until)
         incarnation.empty, incarnation.was_told_first = self._is_empty, first_start
+        incarnation.clock_error = self.clock_error
+        kept = self.program.facts.told if self._kept_until is None else 0
+        self.program.facts.told = max(kept, self.files[0].latest.number)
         self.program.facts.has_short_history |= self.limits.history_bytes < Limits().history_bytes
         world.record.is_cramped |= self.program.facts.has_short_history
         self._listens, self._greeted, self._spoken = first_start, {}, {}
@@ -151,7 +153,7 @@ class Member:
 
     def give_files(self, files):
         self._world.note(f"{self.label} is given certificate {files[0].latest.number}")
-        self.files = files
+        self.files, self.program.facts.told = files, max(self.program.facts.told, files[0].latest.number)
         if self.is_running:
             self.machine.reconfigure(*files)
             self.wake()
@@ -197,6 +199,7 @@ class Member:
 
     def take_certificates(self, certificates):
         for certificate in certificates:
+            self.program.facts.told = max(self.program.facts.told, certificate.number)
             self.machine.take_certificate(certificate.to_bytes())
             self.wake()
 
@@ -215,8 +218,7 @@ class Member:
 
     def receive(self, peer, frame, messages):
         self.machine.receive(peer.key.public, frame)
-        known = self.machine.context.peers.get(peer.key.public)
-        for message in () if known and known.liar else messages:  # a liar that has been caught is ignored
+        for message in messages:
             if type(message) is wire.CaughtUp:
                 lane = peer.label, message.urgent
                 self._words.append(lane if message.informed else (*lane, message.run))
@@ -265,9 +267,7 @@ class Member:
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
-        if self.machine.context.heard and (
-            not absent or (has_waited and terms.faults.allow(crashers=absent))
-        ):
+        if not absent or (has_waited and terms.faults.allow(crashers=absent)):
             self._listens = False
             incarnation.first_start = not terms.faults.may_hide(terms.roster, absent)
 

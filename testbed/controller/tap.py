@@ -71,6 +71,8 @@ class Tap:
             elif isinstance(message, wire.Receipt):
                 for ref in filter(None, (message.held, *message.ends())):
                     self._record.receipts.setdefault(ref.hash, {}).setdefault(sender, self._timeline.now)
+            elif kind is wire.Ready:
+                self.ready(sender, (message.certificate, message.round))
             elif kind is wire.Covered:
                 self._vouch(sender, message.ref.hash)
             elif kind is wire.Handover:
@@ -81,6 +83,9 @@ class Tap:
             if honest:
                 self.counts[kind.__name__] += 1
                 self.samples.append(message)
+
+    def ready(self, label, epoch):
+        self._record.readies.setdefault(epoch, {}).setdefault(label, self._timeline.now)
 
     def hash_of(self, batch):
         """Of a hash, a header or an inline batch. It is empty if nobody has signed that."""

@@ -1,5 +1,6 @@
 """Once the group is at rest, each line has had its answers, or waits for members that are away."""
 
+from testbed.controller.judge.clocks import may_doubt_its_clock
 from testbed.controller.judge.record import Violation
 
 
@@ -26,10 +27,19 @@ def confirmation_awaits(record, member, correct):
 
 
 def _uninformed(record, member, correct):
-    """The absent members, if too few of an earlier group are left to tell a later start of the change."""
-    newest = record.certificates[max(record.certificates)]
-    absent = set(newest.roster) - set(correct)
-    for terms in record.certificates_from(max(newest.closed_before, record.joined(member))):
+    """The absent members, if too few of an earlier group know of the change to tell a later start of it.
+
+    Those that know could be restored with their old files. They and the untold ones would then see just what
+    they saw before the change, where they must confirm. That is past once the folder has confirmed since.
+    """
+    newest, program = record.certificates[max(record.certificates)], record.programs[member]
+    absent = _absent(record, correct)
+    settled = (
+        record.batches[each.line.batch].place[0]
+        for each in program.sent
+        if each.confirmed_at is not None and program.still_has(each.confirmed_at)
+    )
+    for terms in record.certificates_from(max(newest.closed_before, record.joined(member), *settled)):
         rest = set(terms.roster) - absent
         may_forget = terms.faults.allow(crashers=rest) and newest.faults.allow(crashers=rest & set(correct))
         if may_forget or not terms.faults.is_quorum(terms.roster, rest):
@@ -50,7 +60,8 @@ def is_held_back(record, member, correct):
     just what every replaced device sees while its links are down, and that one must catch up first.
     """
     runs = record.programs[member].incarnations
-    is_alone = len(correct) == 1 and not any(each.heard or each.was_told_first for each in runs)
+    met = {peer for each in runs for peer in each.heard} - set(filter(record.removal, record.liars))
+    is_alone = len(correct) == 1 and not met and not any(each.was_told_first for each in runs)
     return (is_alone or record.is_unrecovered(member, record.now)) and may_doubt_its_past(
         record, member, correct
     )
@@ -74,15 +85,18 @@ def _may_fail(record, member, sent):
     program, batch = record.programs[member], record.batches[sent.line.batch]
     if record.is_unrecovered(member, batch.at):
         lost = (each for each in record.lane(batch.lane) if not program.still_has(each.at))
-        if record.has_lost_time(member) or {each.hash for each in lost} - record.brought_by([batch]):
+        is_beside = {each.hash for each in lost} - record.brought_by([batch])
+        if is_beside or may_doubt_its_clock(record, member, sent, sent.failed_at):
             return True
     sizes = [each.size for each in record.lane(batch.lane) if batch.at < each.at <= sent.failed_at]
     has_aged = sum(sizes) >= record.share and record.is_troubled(batch.at, sent.failed_at)
     if has_aged and (program.has_short_history or len(sizes) >= record.most_waiting):
         return True
-    holders = record.holders(sent.line)
     terms = record.certificates[max(number for at, number in program.ran if at <= sent.failed_at)]
-    return (has_aged or record.is_closed(batch)) and not terms.faults.is_lasting(terms.roster, holders)
+    closed_at = record.closed_at(batch)
+    times = min(closed_at, sent.failed_at), sent.failed_at, record.now
+    has_lasted = any(terms.faults.is_lasting(terms.roster, record.holders(sent.line, at)) for at in times)
+    return (has_aged or closed_at <= sent.failed_at) and not has_lasted
 
 
 def all_are_answered(record, correct):
@@ -102,10 +116,13 @@ def all_are_answered(record, correct):
 
 
 def waits_are_named(record, correct):
-    """While a line waits, a warning names a member that it waits for."""
-    for member in {member for member, each in _unconfirmed(record, correct) if each.failed_at is None}:
-        awaited = confirmation_awaits(record, member, correct)
-        if awaited and not record.names_any(member, awaited | _awaited(record, member, correct)):
+    """While a line waits to be accepted or confirmed, a warning names a member that holds up that step."""
+    waits = {
+        (member, bool(each.line)) for member, each in _unconfirmed(record, correct) if not each.failed_at
+    }
+    for member, is_accepted in sorted(waits):
+        awaited = (confirmation_awaits if is_accepted else _awaited)(record, member, correct)
+        if awaited and not record.names_any(member, awaited):
             raise Violation("unnamed wait", f"{member} does not say that it waits for {sorted(awaited)}")
 
 

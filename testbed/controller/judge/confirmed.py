@@ -5,6 +5,7 @@ A line is let off only where no protocol could do better. Each such case says wh
 
 from itertools import combinations
 
+from testbed.controller.judge.clocks import has_lost_time
 from testbed.controller.judge.record import DELIVERY, MISSED, Violation
 
 
@@ -56,7 +57,7 @@ def order_across_folders(record):
         traceless = earlier.confirmed_at is None and not terms[0].faults.quorums_survive(terms[0].roster)
         first = min(each.number for each in terms)
         unknowable = hurried or traceless or not within_the_models(record, first, earlier.at)
-        if not (record.has_lost_time(member) and unknowable):
+        if not (unknowable and has_lost_time(record, member, earlier, later)):
             raise _older_wins(record, earlier, later, "across a lost folder")
 
 
@@ -107,25 +108,12 @@ def within_the_models(record, number, since, down=()):
         if (roster, terms.faults) == (set(newest.roster), newest.faults):
             faulty = set()
         else:
-            until = min((at for at in record.reunions if at > max(following.at, since)), default=record.now)
+            until = record.next_reunion(max(following.at, since))
             lost = (member for member in roster if record.programs[member].lost_between(since, until))
             faulty = {*lost, *down} & roster
         if not terms.faults.allow(record.liars & roster, faulty):
             return False
     return True
-
-
-def _is_gone(record, member, batch):
-    """Whether it is down, or is a removed member that the batch's closing has rightly given up.
-
-    A closing is the operator's word that the removed members have stopped. If one has not, the others must
-    still see that they need it. They cannot if a holder runs on an old image, which looks like a restart.
-    """
-    program, removal, closed_at = record.programs[member], record.removal(member), record.closed_at(batch)
-    if record.is_lost(member) or not (removal and removal.at <= closed_at <= record.now):
-        return record.is_lost(member)
-    losses = (loss for peer, each in record.honest() if record.has_had(peer, batch) for loss in each.losses())
-    return program.was_down(closed_at) or any(batch.at <= x.at <= closed_at and not x.empty for x in losses)
 
 
 def _lacking(record, correct):
@@ -139,7 +127,7 @@ def _lacking(record, correct):
         ]
         if not members:
             continue
-        down = [member for member in record.programs if _is_gone(record, member, batch)]
+        down = list(filter(record.is_lost, record.programs))
         if within_the_models(record, batch.place[0], batch.at, down):
             for member in members:
                 yield member, batch, f"{member} lacks {record.tell(sent.line)}, which {origin} confirmed"

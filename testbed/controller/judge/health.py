@@ -47,20 +47,21 @@ def _awaits_a_holder(record, member, correct):
 
 
 def _awaits_a_removed_member(record, member):
-    """Whether it names one that is down or lies, and whose group may have had too many faults."""
-    absent = set(filter(record.is_lost, record.programs)) | record.liars
+    """Whether it names one that has not handed over, and may be the last holder of a confirmed line.
+
+    That takes a lasting set of such members. If this member may have forgotten the line, the set may also
+    have others that may have, and liars. `up` would then tell the operator that it is safe to close.
+    """
     for terms in record.certificates_from(record.certificates[max(record.certificates)].closed_before):
         since = record.last_reunion(terms.at)
-        programs = {peer: record.programs[peer] for peer in terms.roster}
         forgetful = {
             peer
-            for peer, each in programs.items()
+            for peer, each in record.programs.items()
             if each.lost_between(since, record.now) or each.was_blank_since(since)
         }
-        away = absent & programs.keys()
-        if record.names_any(member, filter(record.removal, away)) and not terms.faults.allow(
-            crashers=away | forgetful
-        ):
+        away = {peer for peer in terms.roster if record.removal(peer) and record.is_lost(peer)}
+        unsure = away | forgetful | record.liars if member in forgetful else away
+        if record.names_any(member, away) and terms.faults.is_lasting(terms.roster, unsure):
             return True
     return False
 
@@ -86,13 +87,24 @@ def all_is_well(record, correct):
             raise Violation("health", f"at rest, {member} has {health.unconfirmed} unconfirmed lines")
 
 
+def _is_abandoned(record, member, correct):
+    """Whether the operator has closed while it ran untold, against the manual, and all that it knows are gone."""
+    newest, known = record.certificates[max(record.certificates)], record.programs[member].told
+    is_untold = 0 < known < record.removal(member).number <= newest.closed_before
+    return is_untold and set(record.certificates[known].roster).isdisjoint(correct)
+
+
 def removed_members_leave(record, correct):
     """With every member there and able to take what they hold, none of them runs on."""
     if set(correct) != set(record.certificates[max(record.certificates)].roster):
         return
     for member, program in record.honest():
         runs_on = record.removal(member) and any(each.ended_at is None for each in program.incarnations[-1:])
-        if runs_on and not any(_awaits_a_holder(record, each, correct) for each in correct):
+        if (
+            runs_on
+            and not _is_abandoned(record, member, correct)
+            and not any(_awaits_a_holder(record, each, correct) for each in correct)
+        ):
             raise Violation("removal", f"{member} runs on, though it was removed")
 
 

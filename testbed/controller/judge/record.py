@@ -109,6 +109,7 @@ class Incarnation:
 
     at: float
     after: int | None = None
+    clock_error: float = 0
     first_start: bool = False  # and enough peers have answered to deny it
     was_told_first: bool = False
     kept_until: float | None = None  # if its folder was lost: when the copy was made, or -1 for an empty one
@@ -132,8 +133,8 @@ class Program:
     events: list[Event] = field(default_factory=list)
     entered: dict[tuple[int, int], float] = field(default_factory=dict)  # when it began each epoch
     ran: list[tuple[float, int]] = field(default_factory=list)  # certificates, each with since when
-    clock_went_back: bool = False
-    clock_ran_ahead: bool = False
+    told: int = 0  # the newest certificate that its files or a peer have given it
+    clock_errors: list[tuple[float, float]] = field(default_factory=list)  # each with since when
     has_short_history: bool = False  # it has run with less than the usual history
     converted: int = 0  # how many broadcasts of an earlier release its first folder had
     imported: list[Event] = field(default_factory=list)  # the events about those
@@ -167,9 +168,9 @@ class Program:
     def lost_between(self, first, last):
         return any(first <= incarnation.at <= last for incarnation in self.losses())
 
-    def still_has(self, at):
+    def still_has(self, at, until=inf):
         """Whether its folder still has what it wrote at that time."""
-        return not any(incarnation.kept_until <= at <= incarnation.at for incarnation in self.losses())
+        return not any(each.kept_until <= at <= each.at <= until for each in self.losses())
 
 
 class Vote(NamedTuple):
@@ -203,6 +204,7 @@ class Record:
     votes: list[Vote] = field(default_factory=list)
     vouches: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each member first did
     receipts: dict[bytes, dict[str, float]] = field(default_factory=dict)  # when each first said it holds it
+    readies: dict[tuple, dict[str, float]] = field(default_factory=dict)  # by epoch: when each signed for it
     healths: list[Health] = field(default_factory=list)
     rests: list[float] = field(default_factory=list)  # when the group was last judged to be at rest
     reunions: list[float] = field(default_factory=list)  # the rests at which no honest member was away
@@ -270,6 +272,32 @@ class Record:
                 places[batch.lane] = max(first.place, places.get(batch.lane, first.place))
         return places
 
+    def covered(self, words):
+        """For each batch, when each member first gave such a word for it or for a descendant."""
+        covered = {hash: dict(members) for hash, members in words.items()}
+        for batch in reversed(self.batches.values()):
+            parent = covered.setdefault(batch.parent, {})
+            for member, at in covered.setdefault(batch.hash, {}).items():
+                parent[member] = min(at, parent.get(member, at))
+        return covered
+
+    def agreed(self, batches):
+        """Those that an honest member has delivered, or a quorum has vouched for. A liar can sign anything."""
+        delivered, vouchers = {batch.hash for _, _, batch in self.lines()}, self.covered(self.vouches)
+        return [
+            batch
+            for batch in batches
+            if batch.hash in delivered
+            or any(
+                vouchers[batch.hash]
+                and terms.faults.is_quorum(terms.roster, {*vouchers[batch.hash], *self.liars})
+                for terms in self.certificates_from(batch.place[0])
+            )
+        ]
+
+    def first_recent_place(self, lane):
+        return self.old_before(self.agreed(self.lane(lane))).get(lane, ())
+
     def lane(self, lane):
         return [batch for batch in self.batches.values() if batch.lane == lane]
 
@@ -287,22 +315,40 @@ class Record:
         return next((terms for terms in later if member not in terms.roster), None)
 
     def is_lost(self, member):
-        """Whether it is down, or its folder was needed and has not been kept.
+        return self.programs[member].is_down or self.has_left_in_vain(member)
 
-        An old key cannot run beside its successor, which takes its address. So where the other members may
-        all fail, as in a pair, to start the successor without the old folder is to lose that folder.
+    def has_left_in_vain(self, member):
+        """Whether its folder was thrown away, and all to whom it could hand over have failed.
+
+        An old key must stop before its successor can take its address, so it reaches only the other members.
+        If they all fail before the group has been whole, as the partner in a pair may, and the successor does
+        not get the old folder, no disk is left that knows anything of it.
         """
         program, removal = self.programs[member], self.removal(member)
-        return program.is_down or any(
-            not self.programs[heir].inherited and removal.faults.allow(crashers=set(removal.roster) - {heir})
-            for heir in (removal.roster if removal else ())
-            if self.programs[heir].name == program.name
+        if not (removal and any(each.left for each in program.incarnations)):
+            return False
+        others = {each for each in removal.roster if self.programs[each].name != program.name}
+        is_discarded = any(not self.programs[heir].inherited for heir in set(removal.roster) - others)
+        until = self.next_reunion(removal.at)
+        return (
+            is_discarded
+            and all(
+                each in self.liars
+                or self.programs[each].was_down(until)
+                or self.programs[each].lost_between(removal.at, until)
+                for each in others
+            )
+            and removal.faults.allow(crashers=others)
         )
 
     def names_any(self, member, others):
-        """Whether one of the member's latest warnings does."""
-        words = {word.strip(",.:;") for text in self.last_health(member).warnings for word in text.split()}
-        return any(self.programs[each].name in words for each in others)
+        """Whether one of the member's latest warnings lists one of them."""
+        lists = (text.rpartition(": ")[2] for text in self.last_health(member).warnings)
+        names = {each.partition(" (")[0] for text in lists for each in text.split(", ")}
+        return any(self.programs[each].name in names for each in others)
+
+    def next_reunion(self, at):
+        return min((each for each in self.reunions if each > at), default=self.now)
 
     def last_reunion(self, at):
         return max((each for each in self.reunions if each <= at), default=-1)
@@ -310,16 +356,6 @@ class Record:
     def is_unrecovered(self, member, at):
         """Whether it had lost a folder by then, and the whole group had not come to rest since."""
         return self.programs[member].lost_between(self.last_reunion(at), at)
-
-    def has_lost_time(self, member):
-        """Whether its clock went back, or two more peers than can be liars showed it a later time."""
-        ahead = {peer for peer, each in self.programs.items() if each.clock_ran_ahead} - {member} | self.liars
-        return self.programs[member].clock_went_back or any(
-            member in terms.roster
-            and (its := ahead & set(terms.roster))
-            and not any(terms.faults.allow(its - {one}) for one in its)
-            for terms in self.certificates.values()
-        )
 
     def awaited_place(self, waiter, lane, correct):
         """The first place at which the lane may wait, since an old batch may be left only at absent members.
@@ -341,7 +377,7 @@ class Record:
         for member, event, batch in self.lines():
             if batch.lane == lane and member in correct and self.programs[member].still_has(event.at):
                 has[member].add(batch)
-        old_before = self.old_before(self.lane(lane)).get(lane, ())
+        old_before = self.first_recent_place(lane)
         for batch in sorted(self.lane(lane), key=lambda each: each.place):
             past = {member for member in correct if any(each.place >= batch.place for each in has[member])}
             if waiter not in past and any(batch not in has[member] for member in past):
@@ -359,12 +395,15 @@ class Record:
         place = self.awaited_place(waiter, batch.lane, correct)
         return place is not None and place <= batch.place
 
-    def holders(self, line):
-        """The honest members that have delivered it on the folders which they still have."""
+    def holders(self, line, at=inf):
+        """The honest members that have delivered it on the folders which they have at that time."""
         return {
             member
             for member, program in self.honest()
-            if any(event.line == line and program.still_has(event.at) for event in program.events)
+            if any(
+                each.line == line and each.at <= at and program.still_has(each.at, at)
+                for each in program.events
+            )
         }
 
     def has_had(self, member, batch):

@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import pairwise
 
+from testbed.controller.judge.clocks import may_doubt_its_clock
 from testbed.controller.judge.record import DELIVERY, EXPIRED, MISSED, REPLAYED, Violation
 
 NEVER = float("inf")
@@ -201,6 +202,18 @@ def prefixes(record):
                 raise Violation("prefixes", f"{member} refused {each.payload[:30]}")
 
 
+def _has_begun(record, number, at):
+    """Whether a quorum had signed for that certificate or a later one. Liars may show that to just one."""
+    signers = (
+        (record.certificates[epoch[0]], [member for member, since in times.items() if since <= at])
+        for epoch, times in record.readies.items()
+        if epoch[0] >= number
+    )
+    return any(terms.faults.is_quorum(terms.roster, ready) for terms, ready in signers) or any(
+        since <= at and ran >= number for each in record.programs.values() for since, ran in each.ran
+    )
+
+
 def _may_be_refused(record, member, sent):
     """Only for what had come about by then: a narrower prefix, a removal that has begun, or a lost folder.
 
@@ -210,18 +223,17 @@ def _may_be_refused(record, member, sent):
     program, at = record.programs[member], sent.refused_at or sent.at
     if sent.refused_as_removed:
         removal = record.removal(member)
-        begun = (number for each in record.programs.values() for since, number in each.ran if since <= at)
-        if removal is None or at < removal.at:
-            return False
-        # Liars may show it a quorum that is ready, and hide that from the rest.
-        return max(begun) >= removal.number or not record.liars.isdisjoint(removal.roster)
+        return bool(removal) and _has_begun(record, removal.number, at)
     possible = (terms for terms in record.certificates_from(sent.number) if terms.at <= at)
     if not all(sent.payload.startswith(terms.prefixes.get(member, b"")) for terms in possible):
         return True
     later = program.sent[program.sent.index(sent) + 1 :]
     is_passed = any(each.urgent and each.incarnation == sent.incarnation and each.at <= at for each in later)
     return (
-        is_passed and record.has_lost_time(member) and record.is_unrecovered(member, at) and not sent.urgent
+        is_passed
+        and may_doubt_its_clock(record, member, sent, at)
+        and record.is_unrecovered(member, at)
+        and not sent.urgent
     )
 
 
@@ -285,7 +297,7 @@ def _doubtful_until(incarnations, member, batch):
 def closing_is_final(record):
     """Once every member has closed an epoch, nothing that is signed for it later is delivered.
 
-    A batch of an open epoch may still bring its ancestors, and too many liars pass for an honest set.
+    An agreed batch of an open epoch still brings its ancestors, and too many liars pass for an honest set.
     """
     for terms in record.certificates.values():
         since = (each for each in record.certificates.values() if each.number >= terms.number)
@@ -299,7 +311,7 @@ def closing_is_final(record):
         if any(each.lost_between(terms.at, record.now) for each in programs):
             continue
         open_batches = (batch for batch in record.batches.values() if batch.place[0] >= terms.closed_before)
-        brought = record.brought_by(open_batches)
+        brought = record.brought_by(record.agreed(open_batches))
         for member, _, batch in record.lines():
             if member in terms.roster and batch.at > closed_at and batch.hash not in brought:
                 raise Violation(

@@ -93,8 +93,8 @@ def _is_shut_out(record, line, correct):
 
 def _was_skipped_before_a_wait(record, member, batch, correct):
     """Whether what makes it old is undelivered only because the lane rightly waits at a later hole."""
-    old_before = record.old_before(record.lane(batch.lane)).get(batch.lane, ())
-    return batch.place < old_before and record.awaited_place(member, batch.lane, correct) is not None
+    is_waiting = record.awaited_place(member, batch.lane, correct) is not None
+    return is_waiting and batch.place < record.first_recent_place(batch.lane)
 
 
 def all_arrive(record, correct):

@@ -100,16 +100,6 @@ def only_what_is_decided(record):
             raise Violation("decided", f"both sides of the fork at {batch} were delivered within its epoch")
 
 
-def _covered(record, words):
-    """For each batch, when each member first gave such a word for it or for a descendant."""
-    covered = {hash: dict(members) for hash, members in words.items()}
-    for batch in reversed(record.batches.values()):
-        parent = covered.setdefault(batch.parent, {})
-        for member, at in covered.setdefault(batch.hash, {}).items():
-            parent[member] = min(at, parent.get(member, at))
-    return covered
-
-
 def _running(program, at):
     """The certificate that a member ran at that time. In a commit that changes it, it may pass several."""
     numbers = [number for since, number in program.ran if since < at][-1:]
@@ -122,7 +112,7 @@ def confirmed_by_a_quorum(record):
 
     It also takes the vouches or receipts of a lasting set of the origin's present epoch.
     """
-    words = _covered(record, record.vouches), _covered(record, record.receipts)
+    words = record.covered(record.vouches), record.covered(record.receipts)
     for member, program in record.honest():
         for each in {
             each.line and each.line.batch: each for each in program.sent if each.confirmed_at

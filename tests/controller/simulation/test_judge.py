@@ -454,7 +454,7 @@ def an_older_line_wins(s, **restart):
     s.give("abc", first)
     s.restart("a", **restart)
     s.give("abc", s.sign("a", voters="a"), version="v1-0")
-    s.a.clock_went_back = True
+    s.a.incarnations[-1].clock_error = -3600
 
 
 @ends_in("older wins across a lost folder")
@@ -465,7 +465,7 @@ def a_confirmed_line_ranks_below_a_lost_folders(s):
 def test_an_unconfirmed_line_may_rank_lower_only_on_an_old_image_with_the_clock_set_back():
     for empty, went_back in product((False, True), repeat=2):
         an_older_line_wins(s := Story(), kept_until=0, empty=empty)
-        s.a.sent[-1].confirmed_at, s.a.clock_went_back = None, went_back
+        s.a.sent[-1].confirmed_at, s.a.incarnations[-1].clock_error = None, -3600 * went_back
         with nullcontext() if went_back and not empty else pytest.raises(Violation):
             order_across_folders(s.record)
 
