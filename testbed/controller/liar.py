@@ -54,7 +54,8 @@ class Liar:
         self._world, self._tap = world, world.tap
         self._group = world.operator.chain.first.group
         self.dialled = set()
-        self._voted = set()
+        self.moved_at = {}  # by peer: when it last sent that one more than a faithful answer
+        self._voted, self._is_answering = set(), False
 
     # What the network calls. It hides every certificate, and lets everyone in.
 
@@ -87,7 +88,12 @@ class Liar:
         pass
 
     def receive(self, peer, frame, messages):
-        label, manners = peer.label, self.manners
+        self._is_answering = not self.manners.spoils
+        self._answer(peer.label, messages)
+        self._is_answering = False
+
+    def _answer(self, label, messages):
+        manners = self.manners
         for message in messages:
             match message:
                 case wire.Hello():
@@ -152,6 +158,8 @@ class Liar:
         for peer in peers:
             if pipe := self.links.get(peer):
                 self._world.network.send(pipe, frame)
+                if not self._is_answering:
+                    self.moved_at[peer] = self._world.now
 
     def greet(self, peer, highest=(), epoch=None):
         """Claim to be in the peer's own epoch, or in any that has begun somewhere."""

@@ -262,9 +262,12 @@ class Member:
         """A first start counts as one only if those that are absent could not alone know better.
 
         Who has spoken, and how soon the wait may end, are taken from the network and not from the machine.
+        A liar that has made a move of its own may have given itself away, so its word need not count.
         """
         incarnation = self.program.facts.incarnations[-1]
         spoken = {peer for peer in self.links if self._spoken.get(peer) == self.machine.epoch}
+        liars = self._world.liars.values()
+        spoken -= {each.label for each in liars if each.moved_at.get(self.label, -1) >= incarnation.at}
         absent = set(terms.roster) - spoken - {self.label}
         has_waited = self._timeline.now >= incarnation.at + self.limits.timing.recovery
         if not absent or (has_waited and terms.faults.allow(crashers=absent)):

@@ -88,7 +88,7 @@ def all_is_well(record, correct):
 
 
 def _is_abandoned(record, member, correct):
-    """Whether the operator has closed while it ran untold, against the manual, and all that it knows are gone."""
+    """Whether the operator closed while it ran untold, against the manual, and all it knows are gone."""
     newest, known = record.certificates[max(record.certificates)], record.programs[member].told
     is_untold = 0 < known < record.removal(member).number <= newest.closed_before
     return is_untold and set(record.certificates[known].roster).isdisjoint(correct)

@@ -282,7 +282,7 @@ class Record:
         return covered
 
     def agreed(self, batches):
-        """Those that an honest member has delivered, or a quorum has vouched for. A liar can sign anything."""
+        """Those that an honest member has delivered or a quorum has vouched for. A liar may sign any."""
         delivered, vouchers = {batch.hash for _, _, batch in self.lines()}, self.covered(self.vouches)
         return [
             batch

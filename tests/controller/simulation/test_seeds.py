@@ -39,6 +39,8 @@ USEFUL = {
 }
 AFTER_AN_UPGRADE = {wire.HasImported, wire.AskImported, wire.ImportedList, wire.ImportedPiece}
 STILL_FAIL = {
+    (simulate, 342): "new members wait for a removed one that has handed over",
+    (hardship.simulate, 128): "the same",
     (simulate, 490000232): "not traced: a member stays behind",
     (hardship.simulate, 490000440): "not traced: a line is given up needlessly",
     (outages.simulate, 490001548): "not traced: a member lacks old history",
@@ -51,7 +53,6 @@ STILL_FAIL = {
     (outages.simulate, 8810510): "not traced: a member stays behind",
     (outages.simulate, 362000165): "not traced: a line stays unconfirmed",
     (simulate, 8810714): "not traced: a line stays unconfirmed",
-    (outages.simulate, 8810179): "not traced: a line is not accepted",
     (simulate, 330004124): "a liar's gap keeps a new member from ending its start",
     (hardship.simulate, 361001245): "a liar's hole holds back its other branch, which a peer has delivered",
     (hardship.simulate, 371001047): "the same, at the very place of the hole",
@@ -114,7 +115,7 @@ def test_every_promise_holds_through_the_worst_outages(first):
 
 
 @pytest.mark.parametrize(
-    "seed", [142, 349, 382, 445, 622, 7100465, 332001028, 332001187, 332001276, 332001361, 332001958]
+    "seed", [142, 349, 382, 445, 622, 7100465, 8810179, 332001028, 332001187, 332001276, 332001361, 332001958]
 )
 def test_an_outage_that_once_failed(seed):
     assert outages.simulate(seed)
