@@ -1,0 +1,16 @@
+# A removed member behind removed neighbours exits without handing over
+
+Status: open
+
+Rank 1. Found in the testing of removals on networks with relays, by reading the code, and shown on real processes.
+
+**How it showed.** Site c is removed. Its member c2 has links only to c1 and c3. With no fault, 5 ms on each link and 200 broadcasts a second, c2 accepted and delivered 112 and exited with 3. Every member that stays lacks two of them, with no `missed` and no warning.
+One alarm that c2 accepts during a cut of three seconds is lost likewise. If c2 also has a link to a member that stays, nothing is lost.
+
+c2 also never counts as taken. With two sites under `outage:1@site`, a member that was down during the change confirms nothing until it is attested or the epoch is closed. It waits for c2, which has exited with 3.
+
+**Promise.** docs/controller.md: "Every accepted broadcast of a correct member reaches every correct member", and "changes of the group do not count as faults". docs/controller-changes.md: a removed member "hands over what it holds, and then stops".
+
+**Cause.** In `Leaving._awaited`, `near` is empty for such a member, so `not (stayed or near) & ~assurers` is true at once. It has no way to hand over either: nobody relays for a removed key, and a member that is leaving takes nothing.
+
+**Scripts.** `scripts/groups/inner_member_leaves_without_handover.py`, also with `--calm`, and `scripts/groups/inner_member_is_awaited.py`.
