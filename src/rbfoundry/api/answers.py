@@ -14,6 +14,10 @@ Outcome = Literal["found", "impossible", "none-found"]
 RequestState = Literal["queued", "searching", "confirming", "done", "cancelled"]
 Ending = Literal["found", "impossible", "none-found", "cancelled"]
 
+WHOLE_CORE = 0.8
+"""A worker with a core to itself reports at least this much of it. A timed search is `none-found` only once
+it has had this share of its time in CPU-seconds."""
+
 
 class Effort(Struct, frozen=True):
     """A search's wall time, its workers' CPU time, its candidates and its exhaustive checks."""

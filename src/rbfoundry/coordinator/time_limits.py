@@ -11,6 +11,7 @@ import math
 
 from msgspec.structs import replace
 
+from rbfoundry.api import WHOLE_CORE
 from rbfoundry.catalog.records import Aim
 from rbfoundry.net import timing
 
@@ -22,9 +23,8 @@ MOST_GROUPS = 20
 """A search is owed at most what this many groups could earn. A lone request gets as much on 32 cores."""
 STALLED = 4
 """An origin's search may end early once it has had this many times the CPU time of its last gain."""
-WHOLE_CORE, MOST_OVERTIME = 0.8, 2
-"""A worker with a core to itself reports at least this much of it. With less, a plan's time limit grows, by
-at most this factor."""
+MOST_OVERTIME = 2
+"""If its workers have less than a core each, a plan's time limit grows by at most this factor."""
 
 
 def for_problem(aim: Aim, cheapest: int, bound: int, roomy: bool) -> float:

@@ -1,4 +1,9 @@
-"""Sends many requests to a cluster, and waits until all have closed."""
+"""Sends many requests to a cluster, and waits until all have closed.
+
+A cluster says `none-found` only after a timed search has had its CPU time, which many hopeless requests on
+few workers get long after their time is up. So such a request is cut short: one with no time to search takes
+its place, and waits for the proofs of whatever has been found.
+"""
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -16,6 +21,10 @@ MOST_OPEN = 512
 """Requests at a time: enough to fill a large cluster, and far below an engineer's limit."""
 NETWORKS_AT_ONCE = 24
 """A coordinator computes for a tenth of a second before it saves each, in several processes."""
+AGAIN_SECONDS = 0.001
+"""Unlike 0, this waits for the proofs of finds and for the winner's live run."""
+OVERTIME, LEAST_CPU = 1.25, 0.5
+"""A search is cut short after this much of its time, once each origin has had these CPU-seconds."""
 _WAIT_SECONDS, _SWEPT = 0.5, 16
 
 
@@ -25,6 +34,7 @@ def ask_all(
     seconds: float | None,
     on_progress: Callable[[list[api.Question], str | None], None],
     refusals: dict[str, str],
+    on_cut_short: Callable[[api.Question], None] = lambda question: None,
 ) -> dict[api.Question, str]:
     """Returns the id of a closed request for each. `refusals` gains those that it had to cancel, and why."""
     # Small sizes go first, since their protocols are resized for larger ones. Large networks take longest.
@@ -32,12 +42,35 @@ def ask_all(
     asked = {api.new_id(): question for question in ordered}
     unsent = {name: replace(question, seconds=seconds) for name, question in asked.items()}
     delay = None
+
+    def cut_short(name: str) -> None:
+        """The other request comes first, so that the search and its finds are never left without one."""
+        question, other = replace(asked[name], seconds=AGAIN_SECONDS), api.new_id()
+        _submit(client, left := {other: question}, pending)
+        if not left:
+            client.cancel(name)
+            del pending[name]
+            asked[other] = asked.pop(name)
+            on_cut_short(asked[other])
+
     with cancelling(client) as pending:
         while unsent or pending:
             _submit(client, unsent, pending)
             on_progress([asked[name] for name in (*unsent, *pending)], delay)
-            delay = _sweep(client, pending, refusals)
+            waiting = _sweep(client, pending, refusals)
+            delay = next((request.delay for request in waiting if request.delay), None)
+            for request in filter(_is_overdue, waiting):
+                cut_short(request.id)
     return {question: name for name, question in asked.items()}
+
+
+def _is_overdue(request: api.Request) -> bool:
+    """The cluster's clock for it stands still through faults, and once its search is over."""
+    question, effort, seconds = request.question, request.effort, request.question.seconds or 0
+    lacks_answer = bool(request.unserved) if question.is_on_network else not request.front
+    was_tried = effort.cpu_seconds >= LEAST_CPU * max(1, len(request.fronts))
+    is_searching = request.state != "confirming" and seconds > LEAST_CPU
+    return lacks_answer and was_tried and is_searching and effort.seconds > OVERTIME * seconds
 
 
 def _submit(client: Client, unsent: dict[str, api.Question], pending: dict[str, Asked]) -> None:
@@ -82,8 +115,8 @@ def _submitting(client: Client, question: api.Question, name: str) -> Future[api
     return call
 
 
-def _sweep(client: Client, pending: dict[str, Asked], refusals: dict[str, str]) -> str | None:
-    """Look at requests in turn, until a few have been found open. Returns why any of those is held up."""
+def _sweep(client: Client, pending: dict[str, Asked], refusals: dict[str, str]) -> list[api.Request]:
+    """Look at requests in turn, until a few have been found open. Returns those."""
 
     def still_open(name: str, seconds: float) -> api.Request | None:
         try:
@@ -97,5 +130,4 @@ def _sweep(client: Client, pending: dict[str, Asked], refusals: dict[str, str]) 
         return request
 
     looks = (still_open(name, 0 if index else _WAIT_SECONDS) for index, name in enumerate(list(pending)))
-    delays = [request.delay for request in islice(filter(None, looks), _SWEPT)]
-    return next(filter(None, delays), None)
+    return list(islice(filter(None, looks), _SWEPT))

@@ -9,6 +9,11 @@ from rbfoundry import api
 from rbfoundry.explain import answers
 from rbfoundry.fleet.inventory import Group
 
+_UNFINISHED = (
+    "The time was up before its search had had its share of a core: "
+    "use more workers, or ask for this group alone with `rbfoundry search`."
+)
+
 
 @dataclass(frozen=True)
 class Result:
@@ -24,6 +29,8 @@ class Result:
     """The same on a network."""
     offers: tuple[api.OfferResult, ...] = ()
     """What came of the offered protocols, for its size and fault models."""
+    is_unfinished: bool = False
+    """Its search has had less CPU time than it takes to say `none-found`."""
 
     @property
     def answer(self) -> api.Answer | None:
@@ -78,7 +85,9 @@ class Result:
             return "found"
         if self.refusal:
             return "cancelled"
-        return "impossible" if self.answer.outcome == "impossible" else "none-found"
+        if self.answer.outcome == "impossible":
+            return "impossible"
+        return "unfinished" if self.is_unfinished else "none-found"
 
     @property
     def unproven(self) -> str | None:
@@ -95,18 +104,23 @@ class Result:
             return self.group.problem
         if self.outcome == "cancelled":
             return f"Its request was cancelled when the cluster said: {self.refusal}."
-        if self.outcome != "none-found":
-            return None if self.proofs else self.answer.reason
-        if self.group.network and self.answer.outcome == "found":
-            most = max(plan.messages for plan in self.request.plans)
+        if self.outcome == "unfinished":
+            return f"{_UNFINISHED} {self._what_is_known(self.request, self.answer)}"
+        if self.outcome == "none-found":
+            return self._what_is_known(self.request, self.answer)
+        return None if self.proofs else self.answer.reason
+
+    def _what_is_known(self, request: api.Request, answer: api.Answer) -> str | None:
+        if self.group.network and answer.outcome == "found":
+            most = max(plan.messages for plan in request.plans)
             return f"The cheapest plans take up to {most} messages, and the budget is {self.group.budget}."
         if self.group.network:
-            return self.answer.reason
+            return answer.reason
         # The request may have had a looser budget, and what it found is then the nearest miss.
-        question = replace(self.request.question, budget=budget_of(self.group))
-        nearest = next(iter(self.answer.protocols), self.answer.cheapest_over_budget)
-        answer = replace(self.answer, outcome="none-found", protocols=(), cheapest_over_budget=nearest)
-        details = answers.none_found(replace(self.request, question=question, answer=answer))
+        question = replace(request.question, budget=budget_of(self.group))
+        nearest = next(iter(answer.protocols), answer.cheapest_over_budget)
+        answer = replace(answer, outcome="none-found", protocols=(), cheapest_over_budget=nearest)
+        details = answers.none_found(replace(request, question=question, answer=answer))
         return " ".join([f"Nothing was found for {answers.question_in_words(question)}.", *details])
 
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.fleet.asking import ask_all
+from rbfoundry.fleet.asking import AGAIN_SECONDS, ask_all
 from rbfoundry.fleet.inventory import Group
 from rbfoundry.fleet.results import Result, budget_of
 from rbfoundry.language.resize import large_enough
@@ -28,9 +28,8 @@ from rbfoundry.language.theorems import impossible_together, lower_bound
 DEFAULT_SECONDS = 48.0
 """Longer than one request's default, since a fleet's protocols stay in service. Optimal ones take no time."""
 _SURVEY = 0.15  # the share of the time in which every shape is searched
-_AGAIN_SECONDS = 0.001  # Unlike 0, this waits for the winner's live run.
 _MOST_REPEATS = 5
-_WORK = {"none-found": None, "found": _AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
+_WORK = {"none-found": None, "found": AGAIN_SECONDS}  # the seconds that each outcome gets, in this order
 
 
 def solve(
@@ -80,24 +79,31 @@ def solve(
     offering = {one.problem(): replace(one, offered=offered) for one in sized if offered}
     members = sized | networked
     refusals: dict[str, str] = {}
+    unfinished: set[api.Question] = set()
 
     def progress(left: list[api.Question], delay: str | None) -> None:
         on_progress(sum(len(members[replace(question, offered=UNSET)]) for question in left), delay)
 
     def ask(questions: Iterable[api.Question], seconds: float | None) -> dict[api.Question, str]:
-        return ask_all(client, questions, seconds, progress, refusals)
+        return ask_all(client, questions, seconds, progress, refusals, unfinished.add)
 
     offers = {one.problem(): client.request(name).offers for one, name in ask(offering.values(), 0).items()}
     ids, stale = ask(sized, seconds * _SURVEY), list(sized) if seconds else []
     if seconds:
         surveyed = {question: client.request(request_id) for question, request_id in ids.items()}
-        ids |= ask(
-            (_worth_more_time if prefer != "fastest" else _one_for_each_speed)(surveyed),
-            seconds * (1 - _SURVEY),
+        unfinished.clear()
+        ids |= (
+            searched := ask(
+                (_worth_more_time if prefer != "fastest" else _one_for_each_speed)(surveyed),
+                seconds * (1 - _SURVEY),
+            )
         )
+        unfinished.update(one for one, name in searched.items() if _was_starved(client.request(name)))
+        families = set(map(_family, unfinished))  # The other sizes are searched by way of these.
+        unfinished.update(one for one in sized if one not in searched and _family(one) in families)
     ids |= ask(networked, plan_seconds)
     for _ in range(_MOST_REPEATS):
-        ids |= ask(stale, min(seconds, _AGAIN_SECONDS))
+        ids |= ask(stale, min(seconds, AGAIN_SECONDS))
         # Read last, so that nothing is reported that has been disputed or beaten in the meantime.
         requests = {question: client.request(request_id) for question, request_id in ids.items()}
         if not (stale := [question for question, request in requests.items() if request.cheaper]):
@@ -108,6 +114,7 @@ def solve(
             requests[question],
             refusals.get(ids[question]),
             offers=offers.get(question.problem(), ()) if question in sized else (),
+            is_unfinished=question in unfinished,
         )
         for question in members
         for group in members[question]
@@ -158,7 +165,7 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
     """
     smaller: dict[object, float] = {}
     for question in sorted(requests, key=lambda question: question.n):
-        answer, family = requests[question].answer, (frozenset(question.faults), question.max_steps)
+        answer, family = requests[question].answer, _family(question)
         best = answer and next(iter(answer.protocols), answer.cheapest_over_budget)
         least = lower_bound(question.models(), question.max_steps) or 0
         gap = best.messages - least if best and question.in_time(best.steps) else math.inf
@@ -166,6 +173,16 @@ def _worth_more_time(requests: dict[api.Question, api.Request]) -> Iterator[api.
         if gap == math.inf or (gap > 0 and (small or gap != smaller.get(family))):
             yield question
         smaller[family] = gap
+
+
+def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
+    return frozenset(question.faults), question.max_steps
+
+
+def _was_starved(request: api.Request) -> bool:
+    """One whose budget is met ends by the clock, though it may also stand for groups with tighter ones."""
+    effort = request.effort
+    return effort.cpu_seconds < api.WHOLE_CORE * min(effort.seconds, request.question.seconds or 0)
 
 
 def _label(groups: list[Group]) -> str:

@@ -17,9 +17,10 @@ def scenario():
     Path("fleet.csv").write_text("\n".join(["Group,Controllers,Failure kind,Budget", *rows]))
     up()
     began = time.monotonic()
-    ask("fleet", "fleet.csv", "--time", SECONDS, "--out", "report", codes=(0, 20))
+    groups = ask("fleet", "fleet.csv", "--time", SECONDS, "--out", "report", codes=(0, 20))["groups"]
     took = time.monotonic() - began
     searched = max(one["effort"]["seconds"] for one in ask("requests"))
+    print([one["outcome"] for one in groups])
     return (
         searched > 3 * SECONDS,
         f"--time {SECONDS} took {took:.0f} s, and one search lasted {searched:.0f} s",

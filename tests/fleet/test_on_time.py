@@ -1,0 +1,95 @@
+"""A fleet ends in about its time, and calls `none-found` only what has been searched for that time."""
+
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
+from rbfoundry.catalog.origins import submission
+from rbfoundry.catalog.records import LiveJob, PlanJob, ProveJob, ResizeJob
+from rbfoundry.fleet.asking import ask_all
+from rbfoundry.fleet.inventory import Group
+from rbfoundry.fleet.solve import solve
+from tests.catalog.bench import committee
+from tests.coordinator.test_networks import FAULTS, GOOD, PAIR, Networked
+from tests.coordinator.world import World
+
+SECONDS = 10
+
+
+class Client:
+    """Time passes while it waits, and `meanwhile` is then called."""
+
+    def __init__(self, world, meanwhile=lambda: None):
+        self.world, self.meanwhile = world, meanwhile
+
+    def submit(self, asked, name):
+        self.world.do(
+            submission(name, "ada", asked) if asked.is_on_network else c.Submit(name, "ada", asked, None)
+        )
+        return self.world.request(name)
+
+    def request(self, name, wait=0):
+        if wait:
+            self.world.run(wait)
+            self.meanwhile()
+        return self.world.request(name)
+
+    def cancel(self, name):
+        return self.world.do(c.Cancel(name, api.Engineer("ada")))
+
+
+def group(n, budget=None):
+    return Group(f"{n} {budget}", "row", n, ("byzantine:1",), budget or 3 * (n - 1), None)
+
+
+def outcomes(client, groups):
+    return [result.outcome for result in solve(client, groups, SECONDS)]
+
+
+def test_many_hopeless_sizes_on_few_workers_end_on_time_and_are_unfinished():
+    said = outcomes(Client(world := World(2)), [group(n) for n in range(7, 27)])
+    assert (set(said), world.now < 2.5 * SECONDS) == ({"unfinished"}, True)
+
+
+def test_those_that_have_had_a_worker_each_are_none_found():
+    assert outcomes(Client(World(4)), [group(7), group(8)]) == ["none-found"] * 2
+
+
+def test_a_tight_budget_is_not_none_found_on_the_short_search_of_a_loose_one():
+    for workers, outcome in (1, "unfinished"), (12, "none-found"):
+        (world := World(workers, (ProveJob, LiveJob))).submit("earlier", first=True)
+        world.run(0)
+        world.find(committee(7, core=6))
+        for n in range(4, 10):
+            world.submit(f"other-{n}", "bob", n=n, faults=("crash:1",), seconds=600)
+        assert outcomes(Client(world), [group(7, 999), group(7)]) == ["found", outcome]
+
+
+def test_a_find_whose_proof_outlasts_the_time_is_still_the_answer():
+    def meanwhile():
+        if world.now == SECONDS:
+            world.find(committee(7, core=4), checked=False)
+        if world.now == 4 * SECONDS:
+            world.quick += (ProveJob,)
+
+    world = World(2, (ResizeJob, LiveJob))
+    others = [Group(str(n), "row", n, ("crash:1",), 99, None) for n in range(4, 14)]
+    assert outcomes(Client(world, meanwhile), [group(7, 99), *others]) == ["found", *["unfinished"] * 10]
+
+
+def test_nor_is_a_plan_lost_when_its_search_is_cut_short():
+    class Starved(Networked):
+        def poll(self, name, cpu_seconds=0):
+            return super().poll(name, cpu_seconds / 20)
+
+    def meanwhile():
+        if world.now == SECONDS:
+            world.find_plan(GOOD, checked=False)
+        if world.now == 2 * SECONDS:
+            world.quick = quick
+
+    quick, cut = (world := Starved()).quick, []
+    world.quick = tuple(kind for kind in quick if kind is not PlanJob)
+    question = api.Question(faults=FAULTS, network=PAIR, origins=("a1",))
+    [name] = ask_all(Client(world, meanwhile), [question], SECONDS, lambda *_: None, {}, cut.append).values()
+    request = world.request(name)
+    assert cut == [question]
+    assert [(plan.source, plan.proof.live.outcome) for plan in request.plans] == [(GOOD, "confirmed")]
